@@ -72,7 +72,26 @@ The change of the recovery has no test of its own.
 
 **Cost.** A copy and a removal for each page of 1,000 keys. A listing fails while the server leaves writes unanswered.
 
-**Limit.** If the server refuses the receipt, because it is full, read-only or throttling, the longer of two listings is believed. No read can do better:
-a balancer that diverts every request for the prefix, and none for the identity, gives the same responses as a store that has lost the object. Refusing
-instead would stop the deletion that frees a full store.
-A test in `tests/faults/test_undetectable_staleness.py` shows it, and is expected to fail: `scrub` reports an intact archive object as lost.
+## Refused receipts
+
+If the server refused the receipt, the longer of two listings was believed. I had argued that failing instead would stop the deletion that frees a full store.
+That was wrong twice: the receipt had no retry, so a single status 500 selected this path, and a deletion does not need a complete listing.
+
+| Option | Result |
+|---|---|
+| Retry, and believe the listing only after status 507 or 403 | A full foreign server gives the same responses, and `scrub` reports an intact object as lost |
+| **Retry and pace the receipt like any write, and then fail** | Chosen. The deletion of a database first removes what an unconfirmed listing shows, and ends only after a confirmed one. Its check of the cluster's backup needs that backup in the listing |
+
+Status 507 is no longer retried, so a full store fails at once, as a full directory does.
+
+Two documented behaviors of S3 also broke the receipts, as proxies showed:
+
+- A page can be truncated before its first key, for example after many delete markers. The listing then started again with a new receipt, without end. If the page
+  had only the receipt, the rest was believed without one. Both now follow the tokens, and need a receipt that sorts after every name.
+  A foreign server would have to answer a middle page with a token that the cluster's server accepts; no request can exclude that.
+- `CopyObject` can report an error in a body with status 200. That was parsed after the retries had ended, so one `InternalError` failed a recovery, and `SlowDown` was not paced.
+  A copy now succeeds only with a `CopyObjectResult`.
+
+**Tests.** `tests/faults/test_s3_receipts.py`, and `ReceiptTest` in `src/object_store/s3_receipt_test.cc`.
+
+**Cost.** A full or read-only store fails listings and reads of absent objects. Each pass of a deletion makes one more listing.

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/text_table.h"
 #include "node/local_cluster.h"
+#include "object_store/store_location.h"
 
 namespace pagestore {
 namespace {
@@ -57,7 +58,7 @@ class UpCommand final : public LocalClusterCommand {
     arguments.add_option("--memory-mib", "N", options_.shard_server_memory_mib,
                          "Memory budget of each shard server");
     arguments.add_option("--object-store", "LOCATION", options_.object_store_location,
-                         "Directory or S3 URL (default DIR/objects)");
+                         "/PATH, ./PATH or an S3 URL (default DIR/objects)");
     arguments.add_flag("--plaintext", is_plaintext_, "Use neither TLS nor tokens, from now on");
     arguments.add_flag("--tls", uses_tls_, "Undo --plaintext of an earlier start");
     for (auto& [role, settings] : settings_by_role_) {
@@ -72,6 +73,9 @@ class UpCommand final : public LocalClusterCommand {
   Status check_usage(const GlobalOptions& options) override {
     if (is_plaintext_ && uses_tls_) {
       return make_error(ErrorCode::kInvalidArgument, "--plaintext and --tls exclude each other");
+    }
+    if (const auto& location = options_.object_store_location) {
+      RETURN_IF_ERROR(check_store_location(*location));
     }
     for (const auto& [role, settings] : settings_by_role_) {
       Status status = validate_settings(role, settings.config_path, settings.overrides);

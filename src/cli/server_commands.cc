@@ -64,7 +64,7 @@ class ServerCommand final : public Command {
     arguments.add_required_option("--etcd", "HOST:PORT,...", options_.etcd_endpoints,
                                   "Client endpoints of the etcd members");
     arguments.add_required_option("--object-store", "LOCATION", options_.object_store_location,
-                                  "A directory, or http(s)://HOST:PORT/BUCKET[/PREFIX] for S3");
+                                  "/PATH, ./PATH, or http(s)://HOST:PORT/BUCKET[/PREFIX] for S3");
     require_text(arguments, options_.object_store_location);
     arguments.add_option("--listen", "HOST:PORT", options_.listen_address,
                          "Worker i uses PORT + i, and /metrics the next (default 127.0.0.1:0)");

@@ -337,10 +337,10 @@ Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord datab
 }
 
 // In ascending order, so that the record of the deletion is the last to go.
-Task<Status> BackupWriter::remove_database(DatabaseId database_id) {
+Task<Status> BackupWriter::remove_database(DatabaseId database_id, ListingMethod list) {
   ObjectStore& object_store = context_.object_store;
   CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
-                      co_await object_store.list(make_database_backup_prefix(database_id)));
+                      co_await (object_store.*list)(make_database_backup_prefix(database_id)));
   for (const ObjectInfo& object : objects) {
     CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));
   }
@@ -350,11 +350,16 @@ Task<Status> BackupWriter::remove_database(DatabaseId database_id) {
 }
 
 Task<Status> BackupWriter::discard_database(DatabaseId database_id) {
-  CO_ASSIGN_OR_RETURN(
-      auto backups, co_await check_cluster_backup(context_.metadata_store, context_.object_store));
+  constexpr ListingMethod kList = &ObjectStore::list_unconfirmed;
+  CO_ASSIGN_OR_RETURN(auto backups, co_await check_cluster_backup(context_.metadata_store,
+                                                                  context_.object_store, kList));
+  // Only the presence of the current backup shows that the cluster's store has answered.
+  if (backups.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "prefix={} has no backup", kClusterBackupPrefix);
+  }
   CO_RETURN_IF_ERROR(co_await check_store_is_current(std::move(backups)));
   CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
-  co_return co_await remove_database(database_id);
+  co_return co_await remove_database(database_id, kList);
 }
 
 // A difference is no finding, because a concurrent backup or a new term also causes one.

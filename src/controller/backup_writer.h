@@ -36,7 +36,7 @@ class BackupWriter {
   // Returns true if save_database has succeeded in this term.
   [[nodiscard]] bool has_saved(DatabaseId id) const { return saved_digests_.contains(id); }
   // For a deleted database whose data is gone.
-  Task<Status> remove_database(DatabaseId database_id);
+  Task<Status> remove_database(DatabaseId database_id, ListingMethod list = &ObjectStore::list);
   // Like remove_database, for a deletion that cannot be saved. Checks first, as a backup does, that
   // the object store belongs to this history of etcd.
   Task<Status> discard_database(DatabaseId database_id);

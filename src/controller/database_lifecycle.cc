@@ -17,11 +17,15 @@ constexpr size_t kConcurrentRemovalCount = 16;
 Task<Status> delete_objects(const TermContext& context, DatabaseId database_id) {
   const std::string prefix = fmt::format("databases/{}/", database_id);
   CO_RETURN_IF_ERROR(co_await context.object_store.remove_partial_uploads(prefix));
-  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
-                      co_await context.object_store.list(prefix));
-  co_return co_await run_concurrently(
-      context.runtime, objects.size(), kConcurrentRemovalCount,
-      [&](size_t index) { return context.object_store.remove(objects[index].name); });
+  // A full store cannot confirm a listing until the first pass has freed space.
+  for (const auto list : std::array{&ObjectStore::list_unconfirmed, &ObjectStore::list}) {
+    CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+                        co_await (context.object_store.*list)(prefix));
+    CO_RETURN_IF_ERROR(co_await run_concurrently(
+        context.runtime, objects.size(), kConcurrentRemovalCount,
+        [&](size_t index) { return context.object_store.remove(objects[index].name); }));
+  }
+  co_return {};
 }
 
 Task<Status> delete_pointers(const TermContext& context, DatabaseId database_id) {

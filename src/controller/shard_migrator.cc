@@ -38,7 +38,7 @@ bool has_left_source(const Catalog& catalog, const ShardRecord& shard,
 
 // Otherwise a degraded server is no worse than the others.
 Task<bool> are_dependencies_available(const TermContext& context, std::string prober_name) {
-  if (!co_await context.object_store.list(kIdentityPrefix)) co_return false;
+  if (!co_await context.object_store.list_unconfirmed(kIdentityPrefix)) co_return false;
   if (!co_await probe_store_upload(context.object_store, std::move(prober_name))) co_return false;
   co_return (co_await context.writer.confirm_term()).has_value();
 }

@@ -74,8 +74,9 @@ Result<HistoryPosition> parse_cluster_backup_name(const std::string& name) {
   return make_error(ErrorCode::kCorruption, "object={} is not a backup of the metadata", name);
 }
 
-Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, std::string prefix) {
-  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await object_store.list(prefix));
+Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, std::string prefix,
+                                                   ListingMethod list) {
+  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await (object_store.*list)(prefix));
   std::erase_if(objects, [&](const ObjectInfo& object) {
     const std::string_view name = std::string_view(object.name).substr(prefix.size());
     return !name.starts_with("000") || std::ranges::count(name, '-') != 2 ||
@@ -85,9 +86,10 @@ Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, st
 }
 
 Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
-                                                           ObjectStore& object_store) {
+                                                           ObjectStore& object_store,
+                                                           ListingMethod list) {
   CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
-                      co_await list_backups(object_store, kClusterBackupPrefix));
+                      co_await list_backups(object_store, kClusterBackupPrefix, list));
   if (objects.empty()) co_return objects;
   CO_ASSIGN_OR_RETURN(const auto position, parse_cluster_backup_name(objects.back().name));
   CO_RETURN_IF_ERROR(co_await check_history(store, position, "the object store"));

@@ -55,12 +55,17 @@ constexpr const char* kDatabaseBackupPrefix = "metadata/databases/";
                                                     const HistoryPosition& position);
 [[nodiscard]] Result<HistoryPosition> parse_cluster_backup_name(const std::string& name);
 
+// ObjectStore::list, or ObjectStore::list_unconfirmed for a store that is full.
+using ListingMethod = decltype(&ObjectStore::list);
+
 // Returns the backups under prefix, oldest first, without objects that have other names.
-Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, std::string prefix);
+Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, std::string prefix,
+                                                   ListingMethod list = &ObjectStore::list);
 
 // Returns the stored cluster backups if etcd's history contains the newest, and otherwise kFenced.
 Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
-                                                           ObjectStore& object_store);
+                                                           ObjectStore& object_store,
+                                                           ListingMethod list = &ObjectStore::list);
 
 // Both return the current backup, or kNotFound.
 Task<Result<ClusterBackup>> load_cluster_backup(ObjectStore& object_store);

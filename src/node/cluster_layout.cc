@@ -12,8 +12,8 @@
 
 #include "base/machine.h"
 #include "metadata/node_registration.h"
-#include "net/http_client.h"
 #include "node/descriptor.h"
+#include "object_store/store_location.h"
 #include "security/local_registry.h"
 
 namespace pagestore {
@@ -93,8 +93,6 @@ bool is_snapshot(const std::string& path, const std::string& original_path) {
          get_directory_identity(path) == get_directory_identity(original_path);
 }
 
-bool is_url(std::string_view location) { return location.find("://") != std::string_view::npos; }
-
 // Members talk over Unix sockets in the cluster's directory, because etcd stores the peers' URLs,
 // and ports can change. It requires the form HOST:PORT, which becomes the socket's name.
 std::string get_peer_url(const LocalNode& node) {
@@ -136,6 +134,11 @@ std::vector<std::string> make_etcd_command_line(const ClusterLayout& layout,
          "--key-file=" + layout.get_node_credentials_path(kKeyFileName)});
   }
   return arguments;
+}
+
+std::string normalize_location(const std::string& location) {
+  if (is_store_url(location)) return location;
+  return (fs::current_path() / location).lexically_normal();
 }
 
 }  // namespace
@@ -206,18 +209,17 @@ Status ClusterLayout::apply_options(const LocalClusterOptions& options) {
   if (const uint32_t count = options.etcd_member_count.value_or(1); count != 1 && count != 3) {
     return make_error(ErrorCode::kInvalidArgument, "--etcd-members {} is not 1 or 3", count);
   }
-  if (const auto& location = options.object_store_location; location && is_url(*location)) {
-    RETURN_IF_ERROR(check_url_has_no_secret(*location));
-  }
   if (nodes.empty()) {
+    if (const auto& location = options.object_store_location) {
+      RETURN_IF_ERROR(check_store_location(*location));
+    }
     object_store_location = options.object_store_location.value_or("objects");
-    if (options.object_store_location && !is_url(object_store_location)) {
+    if (options.object_store_location && !is_store_url(object_store_location)) {
       object_store_location = fs::current_path() / object_store_location;
     }
   } else if (const auto& location = options.object_store_location;
              location &&
-             (is_url(*location) ? *location : (fs::current_path() / *location).string()) !=
-                 get_object_store_location()) {
+             normalize_location(*location) != normalize_location(get_object_store_location())) {
     return make_error(ErrorCode::kInvalidArgument, "the cluster's object store is {}, not {}",
                       get_object_store_location(), *location);
   }
@@ -252,7 +254,7 @@ std::vector<std::string> ClusterLayout::list_addresses(std::string_view role) co
 }
 
 std::string ClusterLayout::get_object_store_location() const {
-  if (is_url(object_store_location)) return object_store_location;
+  if (is_store_url(object_store_location)) return object_store_location;
   return fs::path(directory) / object_store_location;
 }
 

@@ -17,7 +17,7 @@
 #include "node/heap_prefaulter.h"
 #include "node/termination.h"
 #include "node/worker_thread.h"
-#include "object_store/s3_store.h"
+#include "object_store/store_location.h"
 #include "storage/version/spill_file.h"
 
 namespace pagestore {
@@ -218,8 +218,7 @@ Status check_node_options(const NodeOptions& options) {
     const bool has_scheme = endpoint.find("://") != std::string::npos;
     RETURN_IF_ERROR(check_http_url(has_scheme ? endpoint : "https://" + endpoint));
   }
-  const std::string& location = options.object_store_location;
-  return location.find("://") == std::string::npos ? Status() : check_s3_url(location);
+  return check_store_location(options.object_store_location);
 }
 
 Status run_node(NodeOptions options) {

@@ -6,6 +6,7 @@
 
 #include "object_store/directory_store.h"
 #include "object_store/s3_store.h"
+#include "object_store/store_location.h"
 
 namespace pagestore {
 
@@ -30,10 +31,8 @@ bool is_store_full(const Error& error) {
 
 Result<std::unique_ptr<ObjectStore>> open_object_store(Runtime& runtime,
                                                        const std::string& location) {
-  if (location.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "the object store location is empty");
-  }
-  if (location.find("://") == std::string::npos) return open_directory_store(runtime, location);
+  RETURN_IF_ERROR(check_store_location(location));
+  if (!is_store_url(location)) return open_directory_store(runtime, location);
   const AwsSigning signing{.access_key_id = get_environment_variable("AWS_ACCESS_KEY_ID"),
                            .secret_access_key = get_environment_variable("AWS_SECRET_ACCESS_KEY"),
                            .region = get_environment_variable("AWS_REGION", "us-east-1"),

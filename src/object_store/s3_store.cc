@@ -39,6 +39,7 @@ constexpr char kReceiptSeparator = '~';
 constexpr const char* kListingReceiptInfix = "--";
 // An older receipt is from an interrupted listing. If that is still running, it repeats its page.
 constexpr absl::Duration kMaxListingReceiptAge = absl::Seconds(30);
+constexpr const char* kCopySourceHeader = "x-amz-copy-source: ";
 // Of a read or a listing whose negative result may have come from a foreign server.
 constexpr int kConfirmationAttemptCount = 4;
 
@@ -51,6 +52,7 @@ enum HttpStatus : int {
   kRangeNotSatisfiable = 416,
   kTooManyRequests = 429,
   kInternalServerError = 500,
+  kInsufficientStorage = 507,
 };
 
 std::string make_receipt_name(std::string_view name, uint64_t random_id) {
@@ -82,6 +84,13 @@ bool may_report_unreadable_object(const Result<HttpResponse>& response) {
          to_text(response->body).find("<Code>SlowDownRead</Code>") != std::string_view::npos;
 }
 
+// CopyObject sends status 200 before it copies, and reports a later error in the body.
+bool is_error_response(const HttpRequest& request, const HttpResponse& response) {
+  if (response.status_code >= kMultipleChoices) return response.status_code != kRangeNotSatisfiable;
+  return request.headers.front().starts_with(kCopySourceHeader) &&
+         to_text(response.body).find("<CopyObjectResult") == std::string_view::npos;
+}
+
 // Encodes each component and keeps the slashes.
 std::string encode_path(std::string_view path) {
   const size_t slash_index = path.find('/');
@@ -106,10 +115,11 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
     code = ErrorCode::kNotFound;
   } else if (status == kTooManyRequests || is_throttling_code(s3_code)) {
     code = ErrorCode::kOverloaded;
-  } else if (status >= kInternalServerError || status == kRequestTimeout || status == kConflict ||
-             s3_code == "RequestTimeout" || s3_code == "IncompleteBody" ||
-             s3_code == "TemporaryRedirect" || s3_code == "BadDigest" ||
-             s3_code == "XAmzContentChecksumMismatch" || s3_code == "RequestTimeTooSkewed") {
+  } else if (status < kMultipleChoices || status >= kInternalServerError ||
+             status == kRequestTimeout || status == kConflict || s3_code == "RequestTimeout" ||
+             s3_code == "IncompleteBody" || s3_code == "TemporaryRedirect" ||
+             s3_code == "BadDigest" || s3_code == "XAmzContentChecksumMismatch" ||
+             s3_code == "RequestTimeTooSkewed") {
     code = ErrorCode::kUnavailable;
   }
   return make_error(code, "{} {}: status_code={} {}: {}", request.method, request.url, status,
@@ -118,6 +128,11 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
 
 // One ListObjectsV2 response.
 struct ListingPage {
+  // The server has cut it before its first object, as it does after many delete markers.
+  [[nodiscard]] bool needs_token() const {
+    return !continuation_token.empty() && std::ranges::all_of(objects, has_invalid_name);
+  }
+
   std::vector<ObjectInfo> objects;                  // In the server's order, with the receipts.
   std::map<std::string, absl::Time> receipt_times;  // Of listings, on the server's clock.
   std::string continuation_token;                   // Empty in the last page.
@@ -302,17 +317,24 @@ class S3Store final : public ObjectStore {
     co_return parse_listing(response->body, key_prefix_);
   }
 
+  // Follows the continuation tokens, and returns all pages as one, sorted by name.
+  Task<Result<ListingPage>> list_all_pages(std::string prefix, std::string start_name) {
+    ListingPage listing;
+    do {
+      const std::string& token = listing.continuation_token;
+      CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_page(prefix, token, start_name));
+      std::ranges::move(page.objects, std::back_inserter(listing.objects));
+      listing.receipt_times.merge(page.receipt_times);
+      listing.continuation_token = std::move(page.continuation_token);
+    } while (!listing.continuation_token.empty());
+    std::ranges::sort(listing.objects, {}, &ObjectInfo::name);
+    co_return listing;
+  }
+
   // Unlike list, accepts any prefix, and includes receipts.
   Task<Result<std::vector<ObjectInfo>>> list_keys(std::string prefix) {
-    std::vector<ObjectInfo> objects;
-    std::string token;
-    do {
-      CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_page(prefix, token, ""));
-      std::ranges::move(page.objects, std::back_inserter(objects));
-      token = std::move(page.continuation_token);
-    } while (!token.empty());
-    std::ranges::sort(objects, {}, &ObjectInfo::name);
-    co_return objects;
+    CO_ASSIGN_OR_RETURN(ListingPage listing, co_await list_all_pages(std::move(prefix), ""));
+    co_return std::move(listing.objects);
   }
 
   Task<Status> remove_key(std::string name) {
@@ -328,19 +350,14 @@ class S3Store final : public ObjectStore {
   [[nodiscard]] HttpRequest make_receipt_request(const std::string& receipt_name) const {
     return {.method = "PUT",
             .url = make_object_url(receipt_name),
-            .headers = {"x-amz-copy-source: " + identity_url_.substr(bucket_url_.rfind('/')),
+            .headers = {kCopySourceHeader + identity_url_.substr(bucket_url_.rfind('/')),
                         "Content-Type: application/octet-stream"},
             .timeout = kSmallRequestTimeout};
   }
 
   // Creates an empty object, which needs no receipt.
   Task<Status> copy_identity(std::string name) {
-    const HttpRequest request = make_receipt_request(name);
-    Result<HttpResponse> copy = co_await send_with_retries(request);
-    // CopyObject can report an error with status 200.
-    if (copy && to_text(copy->body).find("<Error") != std::string_view::npos) {
-      copy = make_response_error(request, *copy);
-    }
+    const Result<HttpResponse> copy = co_await send_with_retries(make_receipt_request(name));
     if (!copy) co_return Failure(Error{ErrorCode::kUnavailable, copy.error().message});
     co_return {};
   }
@@ -356,27 +373,25 @@ class S3Store final : public ObjectStore {
                          name, identity_url_);
   }
 
-  // Returns a page that has listed a new receipt, unless the store is full or read-only.
-  Task<Result<ListingPage>> list_confirmed_page(std::string prefix, std::string start_name) {
-    const std::string base_name = (start_name.empty() ? prefix : start_name) + kListingReceiptInfix;
-    const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
-    Retrier retrier(runtime_, {20ms, 1s, deadline});
-    Failure failure =
-        make_error(ErrorCode::kUnavailable, "prefix={} is not listed by a server that has {}",
-                   prefix, identity_url_);
+  // Stores a receipt whose name starts with receipt_prefix, and returns a result of list_once that
+  // has that receipt or that needs_token. Fails if the store accepts no receipt.
+  Task<Result<ListingPage>> list_with_receipt(
+      std::string receipt_prefix, std::function<Task<Result<ListingPage>>()> list_once) {
+    Retrier retrier(runtime_, {20ms, 1s, runtime_.get_time() + options_.retry_duration});
     do {
-      const std::string receipt_name = make_receipt_name(base_name, runtime_.get_random());
-      const Result<HttpResponse> copy = co_await send_receipt_attempt(receipt_name);
-      if (!copy) failure = Failure(Error{ErrorCode::kUnavailable, copy.error().message});
-      if (!copy || copy->status_code == kNotFound) continue;
-      Result<ListingPage> page = co_await list_page(prefix, "", start_name);
-      if (copy->status_code >= kMultipleChoices) {
-        CO_RETURN_IF_ERROR(page);
-        CO_ASSIGN_OR_RETURN(const ListingPage other, co_await list_page(prefix, "", start_name));
-        co_return other.objects.size() >= page->objects.size() ? other : *page;
+      const std::string receipt_name =
+          make_receipt_name(receipt_prefix + kListingReceiptInfix, runtime_.get_random());
+      const Result<HttpResponse> copy =
+          co_await send_with_retries(make_receipt_request(receipt_name));
+      if (!copy && copy.error().code == ErrorCode::kNotFound) continue;  // A foreign server.
+      if (!copy) {
+        co_return make_error(ErrorCode::kUnavailable, "cannot confirm a listing: {}",
+                             copy.error().message);
       }
+      Result<ListingPage> page = co_await list_once();
       std::ignore = co_await remove_key(receipt_name);
       CO_RETURN_IF_ERROR(page);
+      if (page->needs_token()) co_return page;
       if (!has_object(page->objects, receipt_name)) continue;
       const absl::Time min_time = page->receipt_times[receipt_name] - kMaxListingReceiptAge;
       for (const auto& [name, time] : page->receipt_times) {
@@ -384,29 +399,29 @@ class S3Store final : public ObjectStore {
       }
       co_return page;
     } while (co_await retrier.wait_for_next_attempt());
-    co_return failure;
+    co_return make_error(ErrorCode::kUnavailable, "prefix={} is not listed by a server that has {}",
+                         receipt_prefix, identity_url_);
   }
 
-  Task<Result<HttpResponse>> send_receipt_attempt(std::string receipt_name) {
-    HttpRequest request = make_receipt_request(receipt_name);
-    add_credentials(request);
-    const Semaphore::Permit permit = co_await request_permits_.acquire();
-    co_return co_await send_attempt(std::move(request));
-  }
-
-  // Like list_keys, but confirms each page. It uses no continuation token, with which a server can
-  // answer from a cache that lacks the page's receipt.
+  // Like list_keys, but confirms each page. It avoids continuation tokens, with which a server can
+  // answer from a cache that lacks the page's receipt. Where only a token can continue, one receipt
+  // after the last name confirms the remaining pages.
   Task<Result<std::vector<ObjectInfo>>> list_confirmed_keys(std::string prefix) {
     if (identity_url_.empty()) co_return co_await list_keys(std::move(prefix));
     std::vector<ObjectInfo> objects;
     for (bool is_truncated = true; is_truncated;) {
       const std::string start_name = objects.empty() ? "" : objects.back().name;
-      CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_confirmed_page(prefix, start_name));
-      is_truncated = !page.continuation_token.empty();
-      // Only the token can continue a page that the server has cut before its first object.
-      if (is_truncated && std::ranges::all_of(page.objects, has_invalid_name)) {
-        co_return co_await list_keys(std::move(prefix));
+      const auto list_next_page = [&] { return list_page(prefix, "", start_name); };
+      const auto list_remaining_pages = [&] { return list_all_pages(prefix, start_name); };
+      const std::string& receipt_prefix = start_name.empty() ? prefix : start_name;
+      CO_ASSIGN_OR_RETURN(ListingPage page,
+                          co_await list_with_receipt(receipt_prefix, list_next_page));
+      if (page.needs_token()) {
+        // start_name is the greater one only if it is a receipt.
+        const std::string end_name = std::max(prefix + kReceiptSeparator, start_name);
+        CO_ASSIGN_OR_RETURN(page, co_await list_with_receipt(end_name, list_remaining_pages));
       }
+      is_truncated = !page.continuation_token.empty();
       std::ranges::move(page.objects, std::back_inserter(objects));
     }
     std::ranges::sort(objects, {}, &ObjectInfo::name);
@@ -515,8 +530,8 @@ class S3Store final : public ObjectStore {
           !std::exchange(has_probed, true)) {
         CO_RETURN_IF_ERROR(co_await check_readable(request.url, *read_range));
       }
-      if (response && response->status_code >= kMultipleChoices &&
-          response->status_code != kRangeNotSatisfiable) {
+      const bool is_full = response && response->status_code == kInsufficientStorage;
+      if (response && is_error_response(request, *response)) {
         response = make_response_error(request, *response);
       }
       if (response) {
@@ -526,7 +541,7 @@ class S3Store final : public ObjectStore {
         pacer.record_throttling(send_time);
         response.error().code = ErrorCode::kUnavailable;
       }
-      if (response || !co_await retrier.wait_for_retry(response.error().code)) break;
+      if (response || is_full || !co_await retrier.wait_for_retry(response.error().code)) break;
     }
     // For a member of a cluster, a refused key, certificate or bucket is an outage.
     if (!response && response.error().code == ErrorCode::kInvalidArgument &&
@@ -569,6 +584,13 @@ Result<S3Url> parse_s3_url(const std::string& location) {
       !validate_object_name(url.substr(bucket_index, bucket_end_index - bucket_index))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an object store URL must be http(s)://HOST[:PORT]/BUCKET[/PREFIX]: url={}",
+                      location);
+  }
+  // A server or libcurl drops these components, after which no listed key has the prefix.
+  for (const std::string_view component : {"//", "/./", "/../"}) {
+    if (url.find(component, bucket_end_index) == std::string::npos) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the PREFIX after the BUCKET must not contain {:?}: url={}", component,
                       location);
   }
   RETURN_IF_ERROR(check_http_url(url.substr(0, bucket_index)));

@@ -18,7 +18,7 @@ COMMAND_LINE_ONLY = {
     "ca-file",
     "token-file",
 }
-REQUIRED_KEYS = 'name = "n1"\ndata-directory = "d"\netcd = ["127.0.0.1:1"]\nobject-store = "o"\n'
+REQUIRED_KEYS = 'name = "n1"\ndata-directory = "d"\netcd = ["127.0.0.1:1"]\nobject-store = "./o"\n'
 
 
 def run_program(*arguments):

@@ -14,6 +14,10 @@ INVALID_SETTINGS = {
     "zone": {"zone": '"eu west"'},
     "object_store_without_bucket": {"object-store": '"http://127.0.0.1:13598"'},
     "object_store_scheme": {"object-store": '"s3://pagestore"'},
+    "object_store_without_scheme": {"object-store": '"127.0.0.1:13598/pages"'},
+    "object_store_with_one_slash": {"object-store": '"http:/127.0.0.1:13598/pages"'},
+    "object_store_variable": {"object-store": '"${BUCKET_URL}"'},
+    "object_store_empty_component": {"object-store": '"http://127.0.0.1:13598/pages//a"'},
 }
 
 

@@ -53,7 +53,12 @@ def test_up_starts_only_missing_and_added_nodes(cluster):
     cluster.start("--shard-servers=4")
     after = get_pids(cluster)
     assert {name for name in after if after[name] != before.get(name)} == {"log-2", "shard-4"}
-    for option in ("--shard-servers=2", "--workers=3", "--etcd-members=3", "--object-store=other"):
+    for option in (
+        "--shard-servers=2",
+        "--workers=3",
+        "--etcd-members=3",
+        "--object-store=./other",
+    ):
         assert cluster.run("cluster", "up", option, check=False).returncode == 1
     assert get_pids(cluster) == after
 
