@@ -1,4 +1,4 @@
-# `shard split` reports a conflict for its own split after `metadata recover`
+# `shard split` reported a conflict for its own split after `metadata recover`
 
 Found by an independent test of the operator's tools, by a model. A run with concurrent operators and recoveries hit it.
 
@@ -12,9 +12,12 @@ etcd is lost and recovered while `shard split` is retrying. The split commits, b
 The command finds its split by `request_token`, which only the database's record has. `place_shards` rebuilds a staged split from the
 log's map with the token 0, so the retry counts as a second split. The log's `StageSplit` has the parent and the cut.
 
-## Why it is open
+## Fix
 
-These options were weighed, and none was built. No data is affected, and `database show` has the outcome.
+The command and the API read the map before the request, and again after a conflict. They succeed if the shard was active at first, and is now split
+at the requested cut, or at any cut if none was requested. A later command for the sealed shard still fails.
+
+That costs one more request for each split. Two concurrent commands for the same split now both report it.
 
 | Option | Why not |
 |---|---|

@@ -52,6 +52,36 @@ Task<Result<bool>> has_live_writer(AdminSession session, Database& database) {
   co_return writer.is_connected || last.commit_position.lsn != first.commit_position.lsn;
 }
 
+// Returns the committed split of the requested shard, if it is at the requested cut.
+std::optional<SplitShardRequest::Response> find_split(const DatabaseRoute& route,
+                                                      const SplitShardRequest& request) {
+  const ShardInfo* left = route.map.find_left_child(request.shard_id);
+  if (left == nullptr || left->state == ShardState::kStaged || route.map.is_merged(*left)) {
+    return std::nullopt;
+  }
+  const ShardInfo* right = route.map.find_shard(get_right_child_id(left->id));
+  if (right == nullptr || right->parent_id != request.shard_id ||
+      request.cut_hash.value_or(right->range.first) != right->range.first) {
+    return std::nullopt;
+  }
+  return {{left->start_lsn, left->id, right->id, route}};
+}
+
+// A recovery of the metadata loses the token by which the controller recognizes a repeated request.
+// So after a conflict the map decides whether the split has happened during this call.
+Task<Result<SplitShardRequest::Response>> request_split(Client& client, SplitShardRequest request) {
+  GetRouteRequest route_request{request.name, request.database_id};
+  CO_ASSIGN_OR_RETURN(const auto first_route, co_await client.call_controller(route_request));
+  request.database_id = route_request.database_id = first_route.database_id;
+  const ShardInfo* parent = first_route.map.find_shard(request.shard_id);
+  const bool was_active = parent != nullptr && parent->state == ShardState::kActive;
+  auto split = co_await client.split_shard(request);
+  if (split || split.error().code != ErrorCode::kConflict || !was_active) co_return split;
+  CO_ASSIGN_OR_RETURN(const auto route, co_await client.call_controller(route_request));
+  if (auto committed_split = find_split(route, request)) co_return std::move(*committed_split);
+  co_return split;
+}
+
 }  // namespace
 
 Json describe_database_summary(const DatabaseSummary& summary) {
@@ -177,7 +207,7 @@ Task<Result<Json>> lease_lsn(AdminSession session, LeaseLsnRequest request) {
 }
 
 Task<Result<Json>> split_shard(AdminSession session, SplitShardRequest request) {
-  CO_ASSIGN_OR_RETURN(const auto split, co_await session.client.split_shard(request));
+  CO_ASSIGN_OR_RETURN(const auto split, co_await request_split(session.client, request));
   Json children = Json::array();
   for (const ShardId child_id : {split.left_id, split.right_id}) {
     children.push_back(describe_shard(split.route, *split.route.map.find_shard(child_id)));

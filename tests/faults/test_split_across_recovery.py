@@ -4,13 +4,9 @@ import pytest
 
 from tests.faults.recovering import SMALL_CLUSTER, create_loaded_database
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 
 
-@pytest.mark.parametrize(
-    "loses_etcd",
-    [False, pytest.param(True, marks=open_bug("bug-recovery-loses-split-token", is_race=True))],
-)
+@pytest.mark.parametrize("loses_etcd", [False, True])
 def test_split_command_reports_its_committed_split(start_cluster, loses_etcd):
     cluster = start_cluster(*SMALL_CLUSTER, "--controller-options=suspicion-timeout=30")
     create_loaded_database(cluster, "db")
@@ -32,4 +28,8 @@ def test_split_command_reports_its_committed_split(start_cluster, loses_etcd):
     errors = process.communicate(timeout=120)[1]
     states = [shard["state"] for shard in cluster.show_database("db")["shards"]]
     assert states == ["sealed", "active", "active"]
-    check_promise(process.returncode == 0, errors)
+    assert process.returncode == 0, errors
+    repetition = cluster.run(
+        "shard", "split", "db", "--shard=1", "--cut-hash=80000000", check=False
+    )
+    assert b"only an active shard can split" in repetition.stderr
