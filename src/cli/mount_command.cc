@@ -105,8 +105,11 @@ class MountCommand : public DatabaseCommand {
     } else {
       CO_ASSIGN_OR_RETURN(point, co_await target_.resolve_point(context, database));
     }
-    SnapshotReader reader(context, database, point.lsn, SnapshotReader::Lease::kOwn, durations_,
-                          make_lease_holder(directory));
+    // A mount that is refused must not retain the history for the whole duration.
+    const SnapshotDurations initial_durations{std::min(durations_.lease, SnapshotDurations().lease),
+                                              durations_.read_timeout};
+    SnapshotReader reader(context, database, point.lsn, SnapshotReader::Lease::kOwn,
+                          initial_durations, make_lease_holder(directory));
     CO_ASSIGN_OR_RETURN(const RestoreContent content, co_await read_restore_content(reader));
     if (!description) {
       description = {.database = get_identity(database, content),
@@ -121,6 +124,7 @@ class MountCommand : public DatabaseCommand {
                            overlay_path_, get_database_name());
     }
     if (description->database_name.empty()) description->database_name = get_database_name();
+    reader.set_lease_duration(durations_.lease);
     // Only a controller knows whether the lease of an earlier mount still exists.
     if (const Status status = co_await reader.request_lease(); !status) {
       co_return make_error(status.error().code,

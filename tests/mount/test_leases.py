@@ -1,5 +1,6 @@
 """A mount has its own lease, which exists before the mount is usable."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -102,3 +103,19 @@ def test_mount_is_refused_without_controller(source, mount, cluster):
     with pytest.raises(RuntimeError, match="exit status 1"):
         mount.start()
     assert list(mount.mount_point.glob("*")) == []
+
+
+def test_only_a_successful_mount_leaves_a_long_lease(source, mount):
+    def has_long_lease():
+        leases = source.database.run_json_command("database", "retention")["leases"]
+        return any(lease["expiry_unix_time_ms"] > 1000 * (time.time() + 3600) for lease in leases)
+
+    mount.overlay_directory.mkdir()
+    foreign_path = mount.overlay_directory / "foreign"
+    foreign_path.touch()
+    with pytest.raises(RuntimeError, match="not empty"):
+        mount.start()
+    assert not has_long_lease()
+    foreign_path.unlink()
+    mount.start()
+    assert has_long_lease()
