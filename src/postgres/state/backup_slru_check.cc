@@ -72,6 +72,18 @@ Status check_page_of_next_id(const BackupSlrus& backup, const Slru& slru, uint32
   return check_page(backup, slru, slru.get_page_number(next_id));
 }
 
+// Unlike IDs, the member offsets in use can span more than 2^31, so their order needs both ends.
+Status check_page_of_next_member(const BackupSlrus& backup, uint32_t offset, uint32_t oldest_offset,
+                                 uint32_t end_offset) {
+  const BlockNumber page_number = kMemberSlru.get_page_number(offset);
+  const bool is_segment_in_use =
+      offset - oldest_offset <= end_offset - oldest_offset ||
+      page_number / kSlruPagesPerSegment ==
+          kMemberSlru.get_page_number(oldest_offset) / kSlruPagesPerSegment;
+  if (offset % kMemberSlru.ids_per_page == 0 || !is_segment_in_use) return {};
+  return check_page(backup, kMemberSlru, page_number);
+}
+
 Status check_coverages(const BackupSlrus& backup, const Checkpoint& checkpoint,
                        const Checkpoint& later_checkpoint, uint32_t oldest_member_offset,
                        bool tracks_commit_timestamps) {
@@ -90,8 +102,8 @@ Status check_coverages(const BackupSlrus& backup, const Checkpoint& checkpoint,
   RETURN_IF_ERROR(check_page_of_next_id(backup, kTransactionSlru, next_id, oldest_id));
   RETURN_IF_ERROR(check_page_of_next_id(backup, kOffsetSlru, checkpoint.next_multixact_id,
                                         later_checkpoint.oldest_multixact.id));
-  RETURN_IF_ERROR(check_page_of_next_id(backup, kMemberSlru, checkpoint.next_member_offset,
-                                        oldest_member_offset));
+  RETURN_IF_ERROR(check_page_of_next_member(backup, checkpoint.next_member_offset,
+                                        oldest_member_offset, later_checkpoint.next_member_offset));
   if (!tracks_commit_timestamps || checkpoint.oldest_commit_timestamp_id == 0) return {};
   // Most truncations of this SLRU advance only its own oldest ID.
   if (const uint32_t timestamp_id = later_checkpoint.oldest_commit_timestamp_id;
