@@ -17,7 +17,7 @@ without its data. That upload needs space.
 If the upload fails because the disk or quota is full, `persist_deletion` removes the database's backups instead. It first requires that
 the log has no quorum left, that the store belongs to this history of etcd, and that the term is held. That is the state in which
 every deletion ends. A reserved object was rejected: the servers that are retrying their uploads would take its space first.
-`is_store_full` matches the error's message, because all failures of a store have the code `kUnavailable`.
+`is_store_full` reads the error's reason, because all failures of a store have the code `kUnavailable`.
 
 ## Tests and cost
 

@@ -127,7 +127,7 @@ class MountCommand : public DatabaseCommand {
     reader.set_lease_duration(durations_.lease);
     // Only a controller knows whether the lease of an earlier mount still exists.
     if (const Status status = co_await reader.request_lease(); !status) {
-      co_return make_error(status.error().code,
+      co_return wrap_error(status.error(),
                            "cannot mount without a lease of lsn={}: {}; --local-only mounts the "
                            "pages that the overlay has",
                            point.lsn, status.error().message);

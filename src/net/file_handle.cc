@@ -10,15 +10,17 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/error_reason.h"
 #include "net/space_reclaimer.h"
 #include "net/thread_pool.h"
 
 namespace pagestore {
 
 Failure make_io_error(std::string_view operation, const std::string& path, int error_number) {
+  const bool is_full = error_number == ENOSPC || error_number == EDQUOT;
   return make_error(error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError,
-                    "{} failed: {}: path={}", operation,
-                    std::generic_category().message(error_number), path);
+                    is_full ? ErrorReason::kNoSpace : ErrorReason::kNone, "{} failed: {}: path={}",
+                    operation, std::generic_category().message(error_number), path);
 }
 
 IoBuffer::IoBuffer(size_t byte_count, bool is_aligned)

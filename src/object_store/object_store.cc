@@ -1,9 +1,8 @@
 #include "object_store/object_store.h"
 
-#include <algorithm>
 #include <cstdlib>
-#include <system_error>
 
+#include "base/error_reason.h"
 #include "object_store/directory_store.h"
 #include "object_store/s3_store.h"
 #include "object_store/store_location.h"
@@ -19,15 +18,7 @@ std::string get_environment_variable(const char* name, const char* default_value
 
 }  // namespace
 
-// The code is kUnavailable, as in any outage, so only the message has the cause.
-bool is_store_full(const Error& error) {
-  const std::array<std::string, 4> causes{std::generic_category().message(ENOSPC),
-                                          std::generic_category().message(EDQUOT),
-                                          "status_code=507", "QuotaExceeded"};
-  return std::ranges::any_of(causes, [&](const std::string& cause) {
-    return error.message.find(cause) != std::string::npos;
-  });
-}
+bool is_store_full(const Error& error) { return error.reason == ErrorReason::kNoSpace; }
 
 Result<std::unique_ptr<ObjectStore>> open_object_store(Runtime& runtime,
                                                        const std::string& location) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <pugixml.hpp>
 
+#include "base/error_reason.h"
 #include "base/metrics.h"
 #include "object_store/request_pacer.h"
 #include "object_store/verified_connection_pool.h"
@@ -122,8 +123,15 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
              s3_code == "RequestTimeTooSkewed") {
     code = ErrorCode::kUnavailable;
   }
-  return make_error(code, "{} {}: status_code={} {}: {}", request.method, request.url, status,
-                    s3_code, document.child("Error").child_value("Message"));
+  ErrorReason reason = ErrorReason::kS3Refusal;
+  if (status == kInsufficientStorage || s3_code.ends_with("QuotaExceeded")) {
+    code = ErrorCode::kUnavailable;
+    reason = ErrorReason::kNoSpace;
+  } else if (code == ErrorCode::kNotFound || s3_code == "NoSuchBucket") {
+    reason = ErrorReason::kNone;
+  }
+  return make_error(code, reason, "{} {}: status_code={} {}: {}", request.method, request.url,
+                    status, s3_code, document.child("Error").child_value("Message"));
 }
 
 // One ListObjectsV2 response.
@@ -358,7 +366,8 @@ class S3Store final : public ObjectStore {
   // Creates an empty object, which needs no receipt.
   Task<Status> copy_identity(std::string name) {
     const Result<HttpResponse> copy = co_await send_with_retries(make_receipt_request(name));
-    if (!copy) co_return Failure(Error{ErrorCode::kUnavailable, copy.error().message});
+    if (!copy)
+      co_return Failure(Error{ErrorCode::kUnavailable, copy.error().message, copy.error().reason});
     co_return {};
   }
 
@@ -385,8 +394,8 @@ class S3Store final : public ObjectStore {
           co_await send_with_retries(make_receipt_request(receipt_name));
       if (!copy && copy.error().code == ErrorCode::kNotFound) continue;  // A foreign server.
       if (!copy) {
-        co_return make_error(ErrorCode::kUnavailable, "cannot confirm a listing: {}",
-                             copy.error().message);
+        co_return make_error(ErrorCode::kUnavailable, copy.error().reason,
+                             "cannot confirm a listing: {}", copy.error().message);
       }
       Result<ListingPage> page = co_await list_once();
       std::ignore = co_await remove_key(receipt_name);
@@ -530,7 +539,6 @@ class S3Store final : public ObjectStore {
           !std::exchange(has_probed, true)) {
         CO_RETURN_IF_ERROR(co_await check_readable(request.url, *read_range));
       }
-      const bool is_full = response && response->status_code == kInsufficientStorage;
       if (response && is_error_response(request, *response)) {
         response = make_response_error(request, *response);
       }
@@ -541,7 +549,9 @@ class S3Store final : public ObjectStore {
         pacer.record_throttling(send_time);
         response.error().code = ErrorCode::kUnavailable;
       }
-      if (response || is_full || !co_await retrier.wait_for_retry(response.error().code)) break;
+      if (response || is_store_full(response.error()) ||
+          !co_await retrier.wait_for_retry(response.error().code))
+        break;
     }
     // For a member of a cluster, a refused key, certificate or bucket is an outage.
     if (!response && response.error().code == ErrorCode::kInvalidArgument &&
@@ -599,11 +609,7 @@ Result<S3Url> parse_s3_url(const std::string& location) {
 
 }  // namespace
 
-bool is_s3_refusal(const Error& error) {
-  return error.code != ErrorCode::kNotFound &&
-         error.message.find(": status_code=") != std::string::npos &&
-         error.message.find(" NoSuchBucket: ") == std::string::npos;
-}
+bool is_s3_refusal(const Error& error) { return error.reason == ErrorReason::kS3Refusal; }
 
 Status check_s3_url(const std::string& url) {
   RETURN_IF_ERROR(parse_s3_url(url));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error_reason.h"
+
 namespace pagestore {
 
 namespace {
@@ -140,7 +142,8 @@ Status SimulatedDisk::check_capacity(const std::string& path, const SimulatedIno
   if (end_offset <= size || get_used_bytes() + end_offset - size <= faults_.capacity_bytes) {
     return {};
   }
-  return make_error(ErrorCode::kIoError, "No space left on device: path={}", path);
+  return make_error(ErrorCode::kIoError, ErrorReason::kNoSpace, "No space left on device: path={}",
+                    path);
 }
 
 Status SimulatedDisk::check_directory(const std::string& directory) const {

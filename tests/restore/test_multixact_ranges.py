@@ -43,7 +43,9 @@ def test_truncation_at_wraparound_equals_that_after_stock_recovery(
     for index, lsn in enumerate(lsns):
         recovered = PostgresServer(scratch_directory / f"recovered_{index}")
         recording = database.recording
-        postgres.recover_to_lsn(recording.backup_directory, recording.wal_directory, lsn, recovered.data_directory)
+        postgres.recover_to_lsn(
+            recording.backup_directory, recording.wal_directory, lsn, recovered.data_directory
+        )
         restored = restore_to_lsn(database, lsn, scratch_directory / f"restored_{index}")
         with recovered, restored:
             recovered.start()

@@ -103,7 +103,8 @@ Status check_coverages(const BackupSlrus& backup, const Checkpoint& checkpoint,
   RETURN_IF_ERROR(check_page_of_next_id(backup, kOffsetSlru, checkpoint.next_multixact_id,
                                         later_checkpoint.oldest_multixact.id));
   RETURN_IF_ERROR(check_page_of_next_member(backup, checkpoint.next_member_offset,
-                                        oldest_member_offset, later_checkpoint.next_member_offset));
+                                            oldest_member_offset,
+                                            later_checkpoint.next_member_offset));
   if (!tracks_commit_timestamps || checkpoint.oldest_commit_timestamp_id == 0) return {};
   // Most truncations of this SLRU advance only its own oldest ID.
   if (const uint32_t timestamp_id = later_checkpoint.oldest_commit_timestamp_id;
