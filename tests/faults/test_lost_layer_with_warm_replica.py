@@ -15,6 +15,9 @@ from tests.support.stored_objects import list_objects
 from tests.support.wal_generator import WalGenerator, make_key
 
 RETRY_SECONDS = 10
+# The secondary attaches, and the primary's repair fails. The restart can also start a migration,
+# whose second replica is temporary. Reads for this long replace it by a warm replica.
+STABLE_SECONDS = 5
 OPEN_BUG = open_bug("bug-secondary-masks-missing-layer")
 
 
@@ -57,14 +60,17 @@ def test_library_reports_corruption(start_cluster, create_client, damage, librar
             path.write_bytes(bytes(path.stat().st_size))
     cluster.start()
 
-    def read_and_count_replicas():
-        with contextlib.suppress(PagestoreError):
-            database.get_pages([make_key(block) for block in range(100)], wal.end_lsn)
-        return len(cluster.show_database("db")["shards"][0]["replicas"])
+    def has_stable_replica_count():
+        times = []
+        while not times or times[-1] - times[0] < STABLE_SECONDS:
+            with contextlib.suppress(PagestoreError):
+                database.get_pages([make_key(block) for block in range(100)], wal.end_lsn)
+            if len(cluster.show_database("db")["shards"][0]["replicas"]) != replica_count:
+                return False
+            times.append(time.monotonic())
+        return True
 
-    wait_until(lambda: read_and_count_replicas() == replica_count, f"{replica_count=} is reached")
-    time.sleep(3)  # The secondary attaches, and the primary's repair fails.
-    assert read_and_count_replicas() == replica_count
+    wait_until(has_stable_replica_count, f"{replica_count=} lasts for {STABLE_SECONDS} s")
 
     start_time = time.monotonic()
     with pytest.raises(PagestoreError) as failure:
