@@ -69,6 +69,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {description: "Their reads fail. The status page lists them."}
+      - alert: PagestoreVerificationLagging
+        expr: pagestore_storage_verification_lag_bytes > 8e9
+        for: 20m
+        labels: {severity: warning}
+        annotations: {description: "Retention waits for it. See maintenance_failed in the log, or split the busy shard."}
       - alert: PagestoreCorruptionFound
         expr: increase(pagestore_integrity_findings_total[1h]) > 0
         labels: {severity: warning}

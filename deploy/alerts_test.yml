@@ -134,6 +134,16 @@ tests:
             exp_annotations: {description: "Their reads fail. The status page lists them."}
   - interval: 1m
     input_series:
+      - {series: 'pagestore_storage_verification_lag_bytes', values: 1e8+0x59 9e9+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreVerificationLagging}
+      - eval_time: 90m
+        alertname: PagestoreVerificationLagging
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "Retention waits for it. See maintenance_failed in the log, or split the busy shard."}
+  - interval: 1m
+    input_series:
       - {series: 'pagestore_integrity_findings_total', values: 0+0x59 1+1x60}
     alert_rule_test:
       - {eval_time: 55m, alertname: PagestoreCorruptionFound}

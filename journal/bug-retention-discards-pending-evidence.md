@@ -17,3 +17,5 @@ A version in a damaged layer is skipped, so that it does not stop retention.
 
 `test_retention_does_not_discard_evidence_against_a_copied_version`. With a window shorter than the verifier's backlog, these checks are
 not rate-limited. That was not measured.
+
+Since the [verified LSN](verification-cursor.md) replaced the queue, retention also waits for the versions in a damaged layer.

@@ -26,4 +26,14 @@ because only nodes may send that request. Reporting at each load of a manifest w
 
 A report visits the worker's open shards. It adds nothing to 1,024 unrepaired findings, because each poll would then evict and log them again.
 
-`tests/faults/test_scrub_report_with_many_findings.py` shows that limit, and is expected to fail.
+## Second fix
+
+That limit omitted every entry beyond 1,024. The cause was that one bounded list held both recent events and durable state.
+The command now asks each shard worker for the quarantines of its primaries' manifests, and adds them to the recent findings. The worker's
+preview of findings and its callback are deleted.
+
+A page of the listing ends between two shards, after at least 1,024 entries. An offset into a shard's entries would skip or repeat some when
+the quarantine changes between two pages, and a shard has at most 8,192 failed keys and ranges. A manifest with a quarantine that cannot be loaded is the worker's error, so the command fails.
+Failed pages also no longer evict the unrepaired findings of objects, which no manifest has.
+
+The test is `tests/faults/test_scrub_report_with_many_findings.py`.

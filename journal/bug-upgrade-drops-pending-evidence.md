@@ -1,6 +1,6 @@
 # An upgrade dropped the images that awaited verification
 
-Found by an independent test of the upgrade, by a model. Fixed for the layers that exist at the next scrub.
+Found by an independent test of the upgrade, by a model. Fixed.
 
 ## How it showed
 
@@ -22,3 +22,8 @@ Until that scrub the version is served, as any whose evidence the verifier has s
 
 `PendingVerificationTest.ScrubVerifiesTheLayersOfAnEarlierRelease`. Each pass reads such a layer twice and replays one page for each image, until
 retention has passed the layer.
+
+## Second fix
+
+The manifests of those releases now have a [verified LSN](verification-cursor.md) of 0. The primary scans their unexpired layers once, without a scrub,
+and a compaction no longer hides them.

@@ -227,6 +227,47 @@ std::vector<RepeatedPasses> plan_confirmations(const std::vector<WorkerScrubResu
   return plan;
 }
 
+// Adds to result the quarantine entries that are not among the worker's recent findings.
+Task<Status> add_quarantines(RpcEndpoint& endpoint, DatabaseId database_id,
+                             WorkerScrubResult& result) {
+  ScrubReport& report = *result.report;
+  std::set<std::pair<DatabaseId, std::string>> unrepaired_names;
+  for (const Finding& finding : report.findings) {
+    if (finding.repair_source.empty()) unrepaired_names.emplace(finding.database_id, finding.name);
+  }
+  for (ListQuarantineFindingsRequest request{database_id, {database_id}};;) {
+    auto response = co_await endpoint.call(result.worker.address, request, kCallTimeout);
+    if (report.error.empty())
+      report.error = response ? response->error : to_string(response.error());
+    if (!response) co_return {};
+    for (Finding& finding : response->findings) {
+      if (unrepaired_names.emplace(finding.database_id, finding.name).second) {
+        report.findings.push_back(std::move(finding));
+      }
+    }
+    if (!response->last_shard) co_return {};
+    request.after_shard = *response->last_shard;
+  }
+}
+
+// Repeats the passes that have missed data, and scrubs the backups of the metadata.
+Task<Status> complete_passes(Runtime& runtime, RpcEndpoint& endpoint, Client& client,
+                             ScrubRequest request, ScrubOwners owners,
+                             std::vector<WorkerScrubResult>& results) {
+  const Status coverage =
+      co_await scrub_moved_data(runtime, endpoint, client, request, std::move(owners), results);
+  for (RepeatedPasses& passes : plan_confirmations(results)) {
+    CO_RETURN_IF_ERROR(
+        co_await repeat_passes(runtime, endpoint, request, std::move(passes), results));
+  }
+  ScrubReport backups = co_await scrub_backups(runtime, client, request.database_id);
+  if (!coverage) backups.error = to_string(coverage.error());
+  if (!backups.findings.empty() || !backups.error.empty()) {
+    results.push_back({{.node_name = "controller"}, std::move(backups)});
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, RpcEndpoint& endpoint,
@@ -248,18 +289,22 @@ Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, Rpc
     }
   }
   std::vector<WorkerScrubResult> results = co_await wait_for_all(runtime, std::move(tasks));
-  if (!request.starts_pass || !waits_for_pass) co_return results;
-  const Status coverage =
-      co_await scrub_moved_data(runtime, endpoint, client, request, std::move(owners), results);
-  for (RepeatedPasses& passes : plan_confirmations(results)) {
+  if (request.starts_pass && waits_for_pass) {
     CO_RETURN_IF_ERROR(
-        co_await repeat_passes(runtime, endpoint, request, std::move(passes), results));
+        co_await complete_passes(runtime, endpoint, client, request, std::move(owners), results));
   }
-  ScrubReport backups = co_await scrub_backups(runtime, client, request.database_id);
-  if (!coverage) backups.error = to_string(coverage.error());
-  if (!backups.findings.empty() || !backups.error.empty()) {
-    results.push_back({{.node_name = "controller"}, std::move(backups)});
+  std::vector<WorkerScrubResult*> shard_results;
+  for (WorkerScrubResult& result : results) {
+    const auto server = std::ranges::find(servers, result.worker.node_name, &ServerSummary::name);
+    if (result.report && server != servers.end() && server->role == "shard-server") {
+      shard_results.push_back(&result);
+    }
   }
+  const auto ask_worker = [&](size_t index) {
+    return add_quarantines(endpoint, request.database_id, *shard_results[index]);
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(runtime, shard_results.size(),
+                                               kMaxConcurrentRouteCount, ask_worker));
   co_return results;
 }
 

@@ -54,14 +54,6 @@ FindingLog::Entry* FindingLog::find_unrepaired(FindingTarget target, DatabaseId 
 
 void FindingLog::report_damage(FindingTarget target, DatabaseId database_id, std::string name,
                                std::string cause) {
-  if (preview_ != nullptr) {
-    if (preview_->size() < kMaxFindingCount &&
-        std::ranges::none_of(*preview_, match_unrepaired(target, database_id, name))) {
-      preview_->push_back({target, database_id, std::move(name), std::move(cause), "",
-                           scheduler_.get_unix_time_ms()});
-    }
-    return;
-  }
   if (Entry* const entry = find_unrepaired(target, database_id, name)) {
     entry->confirmation_time = scheduler_.get_time();
     return;
@@ -70,9 +62,11 @@ void FindingLog::report_damage(FindingTarget target, DatabaseId database_id, std
             {{"target", target}, {"database_id", database_id}, {"name", name}, {"cause", cause}});
   kFindings.get_counter({{"target", to_string(target)}}).Increment();
   if (findings_.size() == kMaxFindingCount) {
-    const auto repaired = std::ranges::find_if(
-        findings_, [](const Finding& finding) { return !finding.repair_source.empty(); });
-    findings_.erase(repaired != findings_.end() ? repaired : findings_.begin());
+    // The manifests have the unrepaired pages too.
+    findings_.erase(std::ranges::min_element(findings_, {}, [](const Finding& finding) {
+      const bool is_unrepaired = finding.repair_source.empty();
+      return std::pair(is_unrepaired, is_unrepaired && finding.target != FindingTarget::kPage);
+    }));
   }
   findings_.push_back(
       {{target, database_id, std::move(name), std::move(cause), "", scheduler_.get_unix_time_ms()},
@@ -100,27 +94,12 @@ void FindingLog::close_stale_findings(DatabaseId database_id, TimePoint start_ti
   }
 }
 
-bool FindingLog::is_full() const {
-  return findings_.size() == kMaxFindingCount &&
-         std::ranges::all_of(findings_,
-                             [](const Finding& finding) { return finding.repair_source.empty(); });
-}
-
 std::vector<Finding> FindingLog::get_findings(DatabaseId database_id) const {
   std::vector<Finding> findings;
   std::ranges::copy_if(findings_, std::back_inserter(findings), [&](const Finding& finding) {
     return database_id == DatabaseId::kNone || finding.database_id == database_id ||
            finding.database_id == DatabaseId::kNone;
   });
-  return findings;
-}
-
-std::vector<Finding> FindingLog::preview_findings(DatabaseId database_id,
-                                                  absl::FunctionRef<void()> report_known_damage) {
-  std::vector<Finding> findings = get_findings(database_id);
-  preview_ = &findings;
-  report_known_damage();
-  preview_ = nullptr;
   return findings;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <deque>
 
 #include "protocol/scrub_messages.h"
@@ -38,14 +36,8 @@ class FindingLog {
   // start_time. Another server has repaired those, or they have been deleted.
   void close_stale_findings(DatabaseId database_id, TimePoint start_time);
 
-  // Returns true if a new finding would evict an unrepaired one.
-  [[nodiscard]] bool is_full() const;
   // DatabaseId::kNone selects every database.
   [[nodiscard]] std::vector<Finding> get_findings(DatabaseId database_id) const;
-  // Like get_findings, and adds the damage that report_known_damage passes to report_damage. That
-  // damage is neither recorded nor confirmed, so close_stale_findings is unaffected.
-  [[nodiscard]] std::vector<Finding> preview_findings(
-      DatabaseId database_id, absl::FunctionRef<void()> report_known_damage);
 
  private:
   struct Entry : Finding {
@@ -56,7 +48,6 @@ class FindingLog {
 
   Scheduler& scheduler_;
   std::deque<Entry> findings_;
-  std::vector<Finding>* preview_ = nullptr;  // Set during preview_findings.
 };
 
 }  // namespace pagestore

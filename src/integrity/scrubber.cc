@@ -17,14 +17,12 @@ constexpr int kFirstDelayDivisor = 24;
 }  // namespace
 
 Scrubber::Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarnation,
-                   FindingLog& findings, ScrubOptions options, Pass pass,
-                   ReportKnownDamage report_known_damage)
+                   FindingLog& findings, ScrubOptions options, Pass pass)
     : scheduler_(scheduler),
       handlers_(endpoint),
       findings_(findings),
       options_(options),
       pass_(std::move(pass)),
-      report_known_damage_(std::move(report_known_damage)),
       report_{.incarnation = incarnation} {
   CHECK(options.mib_per_second > 0);
   handlers_.handle_request<ScrubRequest>(
@@ -47,8 +45,6 @@ Task<Result<ScrubReport>> Scrubber::answer_request(ScrubRequest request) {
     requests_.push_back(request);
     pass_number = report_.finished_pass_count + requests_.size();
     if (requests_.size() == 1) tasks_.spawn(run_requested_passes());
-  } else if (requests_.empty() && report_known_damage_ && !findings_.is_full()) {
-    report_known_damage_(request.database_id);
   }
   ScrubReport report = report_;
   auto entry = pass_results_.find(request.database_id);
@@ -62,13 +58,7 @@ Task<Result<ScrubReport>> Scrubber::answer_request(ScrubRequest request) {
     }
   }
   report.requested_pass_number = pass_number;
-  if (!requests_.empty() && report_known_damage_) {
-    // The pass can end such damage, and would not close a finding that is recorded after its start.
-    report.findings = findings_.preview_findings(
-        request.database_id, [&] { report_known_damage_(request.database_id); });
-  } else {
-    report.findings = findings_.get_findings(request.database_id);
-  }
+  report.findings = findings_.get_findings(request.database_id);
   co_return report;
 }
 

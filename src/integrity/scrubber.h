@@ -16,11 +16,9 @@ class Scrubber {
   // Verifies and repairs what the worker stores of one database, or of all for DatabaseId::kNone.
   // Returns the first error for which it skipped data. May be cancelled.
   using Pass = absl::AnyInvocable<Task<Status>(DatabaseId, ScrubPacer&)>;
-  // Reports the damage that is known without a pass, such as that found by an earlier process.
-  using ReportKnownDamage = absl::AnyInvocable<void(DatabaseId)>;
 
   Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarnation, FindingLog& findings,
-           ScrubOptions options, Pass pass, ReportKnownDamage report_known_damage = nullptr);
+           ScrubOptions options, Pass pass);
 
   // Returns the number of the pass that is running, or else of the next one.
   [[nodiscard]] uint64_t get_pass_number() const { return report_.finished_pass_count + 1; }
@@ -42,7 +40,6 @@ class Scrubber {
   FindingLog& findings_;
   const ScrubOptions options_;
   Pass pass_;
-  ReportKnownDamage report_known_damage_;
   ScrubReport report_;
   // Of the last pass over all databases, and of the later ones. Another caller's pass can finish
   // between two polls.

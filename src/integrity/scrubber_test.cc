@@ -23,11 +23,6 @@ class ScrubberTest : public testing::Test {
     findings_.report_damage(FindingTarget::kPage, kDatabaseId, "quarantined", "planted");
     co_return {};
   }
-  void report_known_damage(DatabaseId /*database_id*/) {
-    for (const std::string& name : quarantined_names_) {
-      findings_.report_damage(FindingTarget::kPage, kDatabaseId, name, "planted");
-    }
-  }
   ScrubReport call(ScrubRequest request) {
     return simulator_.run_task(endpoint_->call("node:1", request, 1s)).value();
   }
@@ -36,14 +31,12 @@ class ScrubberTest : public testing::Test {
   Runtime& runtime_ = simulator_.add_node("node").get_runtime();
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(runtime_);
   FindingLog findings_{runtime_};
-  std::vector<std::string> quarantined_names_;
   Scrubber scrubber_{runtime_,
                      *endpoint_,
                      1,
                      findings_,
                      {.mib_per_second = 1},
-                     std::bind_front(&ScrubberTest::run_pass, this),
-                     std::bind_front(&ScrubberTest::report_known_damage, this)};
+                     std::bind_front(&ScrubberTest::run_pass, this)};
 };
 
 TEST_F(ScrubberTest, PassKeepsToItsRate) {
@@ -92,18 +85,12 @@ TEST_F(ScrubberTest, PassClosesOnlyFindingsThatItDoesNotConfirm) {
   EXPECT_TRUE(call({.database_id = DatabaseId{8}}).findings.empty());
 }
 
-TEST_F(ScrubberTest, ReportDuringPassListsKnownDamageWithoutConfirmingIt) {
-  quarantined_names_ = {"recorded"};
-  ASSERT_EQ(call({}).findings.size(), 1);
-  quarantined_names_ = {"recorded", "unrecorded", "unrecorded"};
-  call({.starts_pass = true});
-  simulator_.run_for(1s);
-  EXPECT_EQ(call({}).findings.size(), 2);
-  quarantined_names_.clear();
-  simulator_.run_for(10s);
-  const std::vector<Finding> findings = call({}).findings;
-  ASSERT_EQ(findings.size(), 3);  // Two are those of run_pass.
-  EXPECT_EQ(findings[0].repair_source, "superseded");
+TEST_F(ScrubberTest, ManyFailedPagesEvictNoOtherUnrepairedFinding) {
+  findings_.report_damage(FindingTarget::kArchive, kDatabaseId, "object", "planted");
+  for (int block = 0; block < 2000; ++block) {
+    findings_.report_damage(FindingTarget::kPage, kDatabaseId, std::to_string(block), "planted");
+  }
+  EXPECT_EQ(call({}).findings.front().name, "object");
 }
 
 }  // namespace

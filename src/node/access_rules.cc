@@ -129,7 +129,7 @@ AccessRules create_rules() {
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});
   add_rules<AppendFindingRequest>(rules, {kAdmin});
-  add_rules<ListSkippedDatabasesRequest>(rules, {kClusterAdmin});
+  add_rules<ListSkippedDatabasesRequest, ListQuarantineFindingsRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});
   add_rules<GetRetentionRequest, ListLeasesRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});

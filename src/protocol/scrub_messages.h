@@ -1,6 +1,7 @@
 // The scrub request, which every worker of a log or shard server answers.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -65,6 +66,22 @@ struct ListSkippedDatabasesRequest {
 
   uint64_t first_pass_number = 0;
   std::vector<Shard> shards;
+};
+
+// To a shard worker. Returns the quarantine entries in the manifests of its primaries, in the order
+// of database and shard. A response has all entries of a shard, and ends after kMinFindingCount.
+struct ListQuarantineFindingsRequest {
+  static constexpr uint16_t kType = 391;
+  static constexpr size_t kMinFindingCount = 1024;
+  using Shard = ListSkippedDatabasesRequest::Shard;
+  struct Response {
+    std::vector<Finding> findings;
+    std::string error;                // Of the first manifest that could not be loaded, or empty.
+    std::optional<Shard> last_shard;  // The next request's after_shard; absent at the end.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;  // kNone selects every database.
+  Shard after_shard;
 };
 
 // To the controller. Verifies and repairs the next few backups of the metadata.

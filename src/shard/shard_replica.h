@@ -139,7 +139,6 @@ class ShardReplica : private ShardStoreHost {
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   void on_rewind() override;
   void on_failures_changed() override { get_quarantine_exchange().send_failures(); }
-  [[nodiscard]] bool is_catching_up() const override { return !has_been_live_; }
   [[nodiscard]] bool has_predecessor() const override {
     return has_earlier_shard(database_->get_route(), shard_id_);
   }

@@ -25,6 +25,7 @@ namespace {
 Counter& findings_counter =
     get_counter("audit_findings_total", "Keys that an audit has reported to this server.");
 
+constexpr Duration kMaxScrubTailWait = 10s;
 constexpr Duration kMaxOpeningWait = 1s;
 
 WorkerContext replace_endpoint(const WorkerContext& context, RpcEndpoint& endpoint) {
@@ -52,8 +53,7 @@ class DefaultShardWorker : public ShardWorker {
         auditor_(context.runtime, context.endpoint, options.auditor),
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   engine_->get_findings(), options.scrub,
-                  std::bind_front(&DefaultShardWorker::scrub_replicas, this),
-                  std::bind_front(&DefaultShardWorker::report_quarantines, this)) {
+                  std::bind_front(&DefaultShardWorker::scrub_replicas, this)) {
     engine_->set_peer_source(peers_);
     handlers_.handle_request<ReadCachedRangeRequest>(
         tasks_, std::bind_front(&DefaultShardWorker::read_cached_range, this));
@@ -69,6 +69,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<GetFailuresRequest>(&DefaultShardWorker::get_failures);
     handle_request<FindMissingObjectsRequest>(&DefaultShardWorker::find_missing_objects);
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
+    handle_request<ListQuarantineFindingsRequest>(&DefaultShardWorker::list_quarantine_findings);
     handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
     handle_request<ListSkippedDatabasesRequest>(&DefaultShardWorker::list_skipped_databases);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
@@ -252,12 +253,32 @@ class DefaultShardWorker : public ShardWorker {
     co_return GetFailuresRequest::Response{store->list_failures().select_failures(request.keys)};
   }
 
-  void report_quarantines(DatabaseId database_id) {
-    for (const auto& [key, replica] : replicas_.get_open_replicas()) {
-      if (database_id == DatabaseId::kNone || key.first == database_id) {
-        replica->get_store()->report_quarantine();
+  Task<Result<ListQuarantineFindingsRequest::Response>> list_quarantine_findings(
+      ListQuarantineFindingsRequest request) {
+    CO_RETURN_IF_ERROR(check_routes_loaded());
+    co_await wait_for_attachments();
+    ListQuarantineFindingsRequest::Response response;
+    const auto& open_replicas = replicas_.get_open_replicas();
+    auto& [database_id, shard_id] = request.after_shard;
+    while (response.findings.size() < ListQuarantineFindingsRequest::kMinFindingCount) {
+      const auto entry = open_replicas.upper_bound({database_id, shard_id});
+      if (entry == open_replicas.end() ||
+          (request.database_id != DatabaseId::kNone && entry->first.first != request.database_id)) {
+        co_return response;
       }
+      std::tie(database_id, shard_id) = entry->first;
+      const ShardReplicaTable::ReplicaPtr replica = entry->second;
+      const std::shared_ptr<ShardStore> store = replica->get_store();
+      if (auto findings = co_await store->load_quarantine_findings()) {
+        std::ranges::move(*findings, std::back_inserter(response.findings));
+      } else if (response.error.empty()) {
+        response.error = fmt::format("cannot list the quarantine of database_id={} shard_id={}: {}",
+                                     database_id, shard_id, findings.error());
+      }
+      co_await yield_to_io(context_.runtime);
     }
+    response.last_shard = request.after_shard;
+    co_return response;
   }
 
   Task<Result<ListQuarantineRequest::Response>> list_quarantine(ListQuarantineRequest request) {
@@ -307,12 +328,32 @@ class DefaultShardWorker : public ShardWorker {
     return engine_->read_cached_range(std::move(request));
   }
 
+  Task<> wait_for_attachments() {
+    const TimePoint deadline = context_.runtime.get_time() + kMaxOpeningWait;
+    while (replicas_.is_attaching() && context_.runtime.get_time() < deadline) {
+      co_await sleep_for(context_.runtime, 10ms);
+    }
+  }
+
+  // The log after a primary's position can have evidence against its pages.
+  Task<Status> wait_for_log_tail(const ShardReplica& replica, Duration timeout) {
+    const TimePoint deadline = context_.runtime.get_time() + timeout;
+    for (Backoff backoff(context_.runtime, 1ms, 50ms);
+         replica.is_primary() && !replica.is_caught_up(); co_await backoff.sleep()) {
+      if (context_.runtime.get_time() < deadline) continue;
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "shard_id={} of database {:?} has not ingested the evidence above lsn={}",
+          replica.get_info().id, replica.get_database().get_route().name,
+          replica.get_store()->get_position().lsn);
+    }
+    co_return {};
+  }
+
   Task<Status> scrub_replicas(DatabaseId database_id, ScrubPacer& pacer) {
     const TimePoint start_time = context_.runtime.get_time();
     Status first_failure = check_routes_loaded();
-    while (replicas_.is_attaching() && context_.runtime.get_time() < start_time + kMaxOpeningWait) {
-      co_await sleep_for(context_.runtime, 10ms);
-    }
+    co_await wait_for_attachments();
     bool is_complete =
         first_failure && database_id == DatabaseId::kNone && !replicas_.is_attaching();
     absl::erase_if(scrub_pass_numbers_, [this](const auto& entry) {
@@ -326,12 +367,9 @@ class DefaultShardWorker : public ShardWorker {
       }
       key = *next_key;
       const uint64_t pass_number = scrubber_.get_pass_number();
-      const auto closed = replicas_.get_closed_shards().find(key);
-      if (closed != replicas_.get_closed_shards().end() && closed->second.object_name.empty()) {
-        scrub_pass_numbers_[key] = pass_number;
-        continue;
-      }
       const ShardReplicaTable::ReplicaPtr replica = *replicas_.get_replica(key.first, key.second);
+      const Status tail_status =
+          co_await wait_for_log_tail(*replica, first_failure ? kMaxScrubTailWait : 0s);
       const std::shared_ptr<ShardStore> store = replica->get_store();
       const uint32_t promotion_count = replica->get_promotion_count();
       const Status status = co_await store->scrub(pacer);
@@ -340,7 +378,7 @@ class DefaultShardWorker : public ShardWorker {
         scrub_pass_numbers_[key] = std::max(scrub_pass_numbers_[key], pass_number);
       }
       is_complete &= status.has_value();
-      if (first_failure && replica->is_primary()) first_failure = status;
+      if (first_failure && replica->is_primary()) first_failure = status ? tail_status : status;
       co_await yield_to_io(context_.runtime);
     }
   }

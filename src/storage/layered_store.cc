@@ -80,8 +80,7 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& 
       batch.cells.push_back(&layer.add_fsm_entry(piece, batch.stripe_size_pages));
     }
     sample_load(piece.key, 1);
-    // The most frequently changed keys are verified by their images.
-    if (delta_count < image_delta_count) verifier.sample_piece(piece);
+    verifier.add_piece(piece);
     if (is_dependent(piece.key)) {
       fsm_image_builder_.count_piece(piece, batch.to.lsn);
     } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {
@@ -120,7 +119,7 @@ Task<Status> LayeredStore::ingest_large_batch(LogPosition from, LogPosition to, 
   }
   state_.versions.add_active_layer(std::move(built.layer));
   std::ranges::transform(piece_counts_, built.piece_counts, piece_counts_.begin(), std::plus());
-  for (const Piece& piece : built.evidence_pieces) state_.get_verifier().sample_piece(piece);
+  for (const Piece& piece : built.evidence_pieces) state_.get_verifier().add_piece(piece);
   finish_batch({.from = from,
                 .to = to,
                 .pieces = std::move(pieces),
@@ -135,6 +134,7 @@ void LayeredStore::finish_batch(FsmResolver::Batch batch) {
   if (!batch.cells.empty()) batch.cell_owner = state_.get_layers()->memory_layers.back().layer;
   state_.context.fsm_resolver.add_batch(state_.get_store_id(), std::move(batch));
   state_.versions.advance_position(to, byte_count > 0);
+  if (Verifier* const verifier = state_.find_verifier()) verifier->finish_batch(to.lsn);
   if (byte_count > 0) {
     ingested_bytes_ += byte_count;
     state_.context.metrics.ingested_bytes.Increment(byte_count);
@@ -204,7 +204,7 @@ Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn, TimePoint 
 
 Task<Result<ValuePtr>> LayeredStore::read_verified_value(PageKey key, Lsn lsn, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await state_.read_value(key, lsn, deadline));
-  CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_value(key, *value));
+  CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_value(key, lsn, *value));
   const LayerSet& layers = *state_.get_layers();
   if (!layers.quarantine && !layers.released_failures) co_return value;
   co_return co_await state_.read_value(key, lsn, deadline);
@@ -340,7 +340,9 @@ bool LayeredStore::is_first_fetch_stalled() const {
   return first_fetch_time < state_.context.runtime.get_time() - kMinStallDuration;
 }
 
-void LayeredStore::report_quarantine() { storage::report_quarantine(state_); }
+Task<Result<std::vector<Finding>>> LayeredStore::load_quarantine_findings() {
+  return storage::load_quarantine_findings(state_);
+}
 
 void LayeredStore::fill_status(ShardStatus& status) const {
   status.position = state_.get_position();

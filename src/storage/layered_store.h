@@ -63,7 +63,7 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] bool is_quiescent() const override;
   void fill_status(ShardStatus& status) const override;
   [[nodiscard]] std::vector<QuarantineEntry> list_quarantine() const override;
-  void report_quarantine() override;
+  Task<Result<std::vector<Finding>>> load_quarantine_findings() override;
 
   [[nodiscard]] const StoreState& get_state() const { return state_; }
   [[nodiscard]] StoreState& get_state() { return state_; }

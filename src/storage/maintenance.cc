@@ -7,6 +7,7 @@
 #include "base/test_hook.h"
 #include "storage/compaction/layer_builder.h"
 #include "storage/compaction/retention.h"
+#include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
 namespace {
@@ -58,6 +59,7 @@ const std::array<Maintenance::Activity, Maintenance::kActivityCount> Maintenance
     {"retention", &Maintenance::needs_preparation, &Maintenance::prepare_target},
     {"compaction", &Maintenance::needs_compaction_check, &Maintenance::start_compactions},
     {"repair", &Maintenance::needs_repair, &Maintenance::run_repairs},
+    {"verification", &Maintenance::needs_evidence_scan, &Maintenance::scan_evidence},
     {"quarantine load", &Maintenance::needs_quarantine, &Maintenance::load_quarantine},
     {"pointer poll", &Maintenance::needs_polling, &Maintenance::poll_pointer},
 }};
@@ -415,6 +417,18 @@ Task<Status> Maintenance::run_repairs() {
   if (!repairer_)
     repairer_ = std::make_unique<Repairer>(state_, publisher_, [this] { return flush(); });
   co_return repairer_->needs_repair() ? co_await repairer_->run_repairs() : Status();
+}
+
+bool Maintenance::needs_evidence_scan() const {
+  const Verifier* const verifier = state_.find_verifier();
+  return verifier != nullptr && verifier->needs_scan() && state_.versions.is_primary();
+}
+
+Task<Status> Maintenance::scan_evidence() {
+  while (is_test_hook_active("hold.storage.verification")) {
+    co_await sleep_for(state_.context.runtime, kFirstRetryDelay);
+  }
+  co_return co_await state_.get_verifier().scan_next_layer();
 }
 
 // The gauge and the API report only the entries of a loaded manifest.

@@ -52,7 +52,7 @@ class Maintenance {
     std::vector<const Layer*> compaction_inputs;
     std::string last_failure;
   };
-  static constexpr size_t kActivityCount = 8;
+  static constexpr size_t kActivityCount = 9;
   static const std::array<Activity, kActivityCount> kActivities;
 
   ActiveState& get_active_state() {
@@ -94,6 +94,8 @@ class Maintenance {
   [[nodiscard]] bool has_repair_work() const;
   [[nodiscard]] bool needs_repair() const { return has_term() && has_repair_work(); }
   Task<Status> run_repairs();
+  [[nodiscard]] bool needs_evidence_scan() const;
+  Task<Status> scan_evidence();
   [[nodiscard]] bool needs_quarantine() const;
   Task<Status> load_quarantine() { return state_.load_layers(); }
   [[nodiscard]] bool needs_polling() const;

@@ -43,8 +43,6 @@ class ShardStoreHost {
   virtual void on_rewind() {}
   // ShardStore::list_failures can have grown. The host must not call the store before it suspends.
   virtual void on_failures_changed() {}
-  // Returns true while the store ingests entries that an earlier replica can have verified.
-  [[nodiscard]] virtual bool is_catching_up() const { return false; }
   // Returns true if a sealed shard can ask for the store's failures.
   [[nodiscard]] virtual bool has_predecessor() const { return false; }
 
@@ -202,8 +200,8 @@ class ShardStore {
   virtual void fill_status(ShardStatus& status) const = 0;
   // Returns nothing while the manifest is not loaded.
   [[nodiscard]] virtual std::vector<QuarantineEntry> list_quarantine() const = 0;
-  // Adds those entries to the findings, if this is the primary.
-  virtual void report_quarantine() = 0;
+  // Returns those entries for `pagestore scrub`. Loads a manifest that has any.
+  virtual Task<Result<std::vector<Finding>>> load_quarantine_findings() = 0;
 };
 
 // The caches, budgets and background work of one worker. Outlives its stores.

@@ -111,6 +111,7 @@ class StorageContext {
   // Of all Verifiers.
   size_t queued_verification_count = 0;
   TimePoint next_verification_time;
+  Semaphore evidence_scan_permits{runtime, 2};
 
  private:
   [[nodiscard]] bool should_renew_chain_permit() const;

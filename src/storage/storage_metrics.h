@@ -36,8 +36,9 @@ struct StorageMetrics {
       get_counter("storage_image_failures_total", "Images omitted because replay failed.");
   Counter& verified_versions =
       get_counter("storage_verified_versions_total", "Checked by the background verifier.");
-  Counter& unverified_images = get_counter("storage_unverified_images_total",
-                                           "Images that the background verifier had no space for.");
+  Gauge& verification_lag_bytes =
+      get_gauge("storage_verification_lag_bytes",
+                "Log from the oldest unchecked evidence of each primary to its position.");
   Counter& memory_corruptions = get_corruption_counter("memory");
   Counter& disk_corruptions = get_corruption_counter("disk_cache");
   Counter& object_corruptions = get_corruption_counter("object_store");

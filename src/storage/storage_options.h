@@ -71,8 +71,12 @@ struct StorageOptions {
   size_t chain_step_piece_count = 512;       // That a long read gathers in one step. At least 1.
   Duration dependent_image_interval = 40ms;  // Between two rounds of such images in one shard.
 
-  // The rate of the background verifier; at least 1. See journal/replay-verification.md.
+  // The lowest rate of the background verifier; at least 1. It is raised to the rate that checks
+  // the worker's backlog in verification_backlog_duration. See journal/verification-cursor.md.
   uint32_t verified_versions_per_second = 256;
+  Duration verification_backlog_duration = 500ms;
+  // Beyond this backlog, a scan of the stored layers replaces the index of their images in memory.
+  size_t max_indexed_image_count = 65536;
 
   size_t compaction_fanout = 8;
   size_t max_layer_count = 24;  // Beyond it, layers of dissimilar size are merged too.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "storage/verification/evidence_scanner.h"
 #include "storage/verification/recheck.h"
 #include "storage/verification/verifier.h"
 
@@ -85,10 +86,6 @@ Verifier& StoreState::get_verifier() {
   return *verifier_;
 }
 
-std::vector<PendingVersion> StoreState::list_pending_versions() const {
-  return verifier_ ? verifier_->list_pending_versions() : std::vector<PendingVersion>();
-}
-
 void StoreState::quarantine_key(FailedKey failure) {
   failure.last_lsn = std::max(failure.first_lsn, failure.last_lsn);
   const QuarantinePtr quarantine = get_layers()->quarantine;
@@ -153,7 +150,7 @@ bool StoreState::inherit_versions(StoreState& parent) {
   if (parent.has_lost_layer() || !versions.can_inherit(parent.versions)) return false;
   parent.versions.freeze_active_layer();
   versions.inherit(parent.versions);
-  if (parent.verifier_) get_verifier().inherit_pending_versions(*parent.verifier_);
+  if (parent.verifier_) get_verifier().inherit_ranges(*parent.verifier_);
   for (const MemoryLayerEntry& entry : get_layers()->memory_layers) {
     context.write_buffer.add_layer_holder(*entry.layer);
   }
@@ -326,8 +323,10 @@ void StoreState::on_layers_replaced(const LayerSet& previous, const std::string&
   is_settled = false;
   update_buffered_bytes();
   if (!layers.layers.empty()) start_idle_timer();
-  if (verifier_ || (layers.pending_versions && !layers.pending_versions->empty())) {
-    get_verifier().restore_pending_versions();
+  if (verifier_) {
+    verifier_->update_ranges();
+  } else if (find_layer_with_evidence(layers, layers.verified_lsn)) {
+    verifier_ = std::make_unique<Verifier>(*this);
   }
   if (layers.quarantine && layers.quarantine != previous.quarantine) host.on_failures_changed();
 }

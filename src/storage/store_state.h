@@ -61,7 +61,6 @@ class StoreState {
   [[nodiscard]] Verifier& get_verifier();
   // Returns null while the store has had nothing to verify.
   [[nodiscard]] Verifier* find_verifier() const { return verifier_.get(); }
-  [[nodiscard]] std::vector<PendingVersion> list_pending_versions() const;
   // As ShardStore::quarantine_key.
   void quarantine_key(FailedKey failure);
   // As ShardStore::add_failures.

@@ -34,9 +34,11 @@ def source():
 
 @pytest.fixture
 def create_database(source, start_cluster):
-    def create(*options, server_count=1, shard_count=1):
+    def create(*options, server_count=1, shard_count=1, holds_verifier=False):
         sizes = ["--controllers=1", f"--shard-servers={server_count}", "--workers=1"]
-        cluster = start_cluster(*sizes, "--memory-mib=512", *options)
+        cluster = start_cluster(*sizes, "--memory-mib=512", *options, has_hooks=holds_verifier)
+        if holds_verifier:
+            cluster.activate_hook("hold.storage.verification")
         return AlteredDatabase(source, cluster, shard_count)
 
     return create

@@ -55,6 +55,7 @@ class BoundedWorkTest : public SmallClusterFixture {
     storage.compaction_fanout = 4;
     storage.max_layer_count = kMaxLayerCount;
     storage.verified_versions_per_second = 1;
+    storage.verification_backlog_duration = 24h;
     options.shard.auditor.interval = 24h;
     options.shard.idle_timeout = 24h;
     options.controller.warm_replica_reads_per_second = 0;

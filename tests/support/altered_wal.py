@@ -83,7 +83,7 @@ class AlteredDatabase:
         return self.append_wal()
 
     def log_hint_images(self, image_count: int) -> None:
-        """The background verifier checks 256 a second, before those of any later table."""
+        """The background verifier checks these before any later image."""
         self.source.run_sql(f"""
             CREATE TABLE filler (note text) WITH (fillfactor = 10);
             INSERT INTO filler SELECT repeat('x', 450) FROM generate_series(1, {image_count});

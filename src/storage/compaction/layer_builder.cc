@@ -362,6 +362,7 @@ class LayerBuilder {
     layer_.info.history_bytes = statistics.history_bytes;
     layer_.info.unresolved_fsm_entry_count = statistics.unresolved_fsm_entry_count;
     layer_.info.lacks_images = statistics.lacks_images;
+    layer_.info.last_evidence_lsn = std::optional(statistics.last_evidence_lsn);
     layer_.barriers = merger_->get_barriers();
     return std::make_shared<const Layer>(std::move(layer_));
   }

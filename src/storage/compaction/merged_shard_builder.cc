@@ -7,6 +7,7 @@
 #include "base/test_hook.h"
 #include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/layer_builder.h"
+#include "storage/verification/evidence_scanner.h"
 
 namespace pagestore::storage {
 namespace {
@@ -88,9 +89,11 @@ std::vector<MaterializedCopy> intersect_materialized_copies(const Parents& paren
   return copies;
 }
 
-void inherit_verification_state(Manifest& manifest, const LayerSet& parent, Lsn last_lsn) {
-  std::ranges::copy_if(*parent.pending_versions, std::back_inserter(manifest.pending_versions),
-                       [&](const PendingVersion& version) { return version.lsn <= last_lsn; });
+void inherit_verification_state(Manifest& manifest, const LayerSet& parent, Lsn prepared_lsn) {
+  if (const Lsn lsn = parent.get_verified_lsn(prepared_lsn);
+      find_layer_with_evidence(parent, lsn)) {
+    manifest.verified_lsn = std::min(manifest.verified_lsn, lsn);
+  }
   std::vector<DirectoryCopy>& copies = manifest.expired_copies;
   std::ranges::copy(parent.expired_copies, std::back_inserter(copies));
   std::ranges::sort(copies, {}, &DirectoryCopy::lsn);
@@ -177,10 +180,11 @@ Task<Result<ManifestPointer>> build_merged_shard(StorageContext& context, uint64
   CO_ASSIGN_OR_RETURN(parents[1].layers, co_await load_layer_set(context, right, no_layers));
   Manifest manifest{
       .oldest_lsn = std::max(parents[0].layers.oldest_lsn, parents[1].layers.oldest_lsn),
-      .materialized_copies = intersect_materialized_copies(parents, pointer.position.lsn)};
+      .materialized_copies = intersect_materialized_copies(parents, pointer.position.lsn),
+      .verified_lsn = pointer.position.lsn};
   for (const ParentLayers& parent : parents) {
     CO_RETURN_IF_ERROR(check_parent(parent, manifest.oldest_lsn, pointer.prepared_lsn));
-    inherit_verification_state(manifest, parent.layers, pointer.position.lsn);
+    inherit_verification_state(manifest, parent.layers, pointer.prepared_lsn);
   }
 
   uint64_t sequence = context.runtime.get_random() >> 1;

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <map>
 
+#include "storage/verification/evidence.h"
+
 namespace pagestore::storage {
 namespace {
 
 constexpr size_t kPieceOverheadBytes = 8;
 constexpr size_t kEncodedBarrierBytes = 16;
-constexpr size_t kMaxSuspectCount = 1024;
 // Times image_delta_count. Inside a key's history the limit exceeds 1, so that joining two layers
 // that have their own images adds none.
 constexpr size_t kSegmentLengthFactor = 2;
@@ -72,19 +73,17 @@ void Merger::start_key(const KeyedPiece& item) {
   }
 }
 
-void Merger::add_suspect_version(const PageKey& key, Lsn lsn) {
-  auto& versions = statistics_.suspect_versions;
-  if (versions.size() < kMaxSuspectCount && (versions.empty() || versions.back().first != key)) {
-    versions.emplace_back(key, lsn);
-  }
+void Merger::check_digest_link(const Piece& piece) {
+  const Lsn previous_lsn = std::exchange(previous_lsn_, piece.lsn);
+  if (!has_digest_gap(std::exchange(previous_digests_, piece.digests), piece)) return;
+  const std::optional<Barrier> barrier = find_barrier(piece.key, piece.lsn);
+  if (barrier && barrier->lsn > previous_lsn) return;
+  statistics_.suspect_versions.emplace_back(piece.key, piece.lsn);
+  statistics_.last_evidence_lsn = std::max(statistics_.last_evidence_lsn, piece.lsn);
 }
 
 void Merger::add_piece(const Piece& piece) {
-  const std::optional<PageDigests> previous = std::exchange(previous_digests_, piece.digests);
-  if (previous && piece.digests && previous->after != piece.digests->before &&
-      !is_base(piece.kind)) {
-    add_suspect_version(piece.key, piece.lsn);
-  }
+  check_digest_link(piece);
   const bool is_expired = piece.lsn <= rules_.cutoff_lsn;
   if (is_base(piece.kind) && is_expired) {
     pieces_.resize(get_open_index());
@@ -188,7 +187,7 @@ std::shared_ptr<Value> Merger::compute_image(const Segment& segment, std::span<c
     return value;
   }
   ++statistics_.image_failure_count;
-  add_suspect_version(segment.key.get_page_key(), image_lsn);
+  statistics_.suspect_versions.emplace_back(segment.key.get_page_key(), image_lsn);
   return nullptr;
 }
 
@@ -238,6 +237,9 @@ void Merger::encode_piece(const LayerKey& key, const Piece& piece) {
   if (needs_duplicate(piece)) duplicate_encoder_.add_piece({key, piece});
   statistics_.min_lsn = std::min(statistics_.min_lsn, piece.lsn);
   statistics_.max_lsn = std::max(statistics_.max_lsn, piece.lsn);
+  if (piece.lsn > statistics_.last_evidence_lsn && has_image_evidence(piece)) {
+    statistics_.last_evidence_lsn = piece.lsn;
+  }
   const bool is_live = piece.kind == PieceKind::kImportedPage ||
                        (rules_.includes_oldest_layer && piece.lsn <= rules_.cutoff_lsn);
   (is_live ? statistics_.live_bytes : statistics_.history_bytes) +=

@@ -43,6 +43,7 @@ struct MergeStatistics {
   uint64_t image_failure_count = 0;
   bool lacks_images = false;  // See LayerInfo.
   uint64_t unresolved_fsm_entry_count = 0;
+  Lsn last_evidence_lsn;
   // Versions whose image failed, or whose digests are not linked to those of the previous piece.
   std::vector<std::pair<PageKey, Lsn>> suspect_versions;
 };
@@ -90,7 +91,7 @@ class Merger {
   void start_key(const KeyedPiece& item);
   void add_piece(const Piece& piece);
   void add_fsm_entry(const Piece& piece);
-  void add_suspect_version(const PageKey& key, Lsn lsn);
+  void check_digest_link(const Piece& piece);
   [[nodiscard]] bool can_fold_open_pieces() const;
   void close_segment(bool needs_image);
   [[nodiscard]] bool has_lost_pieces(const Segment& segment) const;
@@ -137,6 +138,7 @@ class Merger {
   bool is_first_segment_ = true;
   std::optional<Lsn> previous_image_lsn_;
   std::optional<PageDigests> previous_digests_;
+  Lsn previous_lsn_;
 };
 
 }  // namespace pagestore::storage

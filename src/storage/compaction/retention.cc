@@ -259,7 +259,7 @@ Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn targ
   if (!state.is_settled) CO_RETURN_IF_ERROR(co_await state.load_layers());
   // Later versions, database copies and FSM slots can derive from a version that expires.
   if (Verifier* const verifier = state.find_verifier()) {
-    CO_RETURN_IF_ERROR(co_await verifier->verify_expiring_versions(target_lsn));
+    CO_RETURN_IF_ERROR(co_await verifier->verify_through(target_lsn));
   }
   if (state.is_settled) co_return state.apply_edit(writer_term, {.prepared_lsn = target_lsn});
   Preparation preparation(state, writer_term, target_lsn, skips_corrupt_keys);

@@ -97,15 +97,43 @@ struct QuarantineV4 {
   std::vector<FailedRangeV3> failed_ranges;
 };
 
+struct PendingVersionV4 {
+  PageKey key;
+  Lsn lsn;
+  bool affects_only_earlier_lsns = false;
+};
+
 struct ManifestV4 {
   std::vector<LayerInfo> layers;
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
   QuarantineV4 quarantine;
-  std::vector<PendingVersion> pending_versions;
+  std::vector<PendingVersionV4> pending_versions;
   std::vector<DirectoryCopy> expired_copies;
   QuarantineV4 released_failures;
 };
+
+struct ManifestV5 {
+  std::vector<LayerInfo> layers;
+  Lsn oldest_lsn;
+  std::vector<MaterializedCopy> materialized_copies;
+  Quarantine quarantine;
+  std::vector<PendingVersionV4> pending_versions;
+  std::vector<DirectoryCopy> expired_copies;
+  Quarantine released_failures;
+  std::vector<DamagedFile> damaged_files;
+};
+
+// pending_versions can be incomplete, so verified_lsn stays 0.
+Manifest upgrade_manifest(ManifestV5 old) {
+  return {.layers = std::move(old.layers),
+          .oldest_lsn = old.oldest_lsn,
+          .materialized_copies = std::move(old.materialized_copies),
+          .quarantine = std::move(old.quarantine),
+          .expired_copies = std::move(old.expired_copies),
+          .released_failures = std::move(old.released_failures),
+          .damaged_files = std::move(old.damaged_files)};
+}
 
 Quarantine upgrade_quarantine(QuarantineV4 old) {
   Quarantine quarantine{.failed_keys = std::move(old.failed_keys)};
@@ -124,7 +152,6 @@ Manifest upgrade_manifest(ManifestV4 old) {
           .oldest_lsn = old.oldest_lsn,
           .materialized_copies = std::move(old.materialized_copies),
           .quarantine = upgrade_quarantine(std::move(old.quarantine)),
-          .pending_versions = std::move(old.pending_versions),
           .expired_copies = std::move(old.expired_copies),
           .released_failures = upgrade_quarantine(std::move(old.released_failures))};
 }
@@ -176,6 +203,9 @@ Result<Manifest> decode_manifest(const Buffer& bytes) {
     return upgrade_manifest(std::move(*old));
   }
   if (Result<ManifestV4> old = decode_versioned<ManifestV4>({kManifestFormat.magic, 4}, bytes)) {
+    return upgrade_manifest(std::move(*old));
+  }
+  if (Result<ManifestV5> old = decode_versioned<ManifestV5>({kManifestFormat.magic, 5}, bytes)) {
     return upgrade_manifest(std::move(*old));
   }
   return decode_versioned<Manifest>(kManifestFormat, bytes);

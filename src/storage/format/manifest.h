@@ -50,6 +50,8 @@ struct LayerInfo {
   std::optional<std::vector<FileInfo>> duplicate_files;
   // A job that creates no images has left a long series of deltas, so a compaction rewrites it.
   bool lacks_images = false;
+  // Of its last image that is evidence or gap in the digests, or 0. Absent if that is unknown.
+  Since<6, std::optional<Lsn>> last_evidence_lsn;
 
   // Calls visit(const FileInfo&) for files, duplicate_files and barrier_file, in this order.
   template <typename Visitor>
@@ -60,6 +62,7 @@ struct LayerInfo {
     }
     if (barrier_file) visit(*barrier_file);
   }
+  [[nodiscard]] Lsn get_last_evidence_lsn() const { return last_evidence_lsn->value_or(max_lsn); }
   // Identifies the layer, which has at least one file.
   [[nodiscard]] const std::string& get_name() const {
     return files.empty() ? barrier_file->name : files.front().name;
@@ -81,14 +84,6 @@ struct DirectoryCopy {
   friend bool operator==(const DirectoryCopy&, const DirectoryCopy&) = default;
 };
 
-// A version that has not yet been compared with its evidence.
-struct PendingVersion {
-  PageKey key;
-  Lsn lsn;
-  // The piece at lsn is a base whose evidence describes only the value before it.
-  bool affects_only_earlier_lsns = false;
-};
-
 // A file whose repair has failed so far.
 struct DamagedFile {
   std::string name;
@@ -102,7 +97,8 @@ struct Manifest {
   // Omits the copies below oldest_lsn, which are all materialized at or below it.
   std::vector<MaterializedCopy> materialized_copies;
   Quarantine quarantine;
-  std::vector<PendingVersion> pending_versions;
+  // `quarantine` has the results of all evidence up to here. See LayerSet::get_verified_lsn.
+  Lsn verified_lsn;
   // The copies below oldest_lsn from which a value can still derive. Their sources can yet fail.
   std::vector<DirectoryCopy> expired_copies;
   // The last failed keys that have left `quarantine`, which other replicas can still report.
@@ -110,7 +106,7 @@ struct Manifest {
   std::vector<DamagedFile> damaged_files;
 };
 
-constexpr Format kManifestFormat{"PSMF", 5};
+constexpr Format kManifestFormat{"PSMF", 6};
 constexpr Format kLayerFileFormat{"PSLY", 4};
 
 // Accepts every version.

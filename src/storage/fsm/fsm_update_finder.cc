@@ -99,7 +99,7 @@ class GroupSearch {
 
   [[nodiscard]] bool needs_verification(const PageKey& key, Lsn lsn) const {
     const Verifier* const verifier = state_.find_verifier();
-    return !is_background_ && verifier != nullptr && verifier->can_affect_read(key, lsn);
+    return !is_background_ && verifier != nullptr && verifier->has_indexed_evidence(key, lsn);
   }
 
   // Returns the versions from which a slot can come, and against which evidence is queued.

@@ -3,6 +3,7 @@
 #include "base/test_hook.h"
 #include "runtime/concurrency.h"
 #include "storage/format/pointer_copy.h"
+#include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
 
@@ -80,7 +81,8 @@ Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, Manifest
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(context.runtime, files.size(), kMaxConcurrentUploadCount,
                                 [&](size_t index) { return upload_file(*files[index]); }));
-  if (!layers.quarantine && manifest.pending_versions.empty() && state_.host.has_predecessor()) {
+  if (!layers.quarantine && manifest.verified_lsn == pointer.position.lsn &&
+      state_.host.has_predecessor()) {
     add_verified_mark(pointer);
   }
   const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = std::move(manifest)] {
@@ -98,7 +100,9 @@ Task<Status> Publisher::publish_layers() {
   if (versions.is_manifest_outdated()) CO_RETURN_IF_ERROR(co_await state_.load_layers());
   if (!versions.is_writer(term) || versions.has_orphan_layer()) co_return {};
 
-  const Publication publication = versions.prepare_publication(state_.list_pending_versions());
+  const Verifier* const verifier = state_.find_verifier();
+  const Publication publication =
+      versions.prepare_publication(verifier != nullptr ? verifier->get_verified_lsn() : kMaxLsn);
   const LayerSet& layers = publication.layers;
   ManifestPointer pointer = publication.pointer;
   if (is_test_hook_active("defect.storage.publish_unflushed_position")) {

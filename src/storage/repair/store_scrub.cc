@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "storage/verification/recheck.h"
-#include "storage/verification/version_check.h"
+#include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
 namespace {
@@ -162,23 +162,16 @@ Task<> wait_for_repairs(StoreState& state) {
   }
 }
 
-// Releases up to 0.2.0 lost the verifier's queue when they stopped.
-Task<Status> verify_legacy_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
-  if (!layer || layer->info.duplicate_files || layer->is_damaged() ||
-      !state.versions.is_primary()) {
-    co_return {};
-  }
-  LayerSet layers = *state.get_layers();
-  layers.memory_layers.clear();
-  const auto entry = std::ranges::find(layers.layers, layer, &StoredLayerEntry::layer);
-  if (entry == layers.layers.end() || entry->is_orphan ||
-      layer->info.max_lsn <= state.retention_lsn) {
-    co_return {};
-  }
-  const Status status = co_await verify_layer(state, layers, layer, &pacer);
-  const bool is_replaced =
-      std::ranges::count(state.get_layers()->layers, layer, &StoredLayerEntry::layer) == 0;
-  co_return is_replaced ? Status() : status;
+Task<Status> verify_evidence(StoreState& state) {
+  Verifier* const verifier = state.find_verifier();
+  if (verifier == nullptr || !state.versions.is_primary()) co_return {};
+  const Status status = co_await verifier->verify_through(state.get_position().lsn);
+  if (status) co_return {};
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "evidence of database_id={} shard_id={} above verified_lsn={} is unchecked: {}",
+      state.identity.database_id, state.identity.shard_id, verifier->get_verified_lsn(),
+      status.error());
 }
 
 // Returns when the expired quarantine entries have been removed, or after repair_wait.
@@ -188,28 +181,37 @@ Task<> wait_for_recheck(StoreState& state) {
   }
 }
 
-}  // namespace
-
-// Lists the entries that an earlier primary or process has published too.
-void report_quarantine(StoreState& state) {
-  if (!state.versions.is_primary()) return;
-  const Quarantine quarantine = copy_quarantine(state.get_layers()->quarantine);
-  const DatabaseId database_id = state.identity.database_id;
-  for (const FailedKey& failure : quarantine.failed_keys) {
-    state.context.findings.report_damage(FindingTarget::kPage, database_id, to_string(failure.key),
-                                         failure.cause);
+std::vector<Finding> describe_quarantine(const StoreState& state) {
+  const QuarantinePtr& quarantine = state.get_layers()->quarantine;
+  if (!quarantine || !state.versions.is_primary()) return {};
+  std::vector<Finding> findings;
+  const auto add_finding = [&](FindingTarget target, std::string name, std::string cause) {
+    findings.push_back({target, state.identity.database_id, std::move(name), std::move(cause), "",
+                        state.context.runtime.get_unix_time_ms()});
+  };
+  for (const FailedKey& failure : quarantine->failed_keys) {
+    add_finding(FindingTarget::kPage, to_string(failure.key), failure.cause);
   }
-  for (const FailedRange& range : quarantine.failed_ranges) {
-    state.context.findings.report_damage(
-        FindingTarget::kPage, database_id, to_string(range.first_key),
+  for (const FailedRange& range : quarantine->failed_ranges) {
+    add_finding(
+        FindingTarget::kPage, to_string(range.first_key),
         fmt::format("{}; the range ends at last_key={}", kFailedRangeCause, range.last_key));
   }
-  for (const LostRange& range : quarantine.lost_ranges) {
-    state.context.findings.report_damage(
-        FindingTarget::kStoredLayer, database_id, range.object_name,
-        fmt::format("versions between first_lsn={} and last_lsn={} are lost", range.first_lsn,
-                    range.last_lsn));
+  for (const LostRange& range : quarantine->lost_ranges) {
+    add_finding(FindingTarget::kStoredLayer, range.object_name,
+                fmt::format("versions between first_lsn={} and last_lsn={} are lost",
+                            range.first_lsn, range.last_lsn));
   }
+  return findings;
+}
+
+}  // namespace
+
+Task<Result<std::vector<Finding>>> load_quarantine_findings(StoreState& state) {
+  if (state.versions.is_primary() && has_quarantine_mark(state.get_pointer())) {
+    CO_RETURN_IF_ERROR(co_await state.load_layers());
+  }
+  co_return describe_quarantine(state);
 }
 
 Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
@@ -228,22 +230,24 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
       CO_RETURN_IF_ERROR(co_await scrub_layer(state, std::move(layer), pacer));
     }
   }
-  for (const std::weak_ptr<const Layer>& reference : layers) {
-    CO_RETURN_IF_ERROR(co_await verify_legacy_layer(state, reference.lock(), pacer));
-  }
   co_await wait_for_repairs(state);
+  const Status evidence_status = co_await verify_evidence(state);
   const bool is_repair_pending =
       state.versions.is_primary() && state.has_damage &&
       (!state.is_repair_impossible || state.has_transient_repair_failure || has_new_damage(state));
   co_await wait_for_recheck(state);
-  report_quarantine(state);
+  // The pass would otherwise close the recent findings of these entries.
+  for (Finding& finding : describe_quarantine(state)) {
+    state.context.findings.report_damage(finding.target, finding.database_id,
+                                         std::move(finding.name), std::move(finding.cause));
+  }
   // The controller retains the log, which the repair can need, until a pass succeeds.
   if (is_repair_pending) {
     co_return make_error(ErrorCode::kUnavailable,
                          "a repair of database_id={} shard_id={} has not finished",
                          state.identity.database_id, state.identity.shard_id);
   }
-  co_return {};
+  co_return evidence_status;
 }
 
 Task<Status> find_missing_objects(StoreState& state) {

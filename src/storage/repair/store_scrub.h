@@ -7,8 +7,8 @@ namespace pagestore::storage {
 
 // Implements ShardStore::scrub.
 Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer);
-// Implements ShardStore::report_quarantine.
-void report_quarantine(StoreState& state);
+// Implements ShardStore::load_quarantine_findings.
+Task<Result<std::vector<Finding>>> load_quarantine_findings(StoreState& state);
 // Scrubs only the manifest, and the layers of which a file is missing.
 Task<Status> find_missing_objects(StoreState& state);
 

@@ -44,6 +44,13 @@ Status check_after_evidence(const Piece& piece, const Value& value);
   return piece.digests && next_piece.digests && piece.digests->after == next_piece.digests->before;
 }
 
+// Returns true if a record or a barrier lies between piece and the previous piece of its key.
+[[nodiscard]] inline bool has_digest_gap(const std::optional<PageDigests>& previous_digests,
+                                         const Piece& piece) {
+  return previous_digests && piece.digests && previous_digests->after != piece.digests->before &&
+         !is_base(piece.kind);
+}
+
 // The key became wrong at an LSN from first_lsn to last_lsn.
 struct VerificationFailure {
   Lsn first_lsn;

@@ -1,23 +1,18 @@
 #include "storage/verification/verifier.h"
 
+#include "base/test_hook.h"
+#include "runtime/concurrency.h"
+#include "storage/verification/evidence_scanner.h"
 #include "storage/verification/version_check.h"
 
 namespace pagestore::storage {
 namespace {
 
-constexpr size_t kMaxQueuedSampleCount = 16384;  // Of a worker.
-constexpr size_t kMaxSuspectCount = 1024;        // Of a store.
-// Of a store that follows another replica, and must not skip what that has verified. This is twice
-// the number of whole pages in StorageOptions::max_unflushed_log_bytes.
-constexpr size_t kMaxRepeatedSampleCount = 262144;
-// The next store verifies fewer versions again in less time than a manifest is worth.
-constexpr size_t kMinVersionCountForNewManifest = 256;
+constexpr size_t kRoundSize = 64;
+constexpr size_t kConcurrentLoadCount = 8;
+// The next store repeats fewer reads in less time than a manifest is worth.
+constexpr size_t kMinReadCountForNewManifest = 256;
 constexpr Duration kRetryDelay = 1s;
-
-PageKey remove_directory(PageKey key) {
-  key.relation.directory = {};
-  return key;
-}
 
 // Returns true if a failure of version could quarantine a value of its key.
 bool can_affect_history(const PendingVersion& version, Lsn history_start_lsn) {
@@ -44,107 +39,192 @@ bool can_affect_other_directory(const LayerSet& layers, const PendingVersion& ve
 
 }  // namespace
 
-bool Verifier::VersionOrder::operator()(const PendingVersion& left,
-                                        const PendingVersion& right) const {
-  const auto get_sort_key = [](const PendingVersion& version) {
-    const auto& [relation, fork, block] = version.key;
-    return std::tuple(relation.relation_number, fork, block, relation.directory, version.lsn);
-  };
-  return get_sort_key(left) < get_sort_key(right);
+Verifier::Verifier(StoreState& state)
+    : state_(state),
+      indexed_lsn_(state.get_position().lsn),
+      ingested_lsn_(indexed_lsn_),
+      scan_mutex_(state.context.runtime, 1) {
+  update_ranges();
 }
 
-void Verifier::queue_sample(const Piece& piece) {
+void Verifier::add_evidence(const Piece& piece) {
   if (!kVerifiesReplay || is_dependent(piece.key)) return;
-  const bool is_primary = state_.versions.is_primary();
-  const bool has_space = state_.context.queued_verification_count < kMaxQueuedSampleCount;
-  if (piece.digests) {
-    // Digests are checked by every read and image, so a sample of them suffices.
-    // A longer queue verifies no more, but delays suspects and keeps idle stores open.
-    constexpr size_t kMaxQueueSeconds = 2;
-    const size_t max_queued_count =
-        std::clamp(kMaxQueueSeconds * state_.context.options.verified_versions_per_second,
-                   2 * kRoundSize, kMaxQueuedSampleCount);
-    if (!is_primary || state_.context.queued_verification_count >= max_queued_count ||
-        charged_count_ >= kRoundSize + round_size_)
-      return;
+  if (has_image_evidence(piece)) return index_.add_version(make_pending_version(piece));
+  // A longer queue verifies no more, but delays suspects and keeps idle stores open.
+  const size_t max_queued_count =
+      std::max<size_t>(state_.context.options.verified_versions_per_second / 2, kMaxSampleCount);
+  if (piece.digests && state_.versions.is_primary() && charged_count_ < kMaxSampleCount &&
+      state_.context.queued_verification_count < max_queued_count) {
     digest_samples_.push_back({piece.key, piece.lsn});
-  } else {
-    if (!has_image_evidence(piece)) return;
-    const bool is_repeated = !is_primary || state_.host.is_catching_up();
-    if (is_repeated ? pending_versions_.size() >= kMaxRepeatedSampleCount : !has_space) {
-      state_.context.metrics.unverified_images.Increment();
-      return;
-    }
-    pending_versions_.insert(make_pending_version(piece));
+    update_task();
   }
-  update_task();
 }
 
 void Verifier::add_suspect(const PendingVersion& version) {
-  if (!kVerifiesReplay || is_dependent(version.key) || suspects_.size() >= kMaxSuspectCount) return;
+  if (!kVerifiesReplay || is_dependent(version.key) || version.lsn == Lsn{}) return;
   suspects_.insert(version);
-  pending_versions_.insert(version);
+  index_.add_version(version);
   update_task();
 }
 
 void Verifier::add_failure(FailedKey failure, Lsn first_wrong_lsn) {
-  if (suspects_.size() < kMaxSuspectCount) {
-    add_suspect({failure.key, failure.last_lsn + 1});
-    failure.first_lsn = std::min(first_wrong_lsn, failure.last_lsn);
-  }
+  add_suspect({failure.key, failure.last_lsn + 1});
+  failure.first_lsn = std::min(first_wrong_lsn, failure.last_lsn);
   state_.quarantine_key(std::move(failure));
 }
 
-void Verifier::queue_own_versions(std::span<const PendingVersion> versions) {
+Lsn Verifier::get_verified_lsn() const {
+  return std::min(scanned_lsn_ < indexed_lsn_ ? scanned_lsn_ : ingested_lsn_,
+                  index_.get_first_lsn() - 1);
+}
+
+void Verifier::rebuild_index(const EvidenceIndex& source, Lsn after_lsn) {
   const ShardIdentity& shard = state_.identity;
-  for (const PendingVersion& version : versions) {
-    if (shard.range.contains(compute_stripe_hash(version.key, shard.stripe_size_pages))) {
-      pending_versions_.insert(pending_versions_.end(), version);
+  EvidenceIndex index;
+  for (const PendingVersion& version : suspects_) index.add_version(version);
+  const EvidenceIndex::VersionsByLsn& versions = source.get_versions();
+  for (auto version = versions.lower_bound({.lsn = after_lsn + 1});
+       version != versions.end() && version->lsn <= state_.get_position().lsn; ++version) {
+    if (shard.range.contains(compute_stripe_hash(version->key, shard.stripe_size_pages))) {
+      index.add_version(*version);
     }
+  }
+  std::swap(index, index_);
+  if (index.get_versions().size() > kRoundSize) {
+    state_.context.retire(std::make_shared<EvidenceIndex>(std::move(index)));
+  }
+}
+
+void Verifier::extend_scan_range(Lsn lsn) {
+  if (lsn <= indexed_lsn_) return;
+  scanned_lsn_ = std::max(scanned_lsn_, get_verified_lsn());
+  indexed_lsn_ = lsn;
+  if (index_.get_first_lsn() <= lsn) rebuild_index(index_, lsn);
+}
+
+void Verifier::update_ranges() {
+  const LayerSet& layers = *state_.get_layers();
+  const Lsn position_lsn = state_.get_position().lsn;
+  if (position_lsn < ingested_lsn_) {
+    // After a rewind, only the manifest tells what is verified.
+    scanned_lsn_ = {};
+    scan_ = {};
+    indexed_lsn_ = position_lsn;
+    rebuild_index(index_, position_lsn);
+  } else if (position_lsn > ingested_lsn_) {
+    extend_scan_range(position_lsn);
+  } else if (charged_count_ > kRoundSize && state_.context.queued_verification_count >
+                                                state_.context.options.max_indexed_image_count) {
+    extend_scan_range(state_.versions.get_flushed_position().lsn);
+  }
+  ingested_lsn_ = position_lsn;
+
+  last_unscanned_lsn_ = {};
+  if (layers.is_loaded) {
+    const Lsn stored_lsn = layers.get_verified_lsn(state_.versions.get_prepared_lsn());
+    if (stored_lsn > scanned_lsn_) {
+      scanned_lsn_ = stored_lsn;
+      if (index_.get_first_lsn() <= stored_lsn) rebuild_index(index_, stored_lsn);
+    }
+    // A secondary would otherwise index the whole backlog of its primary.
+    if (index_.get_versions().size() > state_.context.options.max_indexed_image_count) {
+      extend_scan_range(state_.versions.get_flushed_position().lsn);
+    }
+    for (const StoredLayerEntry& entry : layers.layers) {
+      const LayerInfo& info = entry.layer->info;
+      if (!kVerifiesReplay || !can_have_evidence(info, scanned_lsn_, indexed_lsn_)) continue;
+      last_unscanned_lsn_ = std::min(indexed_lsn_, info.get_last_evidence_lsn());
+    }
+    if (!needs_scan()) scanned_lsn_ = std::max(scanned_lsn_, indexed_lsn_);
   }
   update_task();
 }
 
-void Verifier::restore_pending_versions() {
-  const PendingVersionsPtr& versions = state_.get_layers()->pending_versions;
-  if (!versions || versions == restored_versions_.lock()) return;
-  restored_versions_ = versions;
-  if (!state_.versions.is_primary()) {
-    // The manifest has the results of all others.
-    absl::erase_if(pending_versions_, [&](const PendingVersion& version) {
-      return version.lsn <= state_.get_pointer().position.lsn && !suspects_.contains(version);
-    });
+void Verifier::inherit_ranges(const Verifier& parent) {
+  scanned_lsn_ = parent.scanned_lsn_;
+  indexed_lsn_ = parent.indexed_lsn_;
+  scan_ = {};
+  rebuild_index(parent.index_, {});
+  update_ranges();
+}
+
+Task<Status> Verifier::scan_next_layer() {
+  const Semaphore::Permit lock = co_await scan_mutex_.acquire();
+  if (!needs_scan()) co_return {};
+  const LayerPtr layer = find_layer_with_evidence(*state_.get_layers(), scanned_lsn_, indexed_lsn_);
+  CHECK(layer != nullptr, "scanned_lsn={} indexed_lsn={}", scanned_lsn_, indexed_lsn_);
+  // After a failure, the scan continues in whichever layer has its range now.
+  if (scan_.after_lsn != scanned_lsn_ || scan_.last_lsn <= scanned_lsn_) {
+    scan_ = {scanned_lsn_, indexed_lsn_};
   }
-  queue_own_versions(*versions);
-}
-
-void Verifier::inherit_pending_versions(const Verifier& parent) {
-  pending_versions_ = suspects_;
-  queue_own_versions(parent.list_pending_versions());
-}
-
-std::vector<PendingVersion> Verifier::find_versions(const PageKey& key) const {
-  const PageKey first_key = remove_directory(key);
-  std::vector<PendingVersion> versions;
-  for (auto version = pending_versions_.lower_bound({first_key});
-       version != pending_versions_.end() && remove_directory(version->key) == first_key;
-       ++version) {
-    versions.push_back(*version);
+  const Lsn last_lsn = std::min(scan_.last_lsn, layer->info.get_last_evidence_lsn());
+  scan_.last_lsn = last_lsn;
+  EvidenceScanner scanner(state_, layer, scan_.after_lsn, last_lsn, scan_.first_hash);
+  while (!scanner.is_finished()) {
+    const Semaphore::Permit permit = co_await state_.context.evidence_scan_permits.acquire();
+    state_.is_recently_used = true;
+    Result<std::vector<PendingVersion>> versions = co_await scanner.read_next_versions();
+    if (!versions) {
+      if (versions.error().code == ErrorCode::kNotFound) {
+        CO_RETURN_IF_ERROR(co_await state_.refresh_pointer());
+      }
+      const bool is_replaced =
+          std::ranges::count(state_.get_layers()->layers, layer, &StoredLayerEntry::layer) == 0;
+      co_return is_replaced ? Status() : Failure(versions.error());
+    }
+    ++unpublished_read_count_;
+    CO_RETURN_IF_ERROR(co_await verify_versions(std::move(*versions)));
+    if (scan_.last_lsn != last_lsn || !state_.versions.is_primary()) co_return {};
+    scan_.first_hash = scanner.get_resume_hash();
   }
-  return versions;
+  scanned_lsn_ = std::max(scanned_lsn_, last_lsn);
+  update_ranges();
+  publish_progress();
+  co_return {};
 }
 
-bool Verifier::can_affect_read(const PageKey& key, Lsn lsn) const {
-  return !pending_versions_.empty() &&
-         std::ranges::any_of(find_versions(key), [&](const PendingVersion& version) {
+Task<Status> Verifier::verify_through(Lsn lsn) {
+  while (scanned_lsn_ < std::min(lsn, indexed_lsn_)) {
+    if (!state_.versions.is_primary()) {
+      co_return make_error(ErrorCode::kNotLeader, "only the primary of shard_id={} scans layers",
+                           state_.identity.shard_id);
+    }
+    CO_RETURN_IF_ERROR(co_await state_.load_layers());
+    CO_RETURN_IF_ERROR(co_await scan_next_layer());
+  }
+  // A read can add suspects at any time, so each version is visited once.
+  Status status;
+  for (PendingVersion previous;;) {
+    std::vector<PendingVersion> round;
+    const EvidenceIndex::VersionsByLsn& versions = index_.get_versions();
+    for (auto next = versions.upper_bound(previous);
+         next != versions.end() && next->lsn <= lsn && round.size() < kRoundSize; ++next) {
+      round.push_back(*next);
+    }
+    if (round.empty()) break;
+    previous = round.back();
+    const Status round_status = co_await verify_round(std::move(round));
+    if (!round_status && !is_damage(round_status.error())) co_return round_status;
+    if (status) status = round_status;
+  }
+  CO_RETURN_IF_ERROR(status);
+  if (lsn > ingested_lsn_) co_return co_await state_.refuse_future_lsn<void>(lsn);
+  // A flush can have moved versions from the index to the scan's range.
+  if (scanned_lsn_ < std::min(lsn, indexed_lsn_)) co_return co_await verify_through(lsn);
+  co_return {};
+}
+
+bool Verifier::has_indexed_evidence(const PageKey& key, Lsn lsn) const {
+  return !index_.get_versions().empty() &&
+         std::ranges::any_of(index_.find_versions(key), [&](const PendingVersion& version) {
            return version.key != key || can_affect_lsn(version, lsn);
          });
 }
 
-Task<Status> Verifier::verify_value(const PageKey& key, const Value& value) {
+Task<Status> Verifier::verify_value(const PageKey& key, Lsn lsn, const Value& value) {
   std::vector<CopySource> histories = state_.get_layers()->list_copy_sources(key, value);
-  histories.push_back({.key = key, .history_start_lsn = value.history_start_lsn});
-  std::vector<PendingVersion> versions = find_versions(key);
+  histories.push_back({key, lsn, value.history_start_lsn});
+  std::vector<PendingVersion> versions = index_.find_versions(key);
   std::erase_if(versions, [&](const PendingVersion& version) {
     return std::ranges::none_of(histories, [&](const CopySource& history) {
       return history.key == version.key ? can_affect_history(version, history.history_start_lsn)
@@ -152,18 +232,15 @@ Task<Status> Verifier::verify_value(const PageKey& key, const Value& value) {
                                               history.key, history.history_start_lsn, version.lsn);
     });
   });
-  return verify_pending_versions(std::move(versions));
-}
-
-Task<Status> Verifier::verify_expiring_versions(Lsn lsn) {
-  std::vector<PendingVersion> versions = list_pending_versions();
-  std::erase_if(versions, [lsn](const PendingVersion& version) { return version.lsn > lsn; });
-  for (auto next = versions.begin(); next != versions.end();) {
-    const auto end = next + std::min<ptrdiff_t>(kRoundSize, versions.end() - next);
-    const Status status = co_await verify_pending_versions({std::exchange(next, end), end});
-    if (!status && !is_damage(status.error())) co_return status;
+  if (value.page && can_have_unscanned_evidence(key, lsn)) {
+    const auto find_evidence = [&](const LayerSet& layers) {
+      return find_stored_evidence(state_, layers, key, std::max(lsn, scanned_lsn_), indexed_lsn_);
+    };
+    CO_ASSIGN_OR_RETURN(const auto stored_versions,
+                        co_await state_.read_layers<std::vector<PendingVersion>>(find_evidence));
+    std::ranges::copy(stored_versions, std::back_inserter(versions));
   }
-  co_return {};
+  co_return co_await verify_versions(std::move(versions));
 }
 
 Task<Status> Verifier::verify_keys(std::span<const PageKey> keys, Lsn lsn) {
@@ -175,33 +252,44 @@ Task<Status> Verifier::verify_keys(std::span<const PageKey> keys, Lsn lsn) {
       if (version.key == key) return can_affect_lsn(version, lsn);
       return !layers.is_loaded || can_affect_other_directory(layers, version, key, lsn);
     };
-    std::ranges::copy_if(find_versions(key), std::back_inserter(versions), can_affect_key);
+    std::ranges::copy_if(index_.find_versions(key), std::back_inserter(versions), can_affect_key);
   }
-  return verify_pending_versions(std::move(versions));
+  return verify_versions(std::move(versions));
 }
 
-Task<Status> Verifier::verify_pending_versions(std::vector<PendingVersion> versions) {
+Task<Status> Verifier::verify_versions(std::vector<PendingVersion> versions) {
   for (auto next = versions.begin(); next != versions.end();) {
-    std::vector<PendingVersion> round;
-    for (; next != versions.end() && round.size() < kRoundSize; ++next) {
-      if (pending_versions_.contains(*next)) round.push_back(*next);
-    }
-    CO_RETURN_IF_ERROR(co_await verify_round(std::move(round)));
+    const auto end = next + std::min<ptrdiff_t>(kRoundSize, versions.end() - next);
+    CO_RETURN_IF_ERROR(co_await verify_round({std::exchange(next, end), end}));
   }
   co_return {};
 }
 
 bool Verifier::has_background_work() const { return !suspects_.empty() || charged_count_ > 0; }
 
+void Verifier::report_backlog(size_t version_count, uint64_t lag_bytes) {
+  state_.context.queued_verification_count +=
+      version_count - std::exchange(charged_count_, version_count);
+  if (lag_bytes == reported_lag_bytes_) return;
+  state_.context.metrics.verification_lag_bytes.Increment(
+      static_cast<double>(lag_bytes) -
+      static_cast<double>(std::exchange(reported_lag_bytes_, lag_bytes)));
+}
+
 void Verifier::update_task() {
-  const size_t count = round_size_ + digest_samples_.size() +
-                       (state_.versions.is_primary() ? pending_versions_.size() : 0);
-  state_.context.queued_verification_count += count - std::exchange(charged_count_, count);
+  const bool is_primary = state_.versions.is_primary();
+  const size_t indexed_count = is_primary ? index_.get_versions().size() : 0;
+  Lsn first_lsn = is_primary ? std::min(index_.get_first_lsn() - 1, ingested_lsn_) : ingested_lsn_;
+  if (is_primary && needs_scan()) {
+    first_lsn = std::max(get_verified_lsn(), state_.get_layers()->layers[0].layer->info.min_lsn);
+  }
+  report_backlog(round_size_ + digest_samples_.size() + indexed_count,
+                 ingested_lsn_.value - first_lsn.value);
   if (has_background_work() && !std::exchange(has_task_, true)) tasks_.spawn(run_rounds());
 }
 
 std::vector<PendingVersion> Verifier::take_round() {
-  VersionSet round;
+  EvidenceIndex::VersionsByLsn round;
   while (round.size() < kRoundSize && !suspects_.empty()) {
     round.insert(suspects_.extract(suspects_.begin()));
   }
@@ -209,39 +297,77 @@ std::vector<PendingVersion> Verifier::take_round() {
     round.insert(digest_samples_.back());
   }
   if (state_.versions.is_primary()) {
-    auto next = pending_versions_.upper_bound(cursor_);
-    if (next == pending_versions_.end()) next = pending_versions_.begin();
-    for (; round.size() < kRoundSize && next != pending_versions_.end(); ++next) {
-      cursor_ = *next;
-      round.insert(cursor_);
+    const EvidenceIndex::VersionsByLsn& versions = index_.get_versions();
+    auto next = versions.upper_bound(last_round_version_);
+    if (next == versions.end()) next = versions.begin();
+    for (; round.size() < kRoundSize && next != versions.end(); ++next) {
+      last_round_version_ = *next;
+      round.insert(*next);
     }
+    // New evidence would otherwise defer the retry of a version forever.
+    if (next == versions.end()) last_round_version_ = {};
   }
   return {round.begin(), round.end()};
 }
 
-Task<> Verifier::run_rounds() {
+Task<> Verifier::wait_for_round(size_t version_count) {
   StorageContext& context = state_.context;
-  Runtime& runtime = context.runtime;
-  const Duration version_interval = Duration(1s) / context.options.verified_versions_per_second;
+  const auto queued_count = static_cast<int64_t>(context.queued_verification_count);
+  const Duration version_interval =
+      std::min(Duration(1s) / context.options.verified_versions_per_second,
+               context.options.verification_backlog_duration / std::max<int64_t>(queued_count, 1));
+  const TimePoint now = context.runtime.get_time();
+  context.next_verification_time = std::max(context.next_verification_time, now) +
+                                   version_interval * static_cast<int64_t>(version_count);
+  Duration delay = context.next_verification_time - now;
+  // Only the samples are optional.
+  if (index_.get_versions().empty()) {
+    delay = std::max(delay, context.verification_budget.get_delay(now));
+  }
+  round_size_ = version_count;
+  update_task();
+  co_await sleep_for(context.runtime, delay);
+  while (is_test_hook_active("hold.storage.verification"))
+    co_await sleep_for(context.runtime, 20ms);
+  round_size_ = 0;
+  update_task();
+}
+
+Task<> Verifier::run_rounds() {
+  Runtime& runtime = state_.context.runtime;
   co_await yield_to_io(runtime);
   while (has_background_work()) {
-    std::vector<PendingVersion> versions = take_round();
-    round_size_ = versions.size();
-    update_task();
-    const TimePoint now = runtime.get_time();
-    context.next_verification_time =
-        std::max(context.next_verification_time, now) + version_interval * std::ssize(versions);
-    co_await sleep_for(runtime, std::max<Duration>(context.next_verification_time - now,
-                                                   context.verification_budget.get_delay(now)));
-    round_size_ = 0;
-    update_task();
+    const std::vector<PendingVersion> versions = take_round();
+    co_await wait_for_round(versions.size());
     std::ignore = co_await verify_round(versions);
     const auto is_pending = [this](const auto& version) {
-      return pending_versions_.contains(version);
+      return index_.get_versions().contains(version);
     };
     if (std::ranges::all_of(versions, is_pending)) co_await sleep_for(runtime, kRetryDelay);
   }
   has_task_ = false;
+  // While evidence keeps arriving, each flush publishes the progress.
+  if (state_.get_layers()->memory_layers.empty() && !needs_scan()) publish_progress();
+}
+
+void Verifier::publish_progress() {
+  const LayerSet& layers = *state_.get_layers();
+  if (!find_layer_with_evidence(layers, layers.verified_lsn)) unpublished_read_count_ = 0;
+  if (unpublished_read_count_ < kMinReadCountForNewManifest || !state_.versions.is_primary())
+    return;
+  unpublished_read_count_ = 0;
+  state_.versions.request_new_manifest();
+  state_.notify_change();
+}
+
+// The version, or the source of its database copy, is lost or already quarantined.
+bool Verifier::is_unverifiable(const Error& error) const {
+  const LayerSet& layers = *state_.get_layers();
+  const bool awaits_repair =
+      !layers.is_loaded ||
+      std::ranges::any_of(layers.layers, &Layer::is_damaged, &StoredLayerEntry::layer);
+  return !awaits_repair &&
+         (error.code == ErrorCode::kCorruption || error.code == ErrorCode::kLsnTooOld);
 }
 
 Task<Status> Verifier::verify_round(std::vector<PendingVersion> versions) {
@@ -250,47 +376,42 @@ Task<Status> Verifier::verify_round(std::vector<PendingVersion> versions) {
   std::vector<VersionCheck> checks;
   std::vector<PendingVersion> checked_versions;
   size_t batch_bytes = 0;
-  for (const PendingVersion& version : versions) {
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
+  const auto load_version = [&](size_t index) -> Task<Status> {
+    const PendingVersion& version = versions[index];
     if (batch_bytes > context.chain_budget.get_max_batch_bytes()) {
-      co_await run_version_checks(state_, std::exchange(checks, {}));
       batch_bytes = 0;
+      co_await run_version_checks(state_, std::exchange(checks, {}));
     }
-    Result<VersionCheck> check =
-        co_await state_.read_layers<VersionCheck>([&](const LayerSet& layers) {
-          return load_version_check(state_, layers, version.key, version.lsn);
-        });
-    const LayerSet& layers = *state_.get_layers();
-    const bool awaits_repair =
-        !layers.is_loaded ||
-        std::ranges::any_of(layers.layers, &Layer::is_damaged, &StoredLayerEntry::layer);
+    const auto load_check = [&](const LayerSet& layers) {
+      return load_version_check(state_, layers, version.key, version.lsn);
+    };
+    Result<VersionCheck> check = co_await state_.read_layers<VersionCheck>(load_check);
     if (check) {
       context.verification_budget.add_reads(context.runtime.get_time(),
                                             check->chain.device_read_count);
       batch_bytes += count_owned_bytes(check->chain) + count_owned_bytes(check->next_chain);
       checks.push_back(std::move(*check));
       checked_versions.push_back(version);
-    } else if (version.lsn <= layers.oldest_lsn || version.lsn > state_.get_position().lsn ||
-               (!awaits_repair && (check.error().code == ErrorCode::kCorruption ||
-                                   check.error().code == ErrorCode::kLsnTooOld))) {
-      // It has expired, is lost or quarantined, or will be ingested again after a rewind.
-      pending_versions_.erase(version);
+    } else if (version.lsn <= state_.get_layers()->oldest_lsn ||
+               version.lsn > state_.get_position().lsn || is_unverifiable(check.error())) {
+      // Only a suspect can expire. A version above the position is ingested again.
+      index_.remove_version(version);
     } else {
       status = Failure(check.error());
     }
     co_await yield_to_io(context.runtime);
-  }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(context.runtime, versions.size(),
+                                               kConcurrentLoadCount, load_version));
   co_await run_version_checks(state_, std::move(checks));
   for (const PendingVersion& version : checked_versions) {
-    pending_versions_.erase(version);
+    index_.remove_version(version);
     suspects_.erase(version);
+    unpublished_read_count_ += version.lsn <= state_.versions.get_flushed_position().lsn;
   }
   update_task();
-  const PendingVersionsPtr& stored_versions = state_.get_layers()->pending_versions;
-  if (pending_versions_.empty() && state_.versions.is_primary() && stored_versions &&
-      stored_versions->size() >= kMinVersionCountForNewManifest) {
-    state_.versions.request_new_manifest();
-    state_.notify_change();
-  }
   co_return status;
 }
 

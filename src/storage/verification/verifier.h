@@ -1,90 +1,123 @@
-// Queues the evidence that no read and no image has checked. Checks it in the background, or before
-// a read that its failure would refuse.
+// Checks every image that is evidence: in the background, or before a read that its failure would
+// refuse. journal/verification-cursor.md has the reasons and the costs.
 #pragma once
-
-#include <absl/container/btree_set.h>
 
 #include "postgres/block_change.h"
 #include "storage/store_state.h"
 #include "storage/verification/evidence.h"
+#include "storage/verification/evidence_index.h"
 
 namespace pagestore::storage {
 
-// A version stays pending until its result is in the store's quarantine, and each manifest has
-// both. A replica that has missed a failure therefore finds it again before it serves the version.
+// The only durable state is get_verified_lsn(), which each manifest stores together with the
+// failures found up to there. The evidence above it stays in the layers, because retention waits
+// for it. In memory, the log has three ranges:
 //
-// The primaries of a worker share StorageOptions::verified_versions_per_second. A secondary checks
-// only its suspects in the background. Without requests there is no task and no memory.
+//   up to scanned_lsn_              verified
+//   (scanned_lsn_, indexed_lsn_]    stored, and found by a scan of the layers; usually empty
+//   (indexed_lsn_, ingested_lsn_]   verified, except for the versions in index_
+//
+// The primaries of a worker share one rate, which follows their backlog. A secondary checks only
+// its suspects in the background. Without evidence there is no task and no memory.
 class Verifier {
  public:
-  explicit Verifier(StoreState& state) : state_(state) {}
+  explicit Verifier(StoreState& state);
   Verifier(const Verifier&) = delete;
-  ~Verifier() { state_.context.queued_verification_count -= charged_count_; }
+  ~Verifier() { report_backlog(0, 0); }
 
-  // Called for each ingested piece. Queues every image that is evidence while the worker's queue
-  // has space, and a piece with digests if the store's queue is nearly empty.
-  void sample_piece(const Piece& piece) {
-    if ((piece.digests && charged_count_ < kRoundSize) ||
+  // Called for each ingested piece. Indexes every image that is evidence, and samples the digests.
+  void add_piece(const Piece& piece) {
+    if ((piece.digests && charged_count_ < kMaxSampleCount) ||
         postgres::has_encoded_image(piece.payload)) {
-      queue_sample(piece);
+      add_evidence(piece);
     }
   }
-  // A read or a merge has found a reason to doubt this version. Has priority over the samples.
+  // add_piece has received the pieces up to lsn, which becomes the store's position.
+  void finish_batch(Lsn lsn) {
+    ingested_lsn_ = lsn;
+    update_task();
+  }
+  // A read or a merge has found a reason to doubt this version. Has priority over the others.
   void add_suspect(const PendingVersion& version);
   // As VersionReader::on_failed_version. Quarantines the key from first_wrong_lsn, and queues a
-  // search for its earlier wrong versions. If the queue is full, quarantines all of failure.
+  // search for its earlier wrong versions.
   void add_failure(FailedKey failure, Lsn first_wrong_lsn);
   // Call it after a change of the store's role.
   void update_task();
   [[nodiscard]] bool has_tasks() const { return has_task_; }
+  // Call it after each replacement of the store's layers, which can also move its position.
+  void update_ranges();
+  // The store has taken the layers and the position of parent's store.
+  void inherit_ranges(const Verifier& parent);
 
-  [[nodiscard]] std::vector<PendingVersion> list_pending_versions() const {
-    return {pending_versions_.begin(), pending_versions_.end()};
-  }
-  // Queues LayerSet::pending_versions, if the store has loaded another manifest.
-  void restore_pending_versions();
-  // The store has taken the layers of parent's store.
-  void inherit_pending_versions(const Verifier& parent);
+  // Returns the LSN up to which the result of all evidence is in the store's quarantine.
+  [[nodiscard]] Lsn get_verified_lsn() const;
+  // Returns when get_verified_lsn() has reached lsn, which the store has ingested. Not
+  // rate-limited. Fails while a layer that a check needs is unreachable or awaits its repair.
+  Task<Status> verify_through(Lsn lsn);
+  // Returns true if a loaded layer has evidence that only scan_next_layer finds.
+  [[nodiscard]] bool needs_scan() const { return last_unscanned_lsn_ != Lsn{}; }
+  Task<Status> scan_next_layer();
 
   // Returns false if verify_value has nothing to check for key at lsn.
-  [[nodiscard]] bool can_affect_read(const PageKey& key, Lsn lsn) const;
-  // Checks the pending versions whose failure could quarantine value, a state of key.
-  Task<Status> verify_value(const PageKey& key, const Value& value);
-  // Checks the pending versions up to lsn, before retention drops what they are compared with.
-  // Skips those whose layers are damaged.
-  Task<Status> verify_expiring_versions(Lsn lsn);
-  // As in ShardStore.
+  [[nodiscard]] bool can_affect_read(const PageKey& key, Lsn lsn) const {
+    return can_have_unscanned_evidence(key, lsn) || has_indexed_evidence(key, lsn);
+  }
+  // Checks the evidence whose failure could quarantine value, the state of key at lsn. Outside the
+  // index, that is only the later evidence of key itself.
+  Task<Status> verify_value(const PageKey& key, Lsn lsn, const Value& value);
+  // Returns false if verify_keys has nothing to check for key at lsn.
+  [[nodiscard]] bool has_indexed_evidence(const PageKey& key, Lsn lsn) const;
+  // Checks the indexed versions that can affect keys at lsn.
   Task<Status> verify_keys(std::span<const PageKey> keys, Lsn lsn);
 
  private:
-  static constexpr size_t kRoundSize = 16;
+  static constexpr size_t kMaxSampleCount = 16;
 
-  // The versions of a page are adjacent to those of its copies in other directories.
-  struct VersionOrder {
-    bool operator()(const PendingVersion& left, const PendingVersion& right) const;
+  // A scan of (after_lsn, last_lsn] that has verified the keys below first_hash.
+  struct ScanProgress {
+    Lsn after_lsn;
+    Lsn last_lsn;
+    StripeHash first_hash = 0;
   };
-  using VersionSet = absl::btree_set<PendingVersion, VersionOrder>;
 
-  void queue_sample(const Piece& piece);
-  void queue_own_versions(std::span<const PendingVersion> versions);
-  // Returns the pending versions of key in every directory.
-  [[nodiscard]] std::vector<PendingVersion> find_versions(const PageKey& key) const;
+  [[nodiscard]] bool can_have_unscanned_evidence(const PageKey& key, Lsn lsn) const {
+    return lsn < last_unscanned_lsn_ && get_key_class(key) == KeyClass::kPage;
+  }
+  void add_evidence(const Piece& piece);
+  // Replaces index_ by the suspects and the shard's versions of source in (after_lsn, position].
+  void rebuild_index(const EvidenceIndex& source, Lsn after_lsn);
+  // Leaves the evidence up to lsn, which is stored, to the scan.
+  void extend_scan_range(Lsn lsn);
+  void report_backlog(size_t version_count, uint64_t lag_bytes);
+  // Requests a manifest if the next store would otherwise repeat much work.
+  void publish_progress();
   [[nodiscard]] bool has_background_work() const;
   [[nodiscard]] std::vector<PendingVersion> take_round();
+  Task<> wait_for_round(size_t version_count);
   Task<> run_rounds();
-  // These two return an error if a version cannot be loaded yet. It stays pending.
+  // These two return an error if a version cannot be loaded yet. It stays in the index.
   Task<Status> verify_round(std::vector<PendingVersion> versions);
-  Task<Status> verify_pending_versions(std::vector<PendingVersion> versions);
+  Task<Status> verify_versions(std::vector<PendingVersion> versions);
+  // Returns true if no later attempt can load a version that has failed to load with error.
+  [[nodiscard]] bool is_unverifiable(const Error& error) const;
 
   StoreState& state_;
-  VersionSet pending_versions_;
-  VersionSet suspects_;  // Those of pending_versions_ that have priority.
+  Lsn scanned_lsn_;
+  Lsn indexed_lsn_;
+  Lsn ingested_lsn_;
+  Lsn last_unscanned_lsn_;  // Of the evidence in the second range, or 0.
+  EvidenceIndex index_;
+  EvidenceIndex::VersionsByLsn suspects_;  // Those of index_ that have priority; at any LSN.
   // Every read checks digests too, so these are neither stored nor awaited.
   std::vector<PendingVersion> digest_samples_;
-  PendingVersion cursor_;  // The next round starts after it.
-  std::weak_ptr<const std::vector<PendingVersion>> restored_versions_;
+  PendingVersion last_round_version_;  // The next round starts after it.
+  ScanProgress scan_;
+  Semaphore scan_mutex_;
   size_t round_size_ = 0;     // Of the round that waits for its turn.
   size_t charged_count_ = 0;  // The store's part of StorageContext::queued_verification_count.
+  uint64_t reported_lag_bytes_ = 0;
+  size_t unpublished_read_count_ = 0;  // For stored evidence above the manifest's verified_lsn.
   bool has_task_ = false;
   TaskGroup tasks_;
 };

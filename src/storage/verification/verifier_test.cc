@@ -5,10 +5,12 @@
 #include "postgres/redo/resource_manager.h"
 #include "postgres/visibility_map.h"
 #include "postgres/wal_format.h"
+#include "storage/compaction/merged_shard_builder.h"
 #include "storage/format/manifest.h"
 #include "storage/format/quarantine.h"
 #include "storage/testing/image_factory.h"
 #include "storage/testing/store_fixture.h"
+#include "tests/hooks/hooks.h"
 
 namespace pagestore::storage::testing {
 namespace {
@@ -57,14 +59,22 @@ class VerifierTest : public StoreFixture {
     replica.crash();
     ManifestPointer& pointer = cluster.shards.at(replica.identity.shard_id).pointer;
     Manifest manifest = decode_manifest(get_objects().at(pointer.object_name)).value();
-    manifest.pending_versions.clear();
-    for (LayerInfo& layer : manifest.layers) layer.duplicate_files.reset();
+    manifest.verified_lsn = {};
+    for (LayerInfo& layer : manifest.layers) layer.last_evidence_lsn->reset();
     get_objects()[pointer.object_name] = encode_versioned(kManifestFormat, manifest);
     pointer.crc = compute_crc32c(get_objects().at(pointer.object_name));
   }
   std::string get_read_error(const PageKey& key, Lsn lsn) {
     const Result<ValuePtr> value = try_read(replica, key, lsn);
     return value ? "" : value.error().message;
+  }
+  void append_images(BlockNumber image_count) {
+    std::vector<OwnedPiece> pieces;
+    pieces.reserve(image_count);
+    for (BlockNumber block = 0; block < image_count; ++block) {
+      pieces.push_back(make_image(make_key(block), 1));
+    }
+    append(std::move(pieces));
   }
   // Appends a VM page whose first bits are set, and two of three clears. Returns the LSN at which
   // the second clear is missing.
@@ -211,7 +221,7 @@ TEST_F(VerifierTest, ServesNoFailedKeyBeyondTheLimitOfEntries) {
   EXPECT_EQ(get_read_error(last_key, append({make_base(last_key, 1)})), "");
 }
 
-TEST_F(VerifierTest, KeyThatAReadHasFailedIsQuarantinedAlthoughTheQueueIsFull) {
+TEST_F(VerifierTest, EachOfManyKeysThatReadsHaveFailedIsQuarantined) {
   constexpr BlockNumber kPageCount = 1500;
   replica.store->set_primary(false);
   std::vector<OwnedPiece> bases;
@@ -236,6 +246,7 @@ class SlowVerifierTest : public VerifierTest {
   static StorageOptions make_options() {
     StorageOptions options = make_tiny_options();
     options.verified_versions_per_second = 1;
+    options.verification_backlog_duration = 1h;
     return options;
   }
 };
@@ -410,19 +421,183 @@ TEST_F(DefaultOptionsVerifierTest, SamplesOfManyStoresDoNotKeepThemOpen) {
   for (const auto& other : cluster.replicas) ASSERT_TRUE(other->store->is_quiescent());
 }
 
-TEST_F(VerifierTest, KeepsToItsRate) {
+TEST_F(DefaultOptionsVerifierTest, RateFollowsTheBacklog) {
+  for (const BlockNumber image_count : {100, 20000}) {
+    const CounterIncrease verified_versions(metrics.verified_versions);
+    append_images(image_count);
+    run_for(100ms);
+    EXPECT_LE(verified_versions.get_value(), image_count / 3);
+    run_for(5s);
+    EXPECT_EQ(verified_versions.get_value(), image_count);
+  }
+}
+
+TEST_F(DefaultOptionsVerifierTest, ChecksTheImagesOfAWriterWithDigests) {
   const CounterIncrease verified_versions(metrics.verified_versions);
-  const uint32_t rate = cluster.options.verified_versions_per_second;
   std::vector<OwnedPiece> pieces;
-  pieces.reserve(size_t{3} * rate);
-  for (BlockNumber block = 0; block < 3 * rate; ++block) {
+  for (BlockNumber block = 0; block < 200; ++block) {
     pieces.push_back(make_image(make_key(block), 1));
+    pieces.back().digests = PageDigests{};
   }
   append(std::move(pieces));
-  run_for(1s);
-  EXPECT_LE(verified_versions.get_value(), rate);
-  run_for(60s);
-  EXPECT_EQ(verified_versions.get_value(), 3 * rate);
+  run_for(5s);
+  EXPECT_GE(verified_versions.get_value(), 200);
+}
+
+// The index holds few images, and the background verifier is held until hook is reset. No test
+// reads failed_key before it expects the quarantine, because a read checks the evidence itself.
+class VerifiedLsnTest : public VerifierTest {
+ protected:
+  static constexpr BlockNumber kImageCount = 400;
+
+  VerifiedLsnTest() : VerifierTest(make_options()) {}
+
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.max_indexed_image_count = 100;
+    options.repair_timeout = 1h;
+    options.idle_timeout = 1h;
+    return options;
+  }
+  void SetUp() override {
+    failed_lsn = append({make_base(failed_key, 2)});
+    flush(replica);
+    earlier_objects = get_objects();
+    append_images(kImageCount);
+    flush(replica);
+    ASSERT_LT(load_verified_lsn(), get_last_lsn() - kImageCount);
+  }
+
+  Lsn load_verified_lsn() {
+    return decode_manifest(get_objects().at(get_pointer().object_name)).value().verified_lsn;
+  }
+  Status scrub(TestReplica& owner) {
+    ScrubPacer pacer(owner.node.get_runtime(), kGiB);
+    return cluster.simulator.run_task(owner.store->scrub(pacer));
+  }
+  bool is_quarantined(TestReplica& owner) {
+    return std::ranges::count(owner.store->list_quarantine(), to_string(failed_key),
+                              &QuarantineEntry::keys) > 0;
+  }
+
+  std::optional<ScopedTestHook> hook{std::in_place, "hold.storage.verification"};
+  const PageKey failed_key = make_key(kImageCount - 1);
+  Lsn failed_lsn;
+  std::map<std::string, Buffer> earlier_objects;
+};
+
+TEST_F(VerifiedLsnTest, ScanChecksTheImagesThatExceedTheIndex) {
+  const double lag_bytes = metrics.verification_lag_bytes.Value();
+  EXPECT_GT(lag_bytes, 0);
+  hook.reset();
+  run_for(10s);
+  EXPECT_TRUE(is_quarantined(replica));
+  EXPECT_EQ(load_verified_lsn(), get_last_lsn());
+  EXPECT_EQ(metrics.verification_lag_bytes.Value(), 0);
+}
+
+TEST_F(VerifiedLsnTest, RestartContinuesFromTheManifestAndRepeatsNothingLater) {
+  restart(replica);
+  hook.reset();
+  read(replica, kSizeKey, get_last_lsn());
+  run_for(120s);
+  EXPECT_TRUE(is_quarantined(replica));
+  const CounterIncrease verified_versions(metrics.verified_versions);
+  restart(replica);
+  read(replica, kSizeKey, get_last_lsn());
+  run_for(10s);
+  EXPECT_EQ(verified_versions.get_value(), 0);
+}
+
+TEST_F(VerifiedLsnTest, PromotedSecondaryContinuesFromTheManifest) {
+  TestReplica& secondary = cluster.add_replica();
+  read(secondary, kSizeKey, get_last_lsn());
+  replica.crash();
+  hook.reset();
+  cluster.promote(secondary);
+  run_for(10s);
+  EXPECT_TRUE(is_quarantined(secondary));
+}
+
+TEST_F(VerifiedLsnTest, ChildrenOfASplitCheckTheirOwnImages) {
+  append({make_extension(kImageCount)});
+  for (const bool is_in_place : {true, false}) {
+    std::vector<TestReplica*> children;
+    for (const HashRange range : {kLeftRange, kRightRange}) {
+      const uint32_t shard_number = cluster.replicas.size() + 1;
+      cluster.copy_pointer(ShardId{1}, shard_number);
+      children.push_back(&cluster.add_replica(shard_number, range, &replica.node));
+      ASSERT_TRUE(!is_in_place || children.back()->store->inherit_versions(*replica.store));
+      cluster.promote(*children.back());
+    }
+    const CounterIncrease verified_versions(metrics.verified_versions);
+    for (TestReplica* child : children) EXPECT_TRUE(scrub(*child));
+    EXPECT_EQ(verified_versions.get_value(), kImageCount);
+    EXPECT_NE(is_quarantined(*children[0]), is_quarantined(*children[1]));
+  }
+}
+
+TEST_F(VerifiedLsnTest, MergedShardContinuesFromTheLowerLsnOfItsParents) {
+  TestReplica& left = cluster.add_child(ShardId{1}, 2, kLeftRange);
+  TestReplica& right = cluster.add_child(ShardId{1}, 3, kRightRange);
+  const bool is_left_failed =
+      kLeftRange.contains(compute_stripe_hash(failed_key, kStripeSizePages));
+  ASSERT_TRUE(scrub(is_left_failed ? right : left));
+  write_pages(16, 1);
+  const MergePlan plan{kDatabaseId,
+                       ShardId{4},
+                       kStripeSizePages,
+                       {kLeftRange, flush(left)},
+                       {kRightRange, flush(right)}};
+  ManifestPointer& pointer = cluster.shards[plan.shard_id].pointer;
+  pointer = cluster.simulator.run_task(left.engine->build_merged_shard(plan)).value();
+  pointer.revision = ++cluster.revision;
+  TestReplica& merged = cluster.add_primary(4);
+  EXPECT_TRUE(scrub(merged));
+  EXPECT_TRUE(is_quarantined(merged));
+}
+
+TEST_F(VerifiedLsnTest, GapInTheDigestsIsFoundAgainAfterARestart) {
+  ASSERT_TRUE(scrub(replica));
+  const Lsn gap_lsn = append_clears_with_gap();
+  flush(replica);
+  restart(replica);
+  ASSERT_TRUE(scrub(replica));
+  EXPECT_THAT(get_read_error(kVmKey, gap_lsn), HasSubstr("quarantined"));
+}
+
+TEST_F(VerifiedLsnTest, ReadChecksItsEvidenceBeforeTheScan) {
+  EXPECT_THAT(get_read_error(failed_key, failed_lsn), HasSubstr("evidence=hint_image"));
+}
+
+TEST_F(VerifiedLsnTest, RetentionChecksTheEvidenceBeforeItExpires) {
+  cluster.set_retention({}, get_last_lsn());
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return get_pointer().prepared_lsn != Lsn{}; }));
+  EXPECT_TRUE(is_quarantined(replica));
+}
+
+TEST_F(VerifiedLsnTest, ScrubChecksAllEvidence) {
+  EXPECT_TRUE(scrub(replica));
+  EXPECT_TRUE(is_quarantined(replica));
+}
+
+TEST_F(VerifiedLsnTest, RetentionAndScrubWaitForADamagedPreviousVersion) {
+  replica.crash();
+  std::erase_if(get_objects(), [&](const auto& object) {
+    return object.first.ends_with(".layer") && earlier_objects.contains(object.first);
+  });
+  cluster.first_log_index = UINT64_MAX;
+  restart(replica);
+  hook.reset();
+  cluster.set_retention({}, get_last_lsn());
+  run_for(cluster.options.repair_timeout / 4);
+  EXPECT_EQ(get_pointer().prepared_lsn, Lsn{});
+  const Status status = scrub(replica);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("is unchecked"));
+  get_objects().insert(earlier_objects.begin(), earlier_objects.end());
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return get_pointer().prepared_lsn != Lsn{}; }, 1h));
+  EXPECT_TRUE(is_quarantined(replica));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "postgres/page.h"
 #include "storage/verification/evidence.h"
+#include "storage/verification/evidence_scanner.h"
 #include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
@@ -45,22 +46,7 @@ std::vector<FailedVersion> find_failures(const std::vector<VersionCheck>& checks
   return failures;
 }
 
-Result<std::vector<PendingVersion>> list_evidence(const Buffer& blocks) {
-  ASSIGN_OR_RETURN(const Buffer content, decompress_blocks(blocks));
-  std::vector<PendingVersion> versions;
-  DataBlockReader reader(content);
-  for (KeyedPiece item; reader.read(item);) {
-    if (has_image_evidence(item.piece)) versions.push_back(make_pending_version(item.piece));
-  }
-  if (reader.has_failed()) return make_malformed_block_error();
-  return versions;
-}
-
 }  // namespace
-
-PendingVersion make_pending_version(const Piece& piece) {
-  return {piece.key, piece.lsn, is_base(piece.kind) && !has_after_image(piece)};
-}
 
 Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
                                               PageKey key, Lsn lsn) {
@@ -93,24 +79,12 @@ Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,
   }
 }
 
-Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer,
-                          ScrubPacer* pacer) {
-  LayerScanner scanner(state.context, std::move(layer),
-                       {state.identity.range, KeyClass::kPage, KeyClass::kPage});
-  while (true) {
-    CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanner.read_next_blocks());
-    if (blocks.empty()) co_return {};
-    const size_t byte_count = blocks.size();
-    CO_ASSIGN_OR_RETURN(const std::vector<PendingVersion> versions,
-                        co_await run_offloaded(state.context.runtime,
-                                               std::bind_front(list_evidence, std::move(blocks))));
-    if (pacer != nullptr) co_await pacer->wait_for_budget(byte_count + versions.size() * kPageSize);
+Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer) {
+  EvidenceScanner scanner(state, std::move(layer), layers.oldest_lsn, kMaxLsn);
+  while (!scanner.is_finished()) {
+    CO_ASSIGN_OR_RETURN(const auto versions, co_await scanner.read_next_versions());
     std::vector<VersionCheck> checks;
     for (const PendingVersion& version : versions) {
-      if (version.lsn <= layers.oldest_lsn || !state.identity.range.contains(compute_stripe_hash(
-                                                  version.key, state.identity.stripe_size_pages))) {
-        continue;
-      }
       Result<VersionCheck> check =
           co_await load_version_check(state, layers, version.key, version.lsn);
       if (check) {
@@ -122,6 +96,7 @@ Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr la
     }
     co_await run_version_checks(state, std::move(checks), &layers);
   }
+  co_return {};
 }
 
 }  // namespace pagestore::storage

@@ -13,18 +13,13 @@ struct VersionCheck {
   std::vector<MemoryLayerEntry> payload_owners;
 };
 
-// piece satisfies has_image_evidence.
-[[nodiscard]] PendingVersion make_pending_version(const Piece& piece);
-
 Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
                                               PageKey key, Lsn lsn);
 // layers supplies the database copies. If it is null, those of the store do.
 Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,
                           const LayerSet* layers = nullptr);
 
-// Checks every image in `layer` that is evidence, at the rate of pacer unless that is null.
-// `layers` include it, and need not be those of the store.
-Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer,
-                          ScrubPacer* pacer = nullptr);
+// Checks all evidence in `layer`. `layers` include it, and need not be those of the store.
+Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer);
 
 }  // namespace pagestore::storage

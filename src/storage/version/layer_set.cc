@@ -175,8 +175,7 @@ Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest
                .oldest_lsn = manifest.oldest_lsn,
                .materialized_copies = std::move(manifest.materialized_copies),
                .quarantine = share_quarantine(std::move(manifest.quarantine)),
-               .pending_versions = std::make_shared<std::vector<PendingVersion>>(
-                   std::move(manifest.pending_versions)),
+               .verified_lsn = manifest.verified_lsn,
                .expired_copies = std::move(manifest.expired_copies),
                .released_failures = share_quarantine(std::move(manifest.released_failures))};
   for (Result<LayerPtr>& layer : co_await wait_for_all(context.runtime, std::move(tasks))) {
@@ -201,9 +200,9 @@ Manifest make_manifest(const LayerSet& layers) {
   Manifest manifest{.oldest_lsn = layers.oldest_lsn,
                     .materialized_copies = layers.materialized_copies,
                     .quarantine = copy_quarantine(layers.quarantine),
+                    .verified_lsn = layers.verified_lsn,
                     .expired_copies = layers.expired_copies,
                     .released_failures = copy_quarantine(layers.released_failures)};
-  if (layers.pending_versions) manifest.pending_versions = *layers.pending_versions;
   for (const StoredLayerEntry& entry : layers.layers) manifest.layers.push_back(entry.layer->info);
   return manifest;
 }

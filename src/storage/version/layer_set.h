@@ -59,8 +59,6 @@ struct CopySource {
   Lsn history_start_lsn;
 };
 
-using PendingVersionsPtr = std::shared_ptr<const std::vector<PendingVersion>>;
-
 struct LayerSet {
   // Both oldest first. Only the last in-memory layer can still receive pieces.
   std::vector<StoredLayerEntry> layers;
@@ -72,11 +70,15 @@ struct LayerSet {
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
   QuarantinePtr quarantine;
-  // Those of the manifest that was last loaded or prepared. The Verifier has the current ones.
-  PendingVersionsPtr pending_versions;
+  // That of the manifest that was last loaded or prepared. The Verifier has the current one.
+  Lsn verified_lsn;
   std::vector<DirectoryCopy> expired_copies;
   QuarantinePtr released_failures;
 
+  // Retention prepares only verified LSNs, and publishes prepared_lsn without a new manifest.
+  [[nodiscard]] Lsn get_verified_lsn(Lsn prepared_lsn) const {
+    return std::max({verified_lsn, prepared_lsn, oldest_lsn});
+  }
   // As Quarantine::check_value, for key and for each key from which value has been copied.
   Status check_value(const PageKey& key, Lsn lsn, const Value& value) const {
     return quarantine ? check_value_and_sources(key, lsn, value) : Status();

@@ -267,18 +267,13 @@ void ShardVersionSet::remove_published_failures(const LayerSet& manifest_layers)
   }
 }
 
-Publication ShardVersionSet::prepare_publication(std::vector<PendingVersion> pending_versions) {
+Publication ShardVersionSet::prepare_publication(Lsn verified_lsn) {
   CHECK(writer_term_ != 0 && !has_orphan_layer());
   if (is_manifest_outdated() && layers_->is_loaded) ++edit_count_;
   if (has_unpublished_edits()) {
     is_new_manifest_requested_ = false;
-    // The later ones are queued again by whichever store ingests their log entries.
-    std::erase_if(pending_versions, [lsn = get_flushed_position().lsn](const auto& version) {
-      return version.lsn > lsn;
-    });
     LayerSet layers = *layers_;
-    layers.pending_versions =
-        std::make_shared<std::vector<PendingVersion>>(std::move(pending_versions));
+    layers.verified_lsn = std::min(verified_lsn, get_flushed_position().lsn);
     set_layers(std::move(layers));
   }
   Publication publication{writer_term_, edit_count_, has_unpublished_edits(), *layers_, pointer_};

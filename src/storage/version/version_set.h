@@ -117,7 +117,7 @@ class ShardVersionSet {
   [[nodiscard]] bool has_unpublished_edits() const { return !is_published(edit_count_); }
 
   // The store is the writer, and has no orphan layer.
-  [[nodiscard]] Publication prepare_publication(std::vector<PendingVersion> pending_versions = {});
+  [[nodiscard]] Publication prepare_publication(Lsn verified_lsn = {});
   // Returns false, having changed nothing, if the publication's term has ended.
   bool complete_publication(const Publication& publication, ManifestPointer published);
 

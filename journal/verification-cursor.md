@@ -1,0 +1,48 @@
+# Checking all evidence under one verified LSN
+
+## Problem
+
+A review by a model found that the verifier discarded images beyond a queue of 16,384. With `wal_log_hints`, one scan of 20,000 pages after a checkpoint
+discarded 3,618. A page that its WAL contradicted then stayed readable for good, and `scrub`, `audit` and `verify` succeeded. At 256 checks a second,
+any database with more than about 2 MB/s of images filled that queue.
+
+These were all the places that dropped evidence:
+
+| Where | What | Now |
+|---|---|---|
+| A primary's queue | Images beyond 16,384 for each worker | Checked |
+| A secondary's, or one in a catch-up | Images beyond 262,144 | Checked |
+| Ingest | Verification images after a key's first 256 deltas in a layer | Checked |
+| Ingest | Images of a writer with digests, which were only sampled | Checked |
+| The verifier and each merge | Suspects beyond 1,024 | No limit |
+| A merge | A key's second gap in the digests, even if a truncation had caused the first | Each gap without a barrier |
+| Retention | Versions in a damaged layer | Waits for the repair, or until the block is given up as lost |
+| An upgrade | What the earlier release had dropped; for 0.2.0, unless a scrub preceded the next compaction | One scan of the unexpired layers |
+| Scrub | The queue, and the log that a closed or restarted shard had not ingested | Checked before it succeeds |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A queue without a limit | Not built. At 120 MB/s of images it grows by 15,000 entries a second, and every manifest repeats it |
+| Slow the writer while the queue is full | Not built. It puts random reads of old pages, and so outages of the object store, on the path of a commit |
+| Only a cursor, and a scan of each layer | Not built. A slow database flushes once an hour, so its evidence would wait as long. A read could no longer check the evidence against its copies or FSM slots first |
+| A cursor as the only durable state; an index in memory, and a scan for what that lacks | Chosen |
+
+The manifest stores the verified LSN, and each layer its last LSN with evidence, so a log without images is never scanned. Ingest indexes each image.
+The index is a cache: beyond 65,536 entries for each worker, a flush drops its stored part and extends the range of the scan. The
+rest is bounded by the write buffer. The same scan serves a restart, a failover, a child, a merged shard and an upgrade. It resumes at a stripe hash after
+a failure, even if a compaction has replaced its layer.
+
+Retention prepares only verified LSNs, and compaction drops nothing above the prepared LSN, so compaction needs no rule of its own. An image that replaces
+a delta has been compared with that delta's evidence. For the same reason the pointer's `prepared_lsn` is a lower bound of the cursor, which spares an upgraded idle shard its scan.
+
+[I had rejected a cursor](bug-split-child-misses-quarantine.md) because a read could not tell whether its key is affected. It can, for its own key: only a read below the last
+unscanned evidence looks up the key's next image, so a read at a recent LSN pays one comparison.
+
+## What remains
+
+- Until a scan has passed, the images of a database copy and those behind an FSM slot are not checked before a read.
+- A check whose previous version is lost or quarantined is impossible, and the cursor passes it. That version is not served.
+- Digests stay sampled. Every read checks those of the records that it replays, and merges check their links. The remaining case is a read between a dropped piece and a next record in
+  another layer. Closing it takes one replay for each key of each layer; I did not build that, since stock WAL has no digests.
