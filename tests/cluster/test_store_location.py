@@ -14,7 +14,7 @@ SIZE_OPTIONS = ("--controllers=1", "--shard-servers=1", "--workers=1", "--memory
         "localhost/pages",
         "http:/127.0.0.1:13598/pages",
         "http//127.0.0.1:13598/pages",
-        "//127.0.0.1:13598/pages",
+        "//proc/self/cwd/pages",  # Like //HOST/BUCKET, but as a path it stays within tmp_path.
         "key:test-secret@127.0.0.1:13598/pages",
         "${BUCKET_URL}",
         "./$BUCKET",

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from tests.mount.mounting import Mount
 from tests.mount.test_leases import list_mount_holders
 from tests.mount.test_mount import source
 from tests.support.cluster import wait_until
@@ -14,11 +15,14 @@ __all__ = ["source"]
 STALLED_CALL = b'int FUNCTION(int descriptor) { write(1, "stalled\\n", 8); for (;;) pause(); }'
 
 
-# The creation calls syncfs first, and the opening fdatasync.
 @pytest.mark.parametrize("function_name", ["syncfs", "fdatasync"])
-def test_lease_outlasts_a_stalled_sync_of_the_new_overlay(
+def test_lease_outlasts_a_stalled_sync_of_the_overlay(
     cluster, source, scratch_directory, function_name
 ):
+    if function_name == "fdatasync":  # The opening of an existing overlay makes the first call.
+        with Mount(source.database, source.target_option, scratch_directory) as mount:
+            mount.start("--lease-duration=8")
+            mount.stop()
     library_path, database = scratch_directory / "stalled_sync.so", source.database
     compiler_command = ["gcc", "-shared", "-fPIC", "-include", "unistd.h", "-xc", "-"]
     compiler_command.append(f"-DFUNCTION={function_name}")
