@@ -7,7 +7,6 @@
 #include "controller/retention_rules.h"
 #include "integrity/finding_log.h"
 #include "log/archive_release.h"
-#include "metadata/recovery_lease.h"
 #include "protocol/log_release_messages.h"
 #include "storage/shard_store.h"
 
@@ -210,11 +209,6 @@ void RetentionManager::on_database_change(const DatabaseRecord* previous,
       request_round(current, get_round_interval(current));
     }
   } else if (current.log.is_created) {
-    // A recovery can have installed a manifest that precedes a repair.
-    if (std::ranges::count(current.leases, std::string(kRecoveryLeaseHolder),
-                           &LeaseRecord::holder) > 0) {
-      scrubber_.request_scrub(current.id);
-    }
     // The previous controller may have missed the last changes.
     const Duration delay = kTakeoverRoundSpacing * static_cast<int64_t>(states_.size());
     schedule_round(current.id, context_.runtime.get_time() + get_round_interval(current) + delay);
@@ -340,15 +334,10 @@ void RetentionManager::remove_elapsed_leases(DatabaseRecord& database, DatabaseS
 // A child that is placed after pointers was read starts from a later pointer of its parent.
 Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState& state,
                                            const std::vector<ShardPointer>& pointers) {
-  const bool has_all_findings = co_await scrubber_.poll_findings(database_id);
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) co_return make_missing_database_error(database_id);
   const std::pair bound(find_min_published_index(*database, pointers), database->retention.lsn);
   if (bound.first == 0 || bound.second == Lsn{} || bound == state.released_bound) co_return {};
-  if (!has_all_findings || scrubber_.is_scrub_pending(database_id)) {
-    request_round(*database, get_round_interval(*database));
-    co_return {};
-  }
   // Its pointers are at or after these, so the backup keeps the log that it needs.
   CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
   const ReleaseLogRequest request{database_id, bound.first, bound.second};

@@ -2,7 +2,6 @@
 
 #include "controller/backup_writer.h"
 #include "controller/retention_rules.h"
-#include "controller/shard_scrubber.h"
 #include "metadata/worker_catalog.h"
 #include "protocol/controller_messages.h"
 #include "protocol/retention_messages.h"
@@ -61,7 +60,6 @@ class RetentionManager {
 
   const TermContext& context_;
   BackupWriter& backups_;
-  ShardScrubber scrubber_{context_};
   std::map<DatabaseId, DatabaseState> states_;
   absl::btree_set<std::pair<TimePoint, DatabaseId>> schedule_;
   Signal signal_{context_.runtime};

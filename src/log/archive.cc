@@ -101,20 +101,28 @@ struct Archive::OpenObject {
     return index.entries[entry].end_offset - index.get_start_offset(entry);
   }
 
+  // Returns the verified frame of entry. bytes starts at the entry `begin`.
+  [[nodiscard]] Result<Buffer> extract_frame(const Buffer& bytes, size_t begin,
+                                             size_t entry) const {
+    const uint64_t offset = index.get_start_offset(entry) - index.get_start_offset(begin);
+    const uint64_t byte_count = index.entries[entry].end_offset - index.get_start_offset(entry);
+    if (offset + byte_count <= bytes.size()) {
+      Buffer frame = bytes.get_slice(offset, byte_count);
+      if (compute_crc32c(frame) == index.entries[entry].crc) return frame;
+    }
+    return make_error(ErrorCode::kCorruption, "checksum mismatch: object={} index={}", range.name,
+                      range.first_index + entry);
+  }
+
   // bytes holds the entries in [begin, end).
   [[nodiscard]] Result<std::vector<Buffer>> split_payloads(const Buffer& bytes, size_t begin,
                                                            size_t end) const {
     std::vector<Buffer> payloads;
     for (size_t entry = begin; entry < end; ++entry) {
-      const uint64_t offset = index.get_start_offset(entry) - index.get_start_offset(begin);
-      const uint64_t byte_count = index.entries[entry].end_offset - index.get_start_offset(entry);
-      if (offset + byte_count > bytes.size() ||
-          compute_crc32c(bytes.get_slice(offset, byte_count)) != index.entries[entry].crc) {
-        if (!payloads.empty()) break;
-        return make_error(ErrorCode::kCorruption, "checksum mismatch: object={} index={}",
-                          range.name, range.first_index + entry);
-      }
-      Buffer& payload = payloads.emplace_back(bytes.get_slice(offset, byte_count));
+      Result<Buffer> frame = extract_frame(bytes, begin, entry);
+      if (!frame && !payloads.empty()) break;
+      RETURN_IF_ERROR(frame);
+      Buffer& payload = payloads.emplace_back(std::move(*frame));
       if (payload_sizes.empty()) continue;
       ASSIGN_OR_RETURN(payload, decode_frames(payload));
     }
@@ -132,13 +140,18 @@ std::string Archive::get_directory(DatabaseId database_id, uint64_t index) const
                      index / options_.archive_directory_entry_count);
 }
 
+Archive::ObjectRange Archive::make_range(DatabaseId database_id, uint64_t first_index,
+                                         const LogPosition& last_position) const {
+  return {fmt::format("{}{:016x}-{:016x}-{:016x}", get_directory(database_id, first_index),
+                      first_index, last_position.index, last_position.lsn.value),
+          first_index, last_position.index, last_position.lsn};
+}
+
 Task<Status> Archive::write_object(DatabaseId database_id, LogPosition last_position,
                                    std::vector<Buffer> payloads) {
   const uint64_t first_index = last_position.index + 1 - payloads.size();
   CHECK(last_position.index <= get_directory_end(first_index));
-  const std::string name =
-      fmt::format("{}{:016x}-{:016x}-{:016x}", get_directory(database_id, first_index), first_index,
-                  last_position.index, last_position.lsn.value);
+  const std::string name = make_range(database_id, first_index, last_position).name;
   Buffer content =
       co_await run_offloaded(scheduler_, [database_id, first_index, payloads = std::move(payloads),
                                           compression = options_.archive_compression] {
@@ -211,6 +224,13 @@ Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id
   if (payload_offset > head.size()) {
     CO_ASSIGN_OR_RETURN(head, co_await store_.get_range(range.name, 0, payload_offset));
   }
+  co_return parse_head(database_id, std::move(range), head);
+}
+
+Result<Archive::OpenObjectPtr> Archive::parse_head(DatabaseId database_id, ObjectRange range,
+                                                   const Buffer& head) {
+  const size_t index_bytes = ByteReader(head).read_fixed<uint32_t>();
+  const size_t payload_offset = sizeof(uint32_t) + index_bytes;
   Result<FramedIndex> index = make_error(ErrorCode::kCorruption, "the object is truncated");
   if (payload_offset <= head.size())
     index = decode_index(head.get_slice(sizeof(uint32_t), index_bytes));
@@ -221,10 +241,10 @@ Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id
                        index->frames.database_id, index->frames.first_index);
   }
   if (!index) {
-    co_return wrap_error(index.error(), "invalid index in object={}: {}", range.name,
-                         index.error().message);
+    return wrap_error(index.error(), "invalid index in object={}: {}", range.name,
+                      index.error().message);
   }
-  co_return std::make_shared<const OpenObject>(OpenObject{
+  return std::make_shared<const OpenObject>(OpenObject{
       std::move(range), std::move(index->frames), std::move(index->payload_sizes), payload_offset});
 }
 
@@ -255,6 +275,13 @@ Task<Result<std::vector<Archive::ObjectRange>>> Archive::list_objects(
   co_return parse_objects(objects);
 }
 
+Task<Result<std::vector<Archive::ObjectRange>>> Archive::list_unconfirmed(DatabaseId database_id,
+                                                                          uint64_t index) {
+  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+                      co_await store_.list_unconfirmed(get_directory(database_id, index)));
+  co_return parse_objects(objects);
+}
+
 std::vector<Archive::ObjectRange> Archive::parse_objects(const std::vector<ObjectInfo>& objects) {
   std::vector<ObjectRange> ranges;
   for (const ObjectInfo& object : objects) {
@@ -274,6 +301,26 @@ Task<Status> Archive::verify_object(DatabaseId database_id, ObjectRange range, S
     index += payloads.size();
   }
   co_return {};
+}
+
+Status Archive::check_content(DatabaseId database_id, ObjectRange range, const Buffer& content) {
+  ASSIGN_OR_RETURN(const OpenObjectPtr object, parse_head(database_id, std::move(range), content));
+  const Buffer frames =
+      content.get_slice(object->payload_offset, content.size() - object->payload_offset);
+  for (size_t entry = 0; entry < object->index.entries.size(); ++entry) {
+    RETURN_IF_ERROR(object->extract_frame(frames, 0, entry));
+  }
+  return {};
+}
+
+Task<Status> Archive::read_back_object(DatabaseId database_id, ObjectRange range) {
+  store_.close_object(range.name);
+  CO_ASSIGN_OR_RETURN(Buffer content, co_await store_.get(range.name));
+  read_back_archive_bytes.Increment(static_cast<double>(content.size()));
+  co_return co_await run_offloaded(
+      scheduler_, [database_id, range = std::move(range), content = std::move(content)]() mutable {
+        return check_content(database_id, std::move(range), std::exchange(content, {}));
+      });
 }
 
 Task<Status> Archive::remove_objects(std::vector<ObjectRange> objects) {

@@ -31,6 +31,9 @@ class Archive {
   // Returns the highest index that may share an object with index.
   [[nodiscard]] uint64_t get_directory_end(uint64_t index) const;
 
+  [[nodiscard]] ObjectRange make_range(DatabaseId database_id, uint64_t first_index,
+                                       const LogPosition& last_position) const;
+
   // Stores the consecutive entries that end at last_position.
   Task<Status> write_object(DatabaseId database_id, LogPosition last_position,
                             std::vector<Buffer> payloads);
@@ -42,8 +45,12 @@ class Archive {
   // Lists the directory that holds index, or every directory. The result is sorted by first index.
   Task<Result<std::vector<ObjectRange>>> list_objects(DatabaseId database_id,
                                                       std::optional<uint64_t> index);
+  // Like list_objects for one directory, but cheaper. The result can omit objects.
+  Task<Result<std::vector<ObjectRange>>> list_unconfirmed(DatabaseId database_id, uint64_t index);
   // Returns kCorruption unless the index and every payload of the object are intact.
   Task<Status> verify_object(DatabaseId database_id, ObjectRange range, ScrubPacer& pacer);
+  // The same with a single request, and without decompression.
+  Task<Status> read_back_object(DatabaseId database_id, ObjectRange range);
   Task<Status> remove_objects(std::vector<ObjectRange> objects);
 
  private:
@@ -56,6 +63,10 @@ class Archive {
   Task<Result<std::vector<Buffer>>> read_covering_object(DatabaseId database_id,
                                                          std::vector<ObjectRange> ranges,
                                                          uint64_t first_index, size_t max_bytes);
+  // head is a prefix of the object.
+  static Result<OpenObjectPtr> parse_head(DatabaseId database_id, ObjectRange range,
+                                          const Buffer& head);
+  static Status check_content(DatabaseId database_id, ObjectRange range, const Buffer& content);
   Task<Result<OpenObjectPtr>> open_object(DatabaseId database_id, ObjectRange range);
   Task<Result<std::vector<Buffer>>> read_object(OpenObjectPtr object, uint64_t first_index,
                                                 size_t max_bytes);

@@ -84,16 +84,16 @@ bool Journal::is_healthy() const {
 }
 
 bool Journal::has_unwritten_data() const {
-  // A retired segment can be released only after a frame of a later one.
-  const bool needs_successor =
-      has_retired_segment() && frames_.empty() && durable_end_.sequence <= retired_sequence_;
+  // A segment can be released, or its end erased, only after a frame of a later one.
+  const bool needs_successor = !segments_.empty() && frames_.empty() &&
+                               segments_.begin()->first <= ended_sequence_ &&
+                               durable_end_.sequence <= ended_sequence_;
   return needs_successor || framed_record_count_ < pending_.size() ||
          (!released_segments_.empty() && written_first_live_sequence_ < first_live_sequence_);
 }
 
 bool Journal::is_segment_writable() const {
-  return file_ != nullptr && sequence_ > retired_sequence_ &&
-         write_offset_ < options_.segment_bytes;
+  return file_ != nullptr && sequence_ > ended_sequence_ && write_offset_ < options_.segment_bytes;
 }
 
 Task<> Journal::start_writes() {
@@ -185,6 +185,7 @@ Task<> Journal::abandon_segment() {
   written_first_live_sequence_ = 0;
   const auto segment = segments_.find(sequence_);
   segment->second.has_failed = true;
+  segment->second.storage.add_stale_bytes(sequence_);
   if (durable_offset_ == 0) {
     pool_.remove_file(segment->second.storage);
     segments_.erase(segment);
@@ -245,7 +246,11 @@ void Journal::complete_frame(const PendingFrame& frame) {
   progress_time_ = runtime_.get_time();
   durable_offset_ = frame.end_offset;
   durable_end_ = {sequence_, durable_offset_};
-  segments_.at(sequence_).durable_bytes = durable_offset_;
+  Segment& current = segments_.at(sequence_);
+  current.durable_bytes = durable_offset_;
+  if (durable_offset_ >= options_.segment_bytes) {
+    current.storage.first_stale_sequence = SegmentFile::kNoStaleBytes;
+  }
   flush();  // Before the handlers, which may compute for long.
   for (size_t index = 0; index < frame.record_count; ++index) {
     PendingRecord pending = std::move(pending_.front());
@@ -260,8 +265,10 @@ void Journal::complete_frame(const PendingFrame& frame) {
   waiters_.notify_through(durable_ticket_);
   while (!released_segments_.empty() &&
          released_segments_.begin()->first < frame.first_live_sequence) {
+    const uint64_t sequence = released_segments_.begin()->first;
     Segment segment = std::move(released_segments_.extract(released_segments_.begin()).mapped());
-    if (segment.has_failed) {
+    segment.storage.add_stale_bytes(sequence);
+    if (segment.has_failed || segment.is_being_erased) {
       pool_.remove_file(std::move(segment.storage));
     } else {
       pool_.recycle_file(std::move(segment.storage));
@@ -273,6 +280,9 @@ void Journal::complete_frame(const PendingFrame& frame) {
 void Journal::add_key(const JournalRecord& record) {
   const auto segment = segments_.lower_bound(record.location.front().segment_sequence);
   if (segment != segments_.end()) segment->second.keys.insert(record.key);
+  if (const JournalExtent& last = record.location.back(); last.byte_count > 0) {
+    last_payload_sequences_[record.key] = last.segment_sequence;
+  }
 }
 
 }  // namespace pagestore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <deque>
@@ -87,6 +88,19 @@ class Journal {
     return !segments_.empty() && segments_.begin()->first <= retired_sequence_;
   }
 
+  // Returns the keys of which a payload has been replayed or written, in ascending order.
+  [[nodiscard]] std::vector<uint64_t> list_payload_keys() const;
+  // Removes key from that list, and returns the last segment that has had a payload byte of it.
+  uint64_t take_last_payload_sequence(uint64_t key);
+  // Returns the last segment of an earlier process. The segments up to it can hold the first part
+  // of a payload whose record, with its key, was never written.
+  [[nodiscard]] uint64_t get_replayed_sequence() const { return replayed_sequence_; }
+  // Returns false once the files of all segments up to sequence have been recycled or removed.
+  [[nodiscard]] bool has_segment_up_to(uint64_t sequence) const;
+  // Zeroes or removes whatever the segments up to last_sequence have written and no live frame
+  // holds: in spare files, and after the end of a live segment. Calls must not overlap.
+  Task<> erase_unused_bytes(uint64_t last_sequence);
+
   [[nodiscard]] size_t get_live_bytes() const { return segments_.size() * options_.segment_bytes; }
   [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_; }
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.get_waiter_count(); }
@@ -105,6 +119,7 @@ class Journal {
     bool has_failed = false;
     uint64_t nonce = 0;
     uint64_t durable_bytes = 0;
+    bool is_being_erased = false;  // Its file is not reused, because a write can be in progress.
   };
   struct PendingRecord {
     JournalRecord record;
@@ -127,6 +142,12 @@ class Journal {
   Task<Status> recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor);
   Task<Status> replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor);
   Task<> resume_segment(const RecoveredFile& file);
+
+  // Writes no further frame to the segments up to sequence.
+  void end_segments(uint64_t sequence);
+
+  // journal_erasure.cc
+  Task<> erase_segment_end(uint64_t sequence);
 
   // journal.cc
   Task<> start_writes();
@@ -151,7 +172,10 @@ class Journal {
   std::map<uint64_t, Segment> segments_;
   // Released, but not reusable until a frame that says so is durable.
   std::map<uint64_t, Segment> released_segments_;
-  uint64_t retired_sequence_ = 0;  // The highest.
+  absl::btree_map<uint64_t, uint64_t> last_payload_sequences_;  // By key.
+  uint64_t retired_sequence_ = 0;                               // The highest.
+  uint64_t ended_sequence_ = 0;  // The highest; at least retired_sequence_.
+  uint64_t replayed_sequence_ = 0;
   uint64_t first_live_sequence_ = 0;
   uint64_t written_first_live_sequence_ = 0;
 

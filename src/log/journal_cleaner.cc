@@ -15,31 +15,12 @@ constexpr Duration kUploadPollInterval = 10ms;
 // Without progress for this long, a replica no longer relies on the leader's archiving.
 constexpr Duration kArchiveStallTimeout = 3s;
 constexpr size_t kMaxConcurrentEvacuations = 32;
+constexpr uint64_t kMaxReadBackSegmentCount = 16;
 // The journal grows until copies are at most about this fraction of what it writes.
 constexpr size_t kInverseCopyFraction = 4;
 // Above the TailLimits of a closed shard.
 constexpr uint64_t kMaxShortTailEntryCount = 64;
 constexpr uint64_t kMaxShortTailBytes = 256 * kKiB;
-
-Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t last_index) {
-  LogEnvironment& environment = replica->get_environment();
-  const Semaphore::Permit permit = co_await environment.upload_permits.acquire();
-  std::vector<Buffer> payloads;
-  LogPosition last_position;
-  while (last_position.index < last_index) {
-    if (last_index > replica->get_commit_index()) {
-      co_return make_error(ErrorCode::kUnavailable, "the replica has left the log");
-    }
-    CO_ASSIGN_OR_RETURN(
-        std::vector<StoredEntry> entries,
-        co_await read_journal_entries(replica, first_index + payloads.size(), last_index));
-    last_position = entries.back().summary.get_position();
-    for (StoredEntry& entry : entries) payloads.push_back(std::move(entry.payload));
-    if (last_position.index < last_index) co_await yield_to_io(environment.runtime);
-  }
-  co_return co_await environment.archive.write_object(replica->get_database_id(), last_position,
-                                                      std::move(payloads));
-}
 
 Task<Status> upload_and_notify(ReplicaPtr replica, uint64_t first_index, uint64_t last_index,
                                Signal& completion_signal) {
@@ -60,6 +41,26 @@ Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
 }
 
 }  // namespace
+
+Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t last_index) {
+  LogEnvironment& environment = replica->get_environment();
+  const Semaphore::Permit permit = co_await environment.upload_permits.acquire();
+  std::vector<Buffer> payloads;
+  LogPosition last_position;
+  while (last_position.index < last_index) {
+    if (last_index > replica->get_commit_index()) {
+      co_return make_error(ErrorCode::kUnavailable, "the replica has left the log");
+    }
+    CO_ASSIGN_OR_RETURN(
+        std::vector<StoredEntry> entries,
+        co_await read_journal_entries(replica, first_index + payloads.size(), last_index));
+    last_position = entries.back().summary.get_position();
+    for (StoredEntry& entry : entries) payloads.push_back(std::move(entry.payload));
+    if (last_position.index < last_index) co_await yield_to_io(environment.runtime);
+  }
+  co_return co_await environment.archive.write_object(replica->get_database_id(), last_position,
+                                                      std::move(payloads));
+}
 
 bool is_archived_elsewhere(const Replica& replica) {
   const LogDelegation& delegation = replica.get_delegation();
@@ -192,6 +193,13 @@ bool JournalCleaner::exceeds_target_size() const {
          (is_under_pressure() || live_bytes > compute_target_bytes());
 }
 
+uint64_t JournalCleaner::count_overdue_segments() const {
+  const uint64_t segment_bytes = environment_.options.segment_bytes;
+  const uint64_t live_bytes = environment_.journal.get_live_bytes();
+  const uint64_t kept_bytes = std::min(live_bytes, compute_target_bytes() + segment_bytes);
+  return std::min((live_bytes - kept_bytes) / segment_bytes, kMaxReadBackSegmentCount);
+}
+
 size_t JournalCleaner::compute_tail_limit_bytes() const {
   if (is_under_pressure()) return 0;
   const LogOptions& options = environment_.options;
@@ -214,12 +222,15 @@ Task<> JournalCleaner::archive_before_release() {
                               options.segment_bytes)) {
       co_await journal.wait_for_growth();
     }
-    const std::vector<uint64_t> keys = journal.list_segment_keys(sequence);
-    // The release repeats a failed upload, and reports it.
-    std::ignore = co_await run_concurrently(
-        environment_.runtime, keys.size(), LogEnvironment::kMaxConcurrentUploads / 2,
-        [&](size_t index) { return archive_led_log(DatabaseId{keys[index]}, sequence); });
+    co_await prepare_release(journal.list_segment_keys(sequence), sequence);
   }
+}
+
+Task<> JournalCleaner::prepare_release(std::vector<uint64_t> keys, uint64_t sequence) {
+  // The release repeats a failed upload, and reports it.
+  std::ignore = co_await run_concurrently(
+      environment_.runtime, keys.size(), LogEnvironment::kMaxConcurrentUploads / 2,
+      [&](size_t index) { return archive_led_log(DatabaseId{keys[index]}, sequence); });
 }
 
 Task<Status> JournalCleaner::archive_led_log(DatabaseId database_id, uint64_t sequence) {
@@ -313,7 +324,15 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
                  environment_.observer->prepare_trim(replica->get_database_id(), trim_index));
     if (can_keep_tail(*replica, published_index)) trim_index = published_index;
   }
-  replica->trim(trim_index);
+  if (trim_index > verifier_.get_verified_index(*replica)) {
+    // Includes the segments whose release is overdue, so that their objects are read concurrently.
+    const uint64_t due_index =
+        std::min(replica->find_last_index_in_segment(sequence + count_overdue_segments()),
+                 replica->get_archived_index());
+    CO_RETURN_IF_ERROR(co_await verifier_.verify_entries(replica, std::max(trim_index, due_index)));
+  }
+  // The replica can have left the log meanwhile.
+  replica->trim(std::min(trim_index, replica->get_archived_index()));
   const size_t unsynced_bytes = environment_.journal.get_unsynced_bytes();
   replica->write_checkpoint();
   copied_bytes_ += environment_.journal.get_unsynced_bytes() - unsynced_bytes;

@@ -3,10 +3,12 @@
 
 #include <absl/container/btree_map.h>
 
-#include "log/replica.h"
+#include "log/archive_verifier.h"
 
 namespace pagestore {
 
+// Stores the journal's committed entries from first_index to last_index as one archive object.
+Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t last_index);
 // Archives committed entries until at most max_remaining_bytes are left, an upload fails, or
 // the archive is delegated to another replica.
 Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes);
@@ -22,11 +24,14 @@ class JournalCleaner {
   // Returns nullptr for a deleted database.
   using ReplicaFinder = absl::AnyInvocable<ReplicaPtr(DatabaseId)>;
 
-  JournalCleaner(LogEnvironment& environment, ReplicaFinder find_replica)
-      : environment_(environment), find_replica_(std::move(find_replica)) {}
+  JournalCleaner(LogEnvironment& environment, ArchiveVerifier& verifier, ReplicaFinder find_replica)
+      : environment_(environment), verifier_(verifier), find_replica_(std::move(find_replica)) {}
 
   // Never returns.
   Task<> run();
+  // Ahead of the release of the segments up to sequence, archives those logs among keys that this
+  // worker leads, and asks their shards to flush.
+  Task<> prepare_release(std::vector<uint64_t> keys, uint64_t sequence);
 
  private:
   [[nodiscard]] bool exceeds_target_entry_count() const;
@@ -34,6 +39,8 @@ class JournalCleaner {
   [[nodiscard]] bool exceeds_target_size() const;
   [[nodiscard]] uint64_t count_live_copied_bytes() const;
   [[nodiscard]] uint64_t compute_target_bytes() const;
+  // Returns how many segments after the oldest exceed the target size, up to a limit.
+  [[nodiscard]] uint64_t count_overdue_segments() const;
   // Returns the size up to which a committed tail stays in the journal.
   [[nodiscard]] size_t compute_tail_limit_bytes() const;
   Task<> archive_before_release();
@@ -47,6 +54,7 @@ class JournalCleaner {
   Task<Status> copy_entries(ReplicaPtr replica, uint64_t sequence);
 
   LogEnvironment& environment_;
+  ArchiveVerifier& verifier_;
   ReplicaFinder find_replica_;
   // Bytes that cleaning has written, in total and at each of the last releases.
   uint64_t copied_bytes_ = 0;

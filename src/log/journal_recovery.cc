@@ -77,6 +77,7 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
   CO_RETURN_IF_ERROR(co_await recover_durable_end(stored_end, visitor));
   // That file may have the next sequence number, survive its removal, and become readable.
   sequence_ += unreadable_count;
+  replayed_sequence_ = sequence_;
   for (RecoveredFile& file : files) {
     if (file.is_live) {
       if (file.has_bad_block) retire_segment(file.identity.segment_sequence);
@@ -108,6 +109,7 @@ Task<> Journal::resume_segment(const RecoveredFile& file) {
                                              *file_bytes / kDirectIoAlignment * kDirectIoAlignment);
   // Valid frames after a torn one have the same nonce, and must never follow a new frame.
   if (!co_await pool_.write_zeros(file.storage.file, durable_end_.offset, end_offset)) co_return;
+  segments_.at(sequence_).storage.first_stale_sequence = SegmentFile::kNoStaleBytes;
   file_ = file.storage.file;
   nonce_ = file.identity.segment_nonce;
   previous_segment_ = file.identity.previous_segment;

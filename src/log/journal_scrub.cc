@@ -67,8 +67,13 @@ void Journal::retire_segment(uint64_t sequence) {
 
 void Journal::close_segments(uint64_t sequence) {
   retired_sequence_ = std::max(retired_sequence_, sequence);
-  append_signal_.notify_all();
+  end_segments(sequence);
   growth_signal_.notify_all();
+}
+
+void Journal::end_segments(uint64_t sequence) {
+  ended_sequence_ = std::max(ended_sequence_, sequence);
+  append_signal_.notify_all();
 }
 
 }  // namespace pagestore

@@ -87,6 +87,8 @@ struct LogEnvironment {
   LogObserver* observer = nullptr;
   // Called when a replica needs a handshake with its leader.
   absl::AnyInvocable<void(DatabaseId)> on_new_instance;
+  // Called when the worker has ceased to be a member of a log, also by its deletion.
+  absl::AnyInvocable<void(DatabaseId)> on_log_left;
   FindingLog findings{runtime};
   Journal journal;
   Archive archive;

@@ -53,6 +53,9 @@ struct LogOptions {
   size_t min_copied_tail_bytes = 16 * kKiB;
   // A committed record is archived within this time, however slow its log is.
   Duration max_archive_delay = 5min;
+  // After the worker has left a log, its entries are erased from the disk unless the journal has
+  // overwritten them within this time. It is also the minimum interval between two erasures.
+  Duration erasure_delay = 1min;
 
   // Target size of one replication request, and the limit of unanswered bytes to one peer.
   size_t max_batch_bytes = kMiB;

@@ -7,6 +7,7 @@
 #include "log/follower_order.h"
 #include "log/hedged_log_reader.h"
 #include "log/journal_cleaner.h"
+#include "log/journal_eraser.h"
 #include "log/log_scrub.h"
 #include "log/replica_table.h"
 #include "log/tail_archiver.h"
@@ -14,6 +15,7 @@
 #include "log/writer_connections.h"
 #include "metadata/history_guard.h"
 #include "net/client_quota.h"
+#include "protocol/archive_messages.h"
 #include "protocol/audit_messages.h"
 #include "protocol/candidate_messages.h"
 #include "protocol/log_release_messages.h"
@@ -32,7 +34,8 @@ class LogWorkerImpl final : public LogWorker {
   LogWorkerImpl(WorkerContext& context, const LogOptions& options)
       : environment_(context, options),
         table_(environment_),
-        cleaner_(environment_, [this](DatabaseId id) { return table_.find_stored_replica(id); }),
+        cleaner_(environment_, archive_verifier_,
+                 [this](DatabaseId id) { return table_.find_stored_replica(id); }),
         load_signal_(context.runtime),
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   environment_.findings, options.scrub,
@@ -41,11 +44,15 @@ class LogWorkerImpl final : public LogWorker {
                       GetLogStatusRequest, ReadLogRequest, ReleaseLogRequest, FenceRequest,
                       ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
                       FetchPayloadRequest, GetLogTrafficRequest>();
-    register_handlers<CheckCandidateRequest, GetWalPositionRequest>();
+    register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
     register_handlers<AppendFindingRequest, ReadStoredLogRequest, SetFirstLogIndexRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
+    environment_.on_log_left = [this](DatabaseId database_id) {
+      archive_verifier_.remove_log(database_id);
+      eraser_.request_erasure();
+    };
     environment_.tasks.spawn(run());
   }
 
@@ -136,6 +143,7 @@ class LogWorkerImpl final : public LogWorker {
     is_loaded_ = true;
     load_signal_.notify_all();
     environment_.tasks.spawn(tail_archiver_.run());
+    environment_.tasks.spawn(eraser_.run());
     co_await cleaner_.run();
   }
 
@@ -257,6 +265,11 @@ class LogWorkerImpl final : public LogWorker {
                                       request.part);
   }
 
+  Task<Result<uint64_t>> handle(ReadBackArchiveRequest request) {
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
+    co_return co_await archive_verifier_.read_back_entries(replica, request.last_index);
+  }
+
   Task<Result<ShardMap>> handle(ChangeMapRequest request) {
     // Only the controllers of one generation know each other's splits and merges.
     const uint64_t generation_base = get_generation_base(environment_.context.node.incarnation);
@@ -369,7 +382,9 @@ class LogWorkerImpl final : public LogWorker {
 
   LogEnvironment environment_;
   ReplicaTable table_;
+  ArchiveVerifier archive_verifier_{environment_};
   JournalCleaner cleaner_;
+  JournalEraser eraser_{environment_, table_, cleaner_};
   TailArchiver tail_archiver_{environment_, table_};
   WriterConnections writer_connections_;
   FollowerOrder follower_order_;

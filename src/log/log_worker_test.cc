@@ -1,5 +1,6 @@
 // Requests of clients and of the controller, without faults of the replicas.
 #include "log/testing/log_scenario.h"
+#include "log/traffic_counters.h"
 
 namespace pagestore::log_testing {
 namespace {
@@ -100,6 +101,7 @@ TEST(LogWorkerTest, JournalStaysSmallAndArchiveServesOldEntries) {
 }
 
 TEST(LogWorkerTest, SlowObjectStoreReceivesEachEntryOnce) {
+  const double initial_archived_bytes = archived_bytes.Value();
   LogScenario log;
   log.append(30, 3000);
   ObjectStoreState& store = log.simulator.get_object_store_state();
@@ -110,7 +112,11 @@ TEST(LogWorkerTest, SlowObjectStoreReceivesEachEntryOnce) {
   size_t stored_bytes = 0;
   for (const auto& [name, content] : store.objects) stored_bytes += content.size();
   // Each follower may also upload the tail, which is smaller than an object.
-  EXPECT_LE(store.call_count, store.objects.size() + 2);
+  EXPECT_LT(archived_bytes.Value() - initial_archived_bytes,
+            stored_bytes + 2 * stored_bytes / store.objects.size());
+  // Each object is also read back once, and one listing serves several.
+  EXPECT_LE(store.call_count - store.write_or_list_count, store.objects.size());
+  EXPECT_LE(store.write_or_list_count, store.objects.size() * 5 / 4);
   EXPECT_LT(stored_bytes, kAppendCount * 3000 * 5 / 4);
   log.expect_complete_log(1);
 }

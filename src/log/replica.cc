@@ -390,6 +390,7 @@ void Replica::leave_log() {
   status_state_ = {};
   delegation_ = {};
   start_incomplete_instance();
+  environment_.on_log_left(database_id_);
   if (was_member && environment_.observer != nullptr)
     environment_.observer->on_remove(database_id_);
 }

@@ -13,6 +13,12 @@ constexpr size_t kZeroWriteBytes = 256 * kKiB;
 constexpr Duration kIdleRemovalInterval = 100ms;
 constexpr Duration kBusyRemovalInterval = 2s;
 
+Buffer make_zeros(size_t byte_count) {
+  Bytes bytes(byte_count);
+  std::memset(bytes.data(), 0, bytes.size());
+  return bytes;
+}
+
 }  // namespace
 
 SegmentPool::SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options,
@@ -34,7 +40,9 @@ Task<Result<std::vector<SegmentFile>>> SegmentPool::open_files() {
     std::from_chars(name.data() + kFilePrefix.size(), name.data() + name.size(), number);
     next_file_number_ = std::max(next_file_number_, number + 1);
     SegmentFile& segment = files.emplace_back(SegmentFile{directory_ + "/" + name});
-    CO_ASSIGN_OR_RETURN(segment.file, co_await disk.open(segment.path, {.is_direct = true}));
+    CO_ASSIGN_OR_RETURN(
+        segment.file, co_await disk.open(segment.path, {.is_direct = true, .paces_writes = true}));
+    segment.first_stale_sequence = 0;
   }
   // A killed process may have created a file without syncing its name.
   if (!files.empty()) CO_RETURN_IF_ERROR(co_await disk.sync_directory(directory_));
@@ -109,14 +117,44 @@ Task<Result<SegmentFile>> SegmentPool::create_file() {
 
 Task<Status> SegmentPool::write_zeros(std::shared_ptr<File> file, size_t start_offset,
                                       size_t end_offset) {
-  Bytes bytes(std::min(kZeroWriteBytes, options_.segment_bytes));
-  std::memset(bytes.data(), 0, bytes.size());
-  const Buffer zeros = std::move(bytes);
+  const Buffer zeros = make_zeros(std::min(kZeroWriteBytes, options_.segment_bytes));
   for (size_t offset = start_offset; offset < end_offset; offset += zeros.size()) {
     const size_t byte_count = std::min(zeros.size(), end_offset - offset);
     CO_RETURN_IF_ERROR(co_await file->write(offset, {zeros.get_slice(0, byte_count)}));
   }
   co_return co_await file->sync();
+}
+
+Task<Status> SegmentPool::erase_content(std::shared_ptr<File> file, size_t start_offset) {
+  CO_ASSIGN_OR_RETURN(const uint64_t end_offset, co_await file->get_size());
+  const Buffer zeros = make_zeros(std::min(kZeroWriteBytes, options_.segment_bytes));
+  for (size_t offset = start_offset; offset < end_offset; offset += zeros.size()) {
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->read(offset, zeros.size()));
+    if (std::equal(bytes.begin(), bytes.end(), zeros.begin())) continue;
+    const size_t aligned_bytes = bytes.size() + (0 - bytes.size()) % kDirectIoAlignment;
+    CO_RETURN_IF_ERROR(co_await file->write(offset, {zeros.get_slice(0, aligned_bytes)}));
+  }
+  co_return co_await file->sync();
+}
+
+Task<> SegmentPool::erase_spare_files(uint64_t last_sequence) {
+  while (true) {
+    // From the back, so that take_file still finds the others.
+    const auto stale =
+        std::find_if(spare_files_.rbegin(), spare_files_.rend(),
+                     [&](const auto& file) { return file.first_stale_sequence <= last_sequence; });
+    if (stale == spare_files_.rend()) co_return;
+    SegmentFile segment = std::move(*stale);
+    spare_files_.erase(std::next(stale).base());
+    if (spare_files_.size() < options_.max_spare_segment_count &&
+        co_await erase_content(segment.file, 0)) {
+      segment.first_stale_sequence = SegmentFile::kNoStaleBytes;
+      recycle_file(std::move(segment));
+    } else {
+      remove_file(std::move(segment));
+      co_await sleep_for(runtime_, kIdleRemovalInterval);
+    }
+  }
 }
 
 Task<Status> SegmentPool::add_spare_file() {

@@ -11,8 +11,16 @@ namespace pagestore {
 
 // The name of a file says nothing about its content, so that recycling changes no directory.
 struct SegmentFile {
+  static constexpr uint64_t kNoStaleBytes = std::numeric_limits<uint64_t>::max();
+
   std::string path;
   std::shared_ptr<File> file;
+  // The lowest segment of which the file can hold bytes outside live frames; 0 if that is unknown.
+  uint64_t first_stale_sequence = kNoStaleBytes;
+
+  void add_stale_bytes(uint64_t sequence) {
+    first_stale_sequence = std::min(first_stale_sequence, sequence);
+  }
 };
 
 // Supplies the journal with files whose blocks are already written, because a durable write to such
@@ -32,6 +40,10 @@ class SegmentPool {
   Task<> probe_free_space();
   // Completes when the zeros are durable.
   Task<Status> write_zeros(std::shared_ptr<File> file, size_t start_offset, size_t end_offset);
+  // The same up to the end of file, but writes only the parts that are not zero yet.
+  Task<Status> erase_content(std::shared_ptr<File> file, size_t start_offset);
+  // Completes when no spare file has a first_stale_sequence up to last_sequence.
+  Task<> erase_spare_files(uint64_t last_sequence);
 
   // Returns a spare file, or a new empty one if none is ready.
   Task<Result<SegmentFile>> take_file();

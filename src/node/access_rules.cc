@@ -6,6 +6,7 @@
 #include "log/replication_messages.h"
 #include "net/client_quota.h"
 #include "protocol/admin_messages.h"
+#include "protocol/archive_messages.h"
 #include "protocol/audit_messages.h"
 #include "protocol/candidate_messages.h"
 #include "protocol/compressible_append.h"
@@ -123,7 +124,7 @@ AccessRules create_rules() {
             StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
       rules, {kNode});
-  add_rules<SetFirstLogIndexRequest>(rules, {kNode});
+  add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest>(rules, {kNode});
   add_rules<AddFailuresRequest, GetFailuresRequest, RelayRequest, PaddedProbeRequest,
             ReadStoredLogRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,

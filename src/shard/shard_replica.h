@@ -142,6 +142,7 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] bool has_predecessor() const override {
     return has_earlier_shard(database_->get_route(), shard_id_);
   }
+  Task<Result<uint64_t>> load_first_log_index() override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<storage::Quarantine>> read_findings(uint64_t first_index,

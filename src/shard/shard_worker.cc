@@ -9,6 +9,7 @@
 #include "protocol/manifest_copy_messages.h"
 #include "router/frame_transfer.h"
 #include "shard/activity_meter.h"
+#include "shard/cache_eraser.h"
 #include "shard/dependency_monitor.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/merge_service.h"
@@ -113,6 +114,7 @@ class DefaultShardWorker : public ShardWorker {
     }
     for (DatabaseRoute& route : *routes) apply_route(std::move(route));
     has_loaded_routes_ = true;
+    tasks_.spawn(run_cache_erasure(context_, *engine_, replicas_));
   }
 
   // An update that overtook the load could be undone by it, so the controller has to repeat it.

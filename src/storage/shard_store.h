@@ -46,6 +46,8 @@ class ShardStoreHost {
   // Returns true if a sealed shard can ask for the store's failures.
   [[nodiscard]] virtual bool has_predecessor() const { return false; }
 
+  // Returns the first index that the log has not released, or a lower one.
+  virtual Task<Result<uint64_t>> load_first_log_index() { co_return uint64_t{1}; }
   // Receives the shard's pieces of the entries up to a position.
   using PieceConsumer = absl::AnyInvocable<Task<Status>(LogPosition, Buffer)>;
   // Routes the committed entries from first_index to last_index again. Returns kLsnTooOld if the
@@ -232,6 +234,10 @@ class StorageEngine {
   // Follows a complete scrub of all shards that began at start_time. Deletes the cached files that
   // it has not verified, which remain of shards that have left the worker.
   virtual void evict_unscrubbed_files(TimePoint start_time) = 0;
+  // Calls is_deleted for each database that has a file in the cache, and removes the files of those
+  // for which it returns true.
+  using DeletionCheck = absl::AnyInvocable<Task<bool>(DatabaseId)>;
+  virtual Task<> erase_deleted_databases(DeletionCheck is_deleted) = 0;
   // Returns the number of failed local writes, fetches, uploads and publications since the engine's
   // creation.
   [[nodiscard]] virtual uint64_t get_io_failure_count() const = 0;

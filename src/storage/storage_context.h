@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "integrity/finding_log.h"
+#include "integrity/scrub_pacer.h"
 #include "storage/cache/cache.h"
 #include "storage/cache/cache_trimmer.h"
 #include "storage/cache/disk_cache.h"
@@ -51,6 +52,8 @@ using IndexBlockPtr = std::shared_ptr<const IndexBlock>;
 // What the shards of one worker share.
 class StorageContext {
  public:
+  static constexpr size_t kConcurrentReadBackCount = 4;
+
   StorageContext(Runtime& runtime, ObjectStore& object_store, StorageOptions options);
 
   // Destroys object on the thread pool once its other references are gone.
@@ -100,6 +103,8 @@ class StorageContext {
   DeviceReadBudget verification_budget;
   RecentReads recent_reads;
   Semaphore repair_permits{runtime, 2};
+  Semaphore read_back_permits{runtime, kConcurrentReadBackCount};
+  ScrubPacer read_back_pacer{runtime, options.read_back_bytes_per_second};
   TimeSlicer background_slicer{runtime, 15us};
   // The IDs under which stores cache pages. Split children share one, as their keys are disjoint.
   std::multiset<uint64_t> used_cache_ids;

@@ -1,3 +1,4 @@
+#include "storage/cache/cache_erasure.h"
 #include "storage/compaction/merged_shard_builder.h"
 #include "storage/layered_store.h"
 
@@ -49,6 +50,10 @@ class LayeredEngine final : public StorageEngine {
   void evict_unscrubbed_files(TimePoint start_time) override {
     context_.disk_cache.evict_unscrubbed_files(start_time);
     context_.manifest_cache.remove_unused_copies(start_time);
+  }
+
+  Task<> erase_deleted_databases(DeletionCheck is_deleted) override {
+    return storage::erase_deleted_databases(context_, std::move(is_deleted));
   }
 
   [[nodiscard]] uint64_t get_io_failure_count() const override {

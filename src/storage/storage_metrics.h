@@ -28,6 +28,9 @@ struct StorageMetrics {
   Counter& compacted_bytes = get_write_counter("compaction");
   Counter& fetched_bytes =
       get_counter("storage_fetched_bytes_total", "Layer bytes read from the object store.");
+  Counter& read_back_bytes =
+      get_counter("storage_read_back_bytes_total",
+                  "Stored layer bytes checked before the deletion of their source.");
   Counter& ingest_images = get_image_counter("ingest");
   Counter& merge_images = get_image_counter("merge");
   Counter& dependent_images = get_image_counter("dependent");

@@ -90,6 +90,8 @@ struct StorageOptions {
   // After this long, blocks without a copy are given up as lost, so that compaction and retention
   // continue. Until then, a missing object may merely be an object store that is not mounted.
   Duration repair_timeout = 1h;
+  // The limit for reading back layers before their last other source is deleted.
+  size_t read_back_bytes_per_second = 400 * kMiB;
   // Between two rebuilds of a shard's quarantined keys, each of which rewrites layers.
   Duration key_rebuild_interval = 1min;
 

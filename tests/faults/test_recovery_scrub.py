@@ -1,17 +1,14 @@
-"""The scrub that the controller starts after `metadata recover`, with a further fault."""
+"""Checks of stored layers after `metadata recover`, with a further fault."""
 
 import contextlib
 import json
-import time
 
 import pytest
 
-from tests.faults import actions
 from tests.faults.recovering import SMALL_CLUSTER
 from tests.faults.test_recovery_with_damage import recover_metadata
 from tests.faults.test_unnoticed_damage import LayeredDatabase
-from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.stored_objects import flip_bit, list_objects, run_scrub
 
 
@@ -71,14 +68,8 @@ def list_findings(cluster):
     return json.loads(report.stdout)["findings"]
 
 
-@pytest.mark.parametrize(
-    "restarts_controller",
-    [
-        False,
-        pytest.param(True, marks=open_bug("bug-takeover-abandons-recovery-scrub", is_race=True)),
-    ],
-)
-def test_takeover_retains_the_log_for_the_scrub(database, restarts_controller):
+@pytest.mark.parametrize("restarts_controller", [False, True])
+def test_undone_repair_is_repeated_before_the_release(database, restarts_controller):
     recover_with_damaged_layer(database)
     release_recovery_lease(database.cluster)
     if restarts_controller:
@@ -97,32 +88,3 @@ def test_scrub_command_reports_skipped_data(database, database_count):
         result = cluster.run("scrub", "--rate-mib=8", check=False)
     assert has_skipped_object(cluster, database.young_layer)
     check_promise(result.returncode == 1, "scrub has skipped a layer and reports success")
-
-
-@pytest.mark.parametrize("database_count", [0, 30])
-def test_controller_repeats_a_pass_that_has_skipped_data(database, database_count):
-    cluster = database.cluster
-    create_empty_databases(cluster, database_count)
-    recover_with_damaged_layer(database)
-    with inject_open_error(cluster, database.young_layer):
-        wait_until(lambda: has_skipped_object(cluster, database.young_layer), "the pass fails")
-    release_recovery_lease(cluster)
-    database.release_log()
-    check_promise(database.can_read_pages(database.wal.pages), "a repaired page is lost")
-
-
-@pytest.mark.parametrize("kills_log_servers", [False, True])
-def test_log_is_retained_for_a_repair_that_an_outage_has_failed(database, kills_log_servers):
-    cluster = database.cluster
-    recover_with_damaged_layer(database)
-    release_recovery_lease(cluster)
-    first_index = database.get_first_index()
-    cluster.run("database", "set-retention", "db", "--retention=0")
-    time.sleep(3)  # The retention LSN advances.
-    names = actions.list_node_names(cluster, "log-server") if kills_log_servers else []
-    with actions.inject_fault(cluster, "kill", *names):
-        wait_until(lambda: list_findings(cluster), "the pass finds the damage")
-        time.sleep(14)  # The repair's retry delay grows.
-    wait_until(lambda: database.get_first_index() > first_index + 1, "the log is released")
-    time.sleep(11)  # The repair is retried within 10 s.
-    check_promise(database.can_read_pages(database.wal.pages), "a repaired page is lost")

@@ -10,28 +10,15 @@ from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, open_clie
 from tests.faults.test_recovery_sources import wait_for_retention
 from tests.faults.test_recovery_with_damage import flush_shard, recover_metadata
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
 from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
 
 
-class LayeredDatabase:
-    """Has 16 MiB whose log is released, and young_layer, which the log and the backup have."""
-
-    def __init__(self, cluster):
+class LoggedDatabase:
+    def __init__(self, cluster, *options):
         self.cluster, self.wal = cluster, WalGenerator()
-        cluster.run("database", "create", "db", "--shards=1", "--stripe-size=1", "--retention=0")
-        self.append_new_pages(16)
-        wait_for_retention(cluster, self.wal)
-        wait_until(lambda: self.get_first_index() > 1, "the log is released")
-        time.sleep(3)  # A round that is still due would store a later backup.
-        cluster.run("database", "set-retention", "db", "--retention=86400")
-        self.young_keys = self.append_new_pages(3)
-        assert_pages_match(cluster, "db", self.wal)
-        flush_shard(cluster, self.wal.end_lsn)
-        cluster.run("database", "set-retention", "db", "--retention=90000")  # Stores a backup.
-        time.sleep(1)
-        self.young_layer = max(list_objects(cluster, "layer"), key=parse_object_id)
+        cluster.run("database", "create", "db", "--stripe-size=1", *options)
 
     def append_new_pages(self, chunk_count):
         keys = [make_key(len(self.wal.pages) + index) for index in range(128 * chunk_count)]
@@ -63,10 +50,32 @@ class LayeredDatabase:
         wait_until(lambda: self.get_first_index() > first_index + 1, "the log is released")
 
 
+class LayeredDatabase(LoggedDatabase):
+    """Has 16 MiB whose log is released, and young_layer, which the log and the backup have."""
+
+    def __init__(self, cluster):
+        super().__init__(cluster, "--shards=1", "--retention=0")
+        self.append_new_pages(16)
+        wait_for_retention(cluster, self.wal)
+        wait_until(lambda: self.get_first_index() > 1, "the log is released")
+        time.sleep(3)  # A round that is still due would store a later backup.
+        cluster.run("database", "set-retention", "db", "--retention=86400")
+        self.young_keys = self.append_new_pages(3)
+        assert_pages_match(cluster, "db", self.wal)
+        flush_shard(cluster, self.wal.end_lsn)
+        cluster.run("database", "set-retention", "db", "--retention=90000")  # Stores a backup.
+        time.sleep(1)
+        self.young_layer = max(list_objects(cluster, "layer"), key=parse_object_id)
+
+
+def start_small_archive_cluster(start_cluster):
+    """Its archive objects have 1 MiB."""
+    return start_cluster(*SMALL_CLUSTER, "--memory-mib=256", "--log-server-options=memory-mib=128")
+
+
 @pytest.fixture
 def database(start_cluster):
-    options = ("--memory-mib=256", "--log-server-options=memory-mib=128")
-    return LayeredDatabase(start_cluster(*SMALL_CLUSTER, *options))
+    return LayeredDatabase(start_small_archive_cluster(start_cluster))
 
 
 @pytest.mark.parametrize(
@@ -74,7 +83,7 @@ def database(start_cluster):
     [
         (True, False),
         (False, False),
-        pytest.param(False, True, marks=open_bug("bug-repair-omits-sibling", is_race=True)),
+        (False, True),
     ],
 )
 def test_sibling_of_a_repaired_child_loses_no_page(database, runs_scrub, restarts_servers):

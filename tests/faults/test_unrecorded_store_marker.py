@@ -11,7 +11,7 @@ from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.recovering import call_etcd, create_loaded_database, encode_key, open_client
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 ENVELOPE_SIZE = 12
 MARKER_POLL_SECONDS = 3
@@ -204,18 +204,3 @@ def test_restart_after_an_etcd_outage_refuses_a_copy_without_its_uploads(archive
     )
     cluster.start()
     database.wait_until_readable()
-
-
-@open_bug("bug-nodes-on-two-copies-of-the-store")
-def test_copy_is_refused_after_the_loss_of_the_uploader(archived_database):
-    cluster, database = archived_database
-    stop_in_etcd_outage_and_replace_store(cluster, database)
-    paths = list(cluster.directory.glob("**/worker-*/store-marker"))
-    assert paths
-    for path in paths:  # As with the loss of the uploaders' disks, but the log keeps its quorum.
-        path.unlink()
-    try:
-        cluster.start()
-    except RuntimeError:
-        return
-    check_promise(has_refused_store(cluster), "a copy that lacks archive objects is accepted")

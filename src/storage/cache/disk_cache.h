@@ -35,6 +35,12 @@ struct FileDamage {
   std::string cause;
 };
 
+// A successful check of a whole stored object, for the advance of retention to target_lsn.
+struct ReadBack {
+  Lsn target_lsn;
+  TimePoint time;
+};
+
 // The unverified content of one chunk of a local file. It is short if the file is.
 struct CachedChunk {
   uint64_t offset = 0;
@@ -62,6 +68,10 @@ class LayerFile {
   [[nodiscard]] bool has_completed_fetch() const { return has_completed_fetch_; }
   // Returns null unless a read of the stored object has failed for good.
   [[nodiscard]] const FileDamage* get_damage() const { return damage_.get(); }
+  [[nodiscard]] const std::optional<ReadBack>& get_last_read_back() const {
+    return last_read_back_;
+  }
+  void set_last_read_back(ReadBack read_back) { last_read_back_ = read_back; }
 
  private:
   friend class DiskCache;
@@ -80,6 +90,7 @@ class LayerFile {
   bool has_completed_fetch_ = false;
   TimePoint first_fetch_time_ = TimePoint::max();
   std::unique_ptr<FileDamage> damage_;
+  std::optional<ReadBack> last_read_back_;
 
   TimePoint check_time_;               // Of the last scrub of the local copy, or write to it.
   bool is_from_previous_run_ = false;  // Any chunk may be present.
@@ -144,6 +155,9 @@ class DiskCache {
 
   // Deletes the local copies without a reference that have not been scrubbed since start_time.
   void evict_unscrubbed_files(TimePoint start_time);
+  // local_name is an entry of the cache directory. The second has no effect on a pinned file.
+  [[nodiscard]] static DatabaseId parse_local_name(std::string local_name);
+  void erase_local_file(const std::string& local_name);
 
   // Tells that a shard is dropping its reference. The local copy of an obsolete file is deleted
   // once no reference remains.

@@ -1,4 +1,6 @@
 // The operations of DiskCache for scrub and repair.
+#include <algorithm>
+
 #include "storage/cache/disk_cache.h"
 #include "storage/format/manifest.h"
 
@@ -52,6 +54,15 @@ void DiskCache::evict_unscrubbed_files(TimePoint start_time) {
       evict_file(*file);
     }
   }
+}
+
+DatabaseId DiskCache::parse_local_name(std::string local_name) {
+  std::ranges::replace(local_name, '+', '/');
+  return parse_database_id(local_name);
+}
+
+void DiskCache::erase_local_file(const std::string& local_name) {
+  if (const LayerFilePtr file = find_or_add_file(local_name); !file->is_pinned_) evict_file(*file);
 }
 
 Task<Status> DiskCache::refetch_range(LayerFile& file, uint64_t offset, size_t byte_count) {

@@ -26,6 +26,10 @@ std::optional<ManifestCache::ShardKey> parse_file_name(const std::string& name) 
 
 }  // namespace
 
+DatabaseId ManifestCache::parse_local_name(const std::string& local_name) {
+  return parse_file_name(local_name).value_or(ShardKey()).first;
+}
+
 std::string ManifestCache::make_path(ShardKey shard) const {
   return fmt::format("{}/{}-{}", directory_, shard.first, shard.second);
 }

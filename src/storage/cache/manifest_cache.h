@@ -29,6 +29,9 @@ class ManifestCache {
   void mark_used(ShardKey shard);
   // Starts to delete the copies that have been neither stored nor marked since start_time.
   void remove_unused_copies(TimePoint start_time);
+  [[nodiscard]] const std::string& get_directory() const { return directory_; }
+  // Returns DatabaseId::kNone unless local_name, an entry of that directory, is a copy.
+  [[nodiscard]] static DatabaseId parse_local_name(const std::string& local_name);
 
  private:
   struct ManifestCopy {

@@ -6,6 +6,7 @@
 #include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/merger.h"
 #include "storage/repair/layer_salvager.h"
+#include "storage/repair/read_back.h"
 
 namespace pagestore::storage {
 namespace {
@@ -112,7 +113,19 @@ class LayerBuilder {
     if (roll_group.get_task_count() > 0) {
       co_await rolled.wait_until(context_.runtime.get_time() + kMaxRollWait);
     }
-    co_return finish_layer();
+    const LayerPtr layer = finish_layer();
+    if (!layer || !job_.is_compaction) co_return layer;
+    absl::Cleanup discard_output = [&] { discard_layer(context_, layer); };
+    const Status status =
+        co_await retry_during_outage([&] { return read_back_output(state_, layer); });
+    if (!status && is_damage(status.error())) {
+      // The inputs are intact, so the caller repeats the job.
+      co_return make_error(ErrorCode::kUnavailable, "the read-back of a new layer has failed: {}",
+                           status.error());
+    }
+    CO_RETURN_IF_ERROR(status);
+    std::move(discard_output).Cancel();
+    co_return layer;
   }
 
  private:
@@ -143,6 +156,7 @@ class LayerBuilder {
       info.start_lsn = std::max(layer->get_start().lsn, covered_lsn);
       info.start_index = layer->get_start().index;
       info.end_index = layer->get_end_index();
+      if (covered_lsn > layer->get_start().lsn) skip_covered_entries();
       return;
     }
     const auto& [first_layer, covered_lsn, is_orphan] = job_.stored_inputs.front();
@@ -153,6 +167,16 @@ class LayerBuilder {
       info.end_index = std::max(info.end_index, entry.layer->info.end_index);
       if (derives_fsm_entries(*entry.layer)) continue;
       info.unlisted_fsm_lsn = std::max(info.unlisted_fsm_lsn, entry.layer->info.unlisted_fsm_lsn);
+    }
+    if (covered_lsn > first_layer->info.start_lsn) skip_covered_entries();
+  }
+
+  // The layer omits the pieces that an adopted manifest has. Their entries can be released while
+  // retention is still below start_lsn, so a repair must not require them.
+  void skip_covered_entries() {
+    LayerInfo& info = layer_.info;
+    if (const LogPosition& covered = state_.get_pointer().position; covered.lsn <= info.start_lsn) {
+      info.start_index = std::max(info.start_index, std::min(covered.index, info.end_index));
     }
   }
 
@@ -328,17 +352,18 @@ class LayerBuilder {
       const LayerFilePtr file = std::exchange(open_file, nullptr);
       add_file(file, chunk);
       if (!job_.is_compaction) continue;
-      CO_RETURN_IF_ERROR(co_await upload_with_retries(*file));
+      CO_RETURN_IF_ERROR(
+          co_await retry_during_outage([&] { return disk_cache.upload_file(*file); }));
       disk_cache.unpin_file(*file);
     }
     co_return {};
   }
 
   // A long merge outlasts an outage of the object store.
-  Task<Status> upload_with_retries(LayerFile& file) {
+  Task<Status> retry_during_outage(absl::AnyInvocable<Task<Status>()> operation) {
     Backoff backoff(context_.runtime, 100ms, 5s);
     while (true) {
-      const Status status = co_await context_.disk_cache.upload_file(file);
+      const Status status = co_await operation();
       if (status || !is_transient(status.error().code)) co_return status;
       co_await backoff.sleep();
       CO_RETURN_IF_ERROR(check_role());

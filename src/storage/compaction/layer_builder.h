@@ -13,7 +13,7 @@ struct MergeJob {
   std::vector<StoredLayerEntry> stored_inputs;
   std::optional<MemoryLayerEntry> memory_input;
   Lsn cutoff_lsn;  // History below it is dropped.
-  // Uploads each file as soon as it is complete, and unpins it.
+  // Uploads each file as soon as it is complete, and unpins it. Ends with read_back_output.
   bool is_compaction = false;
   bool is_deferrable = false;  // The job fails with kNotLeader once StoreState::defers_compaction.
   // The job fails with kNotLeader once the shard is no longer the writer of this term.

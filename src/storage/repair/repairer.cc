@@ -78,7 +78,7 @@ Task<Status> Repairer::run_repairs() {
   } else {
     retry_delay_ = std::max(kFirstRetryDelay,
                             std::min(2 * retry_delay_, state_.context.options.repair_timeout / 4));
-    // Retention does not wait for a repair, so one that needs the log must follow an outage soon.
+    // Reads and retention wait for the repair, so it must follow the end of an outage soon.
     if (has_transient_failure_) retry_delay_ = std::min(retry_delay_, kMaxTransientRetryDelay);
     wait_before_next_attempt(retry_delay_);
   }

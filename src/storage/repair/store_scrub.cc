@@ -4,81 +4,12 @@
 
 #include <algorithm>
 
+#include "storage/repair/file_check.h"
 #include "storage/verification/recheck.h"
 #include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
 namespace {
-
-struct RangeCheck {
-  uint32_t crc = 0;
-  bool has_equal_copy = true;
-};
-
-RangeCheck check_range(const Buffer& stored, const std::vector<CachedChunk>& chunks,
-                       uint64_t offset, uint32_t previous_crc) {
-  RangeCheck check{compute_crc32c(stored, previous_crc)};
-  for (const CachedChunk& chunk : chunks) {
-    const bool is_hole =
-        chunk.may_be_absent && std::ranges::all_of(chunk.bytes, std::logical_not());
-    const size_t start = std::min<size_t>(chunk.offset - offset, stored.size());
-    const ByteSpan expected =
-        ByteSpan(stored).subspan(start, std::min(chunk.byte_count, stored.size() - start));
-    if (is_hole || (chunk.bytes.size() == expected.size() &&
-                    std::memcmp(chunk.bytes.data(), expected.data(), expected.size()) == 0)) {
-      continue;
-    }
-    check.has_equal_copy = false;
-  }
-  return check;
-}
-
-Status check_file_version(ByteSpan file_start) {
-  ByteReader reader(file_start);
-  std::ignore = reader.read_bytes(kLayerFileFormat.magic.size());
-  return check_format_version(kLayerFileFormat, reader.read_fixed<uint32_t>());
-}
-
-// Returns kCorruption or kNotFound if the stored object is damaged, and kUnsupportedFormat if it is
-// intact and has a later version.
-Task<Status> scrub_file(StorageContext& context, LayerFile& file, FileInfo info,
-                        ScrubPacer& pacer) {
-  const size_t chunk_bytes = context.options.fetch_chunk_bytes;
-  const size_t step_bytes = std::max<size_t>(1, ScrubPacer::kStepBytes / chunk_bytes) * chunk_bytes;
-  context.object_store.close_object(info.name);
-  uint32_t crc = 0;
-  Status version_status;
-  std::vector<uint64_t> unequal_offsets;
-  for (uint64_t offset = 0; offset < info.byte_count; offset += step_bytes) {
-    const size_t byte_count = std::min<uint64_t>(step_bytes, info.byte_count - offset);
-    co_await pacer.wait_for_budget(byte_count);
-    CO_ASSIGN_OR_RETURN(Buffer stored,
-                        co_await context.object_store.get_range(info.name, offset, byte_count));
-    if (offset == 0) version_status = check_file_version(stored);
-    auto chunks = co_await context.disk_cache.read_cached_chunks(file, offset, byte_count);
-    const RangeCheck check = co_await run_offloaded(
-        context.runtime, [stored = std::move(stored), chunks = std::move(chunks), offset, crc] {
-          return check_range(stored, chunks, offset, crc);
-        });
-    crc = check.crc;
-    if (!check.has_equal_copy) unequal_offsets.push_back(offset);
-  }
-  if (crc != info.crc) {
-    context.metrics.object_corruptions.Increment();
-    co_return make_error(ErrorCode::kCorruption,
-                         "stored layer file fails its CRC: name={} crc={:08x} expected_crc={:08x}",
-                         info.name, crc, info.crc);
-  }
-  CO_RETURN_IF_ERROR(version_status);
-  for (const uint64_t offset : unequal_offsets) {
-    CO_RETURN_IF_ERROR(co_await context.disk_cache.refetch_range(file, offset, step_bytes));
-  }
-  co_return {};
-}
-
-bool has_layer(const StoreState& state, const LayerPtr& layer) {
-  return std::ranges::count(state.get_layers()->layers, layer, &StoredLayerEntry::layer) > 0;
-}
 
 Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
   std::vector<FileInfo> infos;
@@ -88,21 +19,9 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
     if (!has_layer(state, layer)) break;
     // The stored objects are the primary's concern.
     if (!file.is_uploaded() || (!state.versions.is_primary() && !file.has_local_bytes())) continue;
-    const Status status = co_await scrub_file(state.context, file, infos[index], pacer);
-    if (status) continue;
-    if (!is_damage(status.error())) co_return status;
-    // The objects of a primary that has been replaced without its knowledge can be collected.
-    if (status.error().code == ErrorCode::kNotFound) {
-      CO_RETURN_IF_ERROR(co_await state.refresh_pointer());
-      if (state.get_layers()->is_loaded && !has_layer(state, layer)) break;
-    }
-    state.context.disk_cache.mark_damaged(file, status.error());
-    if (state.has_lost_layer()) state.rewind_to_pointer();
-    if (state.versions.is_primary() && has_layer(state, layer)) {
-      state.context.findings.report_damage(FindingTarget::kStoredLayer, state.identity.database_id,
-                                           file.get_name(), status.error().message);
-    }
-    state.check_damage();
+    const Status status =
+        co_await verify_stored_file(state.context, file, infos[index], pacer, FileCheck::kScrub);
+    if (!status) CO_RETURN_IF_ERROR(co_await start_file_repair(state, layer, file, status.error()));
   }
   co_return {};
 }
@@ -241,7 +160,6 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
     state.context.findings.report_damage(finding.target, finding.database_id,
                                          std::move(finding.name), std::move(finding.cause));
   }
-  // The controller retains the log, which the repair can need, until a pass succeeds.
   if (is_repair_pending) {
     co_return make_error(ErrorCode::kUnavailable,
                          "a repair of database_id={} shard_id={} has not finished",

@@ -64,6 +64,7 @@ class TestReplica final : public ShardStoreHost {
                                       ReadOptions options, Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
+  Task<Result<uint64_t>> load_first_log_index() override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<SavedManifest>> load_saved_manifest() override;
@@ -207,6 +208,7 @@ class TestCluster {
   std::vector<ShardId> removed_shard_ids;
   uint64_t revision = 0;
   uint64_t first_log_index = UINT64_MAX;  // Repair can read the entries from here on.
+  bool fails_log_reads = false;
   bool shares_copies = false;          // Between replicas, none of which may crash during a repair.
   bool collects_after_backup = false;  // As the controller does.
   ServiceFaults pointer_faults;
@@ -274,8 +276,14 @@ inline Status TestReplica::ingest_log(uint64_t last_index) {
   return {};
 }
 
+inline Task<Result<uint64_t>> TestReplica::load_first_log_index() {
+  co_return cluster_.first_log_index;
+}
+
 inline Task<Status> TestReplica::replay_log(uint64_t first_index, uint64_t last_index,
                                             PieceConsumer consume) {
+  if (cluster_.fails_log_reads)
+    co_return make_error(ErrorCode::kUnavailable, "injected failure of replay_log");
   if (first_index < cluster_.first_log_index) {
     co_return make_error(ErrorCode::kLsnTooOld, "index={} is released", first_index);
   }

@@ -1,0 +1,153 @@
+#include "log/archive_verifier.h"
+
+#include "log/journal_cleaner.h"
+#include "protocol/archive_messages.h"
+#include "runtime/concurrency.h"
+
+namespace pagestore {
+namespace {
+
+using ObjectRange = Archive::ObjectRange;
+
+// Returns the object with `index` that extends furthest, or null.
+const ObjectRange* find_covering_object(std::span<const ObjectRange> objects, uint64_t index) {
+  const ObjectRange* best = nullptr;
+  for (const ObjectRange& object : objects) {
+    if (object.first_index > index) break;
+    if (object.last_index >= (best != nullptr ? best->last_index : index)) best = &object;
+  }
+  return best;
+}
+
+}  // namespace
+
+uint64_t ArchiveVerifier::get_verified_index(const Replica& replica) const {
+  const auto log = logs_.find(replica.get_database_id());
+  return std::max({log != logs_.end() ? log->second->verified_index : 0, replica.get_base_index(),
+                   replica.get_committed_state().tail.first_index - 1});
+}
+
+std::shared_ptr<ArchiveVerifier::LogProgress> ArchiveVerifier::get_progress(
+    DatabaseId database_id) {
+  std::shared_ptr<LogProgress>& progress = logs_[database_id];
+  if (!progress) progress = std::make_shared<LogProgress>(environment_.runtime);
+  return progress;
+}
+
+Task<Status> ArchiveVerifier::verify_entries(ReplicaPtr replica, uint64_t last_index) {
+  co_await request_read_back(*replica, last_index);
+  if (get_verified_index(*replica) >= last_index) co_return {};
+  CO_RETURN_IF_ERROR(co_await read_back_entries(std::move(replica), last_index));
+  co_return {};
+}
+
+Task<> ArchiveVerifier::request_read_back(const Replica& replica, uint64_t last_index) {
+  const DatabaseRoute* route = replica.find_route();
+  const LogMember* leader = route != nullptr ? route->find_log_leader() : nullptr;
+  if (leader == nullptr || is_route_leader(replica)) co_return;
+  const Address address = leader->location.address;
+  const TimePoint now = environment_.runtime.get_time();
+  absl::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
+  if (retry_times_.contains(address)) co_return;
+  const std::shared_ptr<LogProgress> progress = get_progress(replica.get_database_id());
+  const Result<uint64_t> index = co_await environment_.context.endpoint.call(
+      address, ReadBackArchiveRequest{replica.get_database_id(), last_index},
+      environment_.options.request_timeout);
+  if (index) {
+    progress->verified_index = std::max(progress->verified_index, *index);
+  } else {
+    // Failed requests to one worker take at most a tenth of the cleaner's time.
+    retry_times_[address] = now + 10 * (environment_.runtime.get_time() - now);
+  }
+}
+
+Task<Result<uint64_t>> ArchiveVerifier::read_back_entries(ReplicaPtr replica, uint64_t last_index) {
+  const std::shared_ptr<LogProgress> progress = get_progress(replica->get_database_id());
+  while (get_verified_index(*replica) < last_index) {
+    const Semaphore::Permit permit = co_await progress->mutex.acquire();
+    if (last_index > replica->get_commit_index()) {
+      co_return make_error(ErrorCode::kUnavailable, "last_index={} is above commit_index={}",
+                           last_index, replica->get_commit_index());
+    }
+    CO_RETURN_IF_ERROR(co_await read_back_next_objects(replica, *progress, last_index));
+  }
+  co_return get_verified_index(*replica);
+}
+
+Task<Status> ArchiveVerifier::read_back_next_objects(ReplicaPtr replica, LogProgress& progress,
+                                                     uint64_t last_index) {
+  Archive& archive = environment_.archive;
+  const DatabaseId database_id = replica->get_database_id();
+  const uint64_t first_index = get_verified_index(*replica) + 1;
+  if (first_index > last_index) co_return {};
+  std::vector<ObjectRange>& objects = progress.objects;
+  if (find_covering_object(objects, first_index) == nullptr) {
+    CO_ASSIGN_OR_RETURN(objects, co_await archive.list_unconfirmed(database_id, first_index));
+  }
+  if (find_covering_object(objects, first_index) == nullptr) {
+    CO_ASSIGN_OR_RETURN(objects, co_await archive.list_objects(database_id, first_index));
+  }
+  std::vector<ObjectRange> batch;
+  std::vector<Task<Status>> reads;
+  uint64_t next_index = first_index;
+  while (next_index <= last_index && batch.size() < kMaxConcurrentReads) {
+    const ObjectRange* object = find_covering_object(objects, next_index);
+    if (object == nullptr) break;
+    reads.push_back(read_back_object(database_id, batch.emplace_back(*object)));
+    next_index = object->last_index + 1;
+  }
+  std::erase_if(objects, [&](const ObjectRange& object) { return object.last_index < next_index; });
+  objects.shrink_to_fit();
+  if (batch.empty()) {
+    uint64_t end_index = std::min(std::max(last_index, replica->get_archived_index()),
+                                  archive.get_directory_end(first_index));
+    if (!objects.empty()) end_index = std::min(end_index, objects.front().first_index - 1);
+    co_return co_await restore_entries(replica, progress, {"", first_index, end_index},
+                                       "no archive object holds them");
+  }
+  const std::vector<Status> statuses =
+      co_await wait_for_all(environment_.runtime, std::move(reads));
+  for (size_t index = 0; index < batch.size(); ++index) {
+    if (const Status& status = statuses[index]; !status) {
+      if (!is_damage(status.error())) co_return status;
+      co_return co_await restore_entries(replica, progress, batch[index], status.error().message);
+    }
+    progress.verified_index = std::max(progress.verified_index, batch[index].last_index);
+  }
+  co_return {};
+}
+
+Task<Status> ArchiveVerifier::read_back_object(DatabaseId database_id, ObjectRange range) {
+  const Semaphore::Permit permit = co_await read_permits_.acquire();
+  co_return co_await environment_.archive.read_back_object(database_id, std::move(range));
+}
+
+// If the journal has all entries of a damaged object, the upload replaces it. Otherwise the new
+// object overlaps it, and a scrub can still restore the rest from a peer.
+Task<Status> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogProgress& progress,
+                                              ObjectRange damaged, std::string cause) {
+  const DatabaseId database_id = replica->get_database_id();
+  uint64_t last_index = std::min(damaged.last_index, replica->get_commit_index());
+  // A release or the deletion of the database can have removed the object.
+  if (last_index <= get_verified_index(*replica)) co_return {};
+  const uint64_t first_index = std::max(damaged.first_index, replica->get_base_index() + 1);
+  if (damaged.name.empty()) {
+    last_index =
+        replica->find_batch_end(first_index, last_index, environment_.options.archive_object_bytes);
+    damaged = {fmt::format("entries {} to {}", first_index, last_index), first_index, last_index};
+  }
+  environment_.findings.report_damage(FindingTarget::kArchive, database_id, damaged.name,
+                                      std::move(cause));
+  const ObjectRange restored = environment_.archive.make_range(
+      database_id, first_index, replica->get_state(last_index).tail.position);
+  CO_RETURN_IF_ERROR(co_await upload_object(replica, first_index, last_index));
+  CO_RETURN_IF_ERROR(co_await read_back_object(database_id, restored));
+  progress.verified_index = std::max(progress.verified_index, last_index);
+  if (first_index == damaged.first_index && last_index == damaged.last_index) {
+    environment_.findings.report_repair(FindingTarget::kArchive, database_id, damaged.name,
+                                        "journal");
+  }
+  co_return {};
+}
+
+}  // namespace pagestore

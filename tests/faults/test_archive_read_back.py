@@ -1,0 +1,68 @@
+"""A journal trims entries only after their archive object has been read back."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.faults.generated_database import GeneratedDatabase
+from tests.faults.recovering import open_client
+from tests.faults.test_unflushed_tails import (
+    archive_tail,
+    damage_archive,
+    list_archive_objects,
+    start_small_journals,
+)
+from tests.faults.test_unrecorded_store_marker import (
+    append_until_upload_or_refusal,
+    has_refused_store,
+    read_recorded_sequence,
+    stop_in_etcd_outage_and_replace_store,
+)
+from tests.support.cluster import wait_until
+from tests.support.stored_objects import run_scrub
+
+
+def recycle_journals(database):
+    for _ in range(40):
+        database.append_pages(256)
+
+
+@pytest.mark.parametrize("fault", ["flipped_bit", "missing_object"])
+def test_long_tail_of_a_shard_that_is_down_survives_damage_of_the_archive(
+    disks, start_cluster, create_client, fault
+):
+    cluster = start_small_journals(disks, start_cluster)
+    database = GeneratedDatabase(cluster, create_client(cluster, 15), retention_seconds=86400)
+    busy_database = GeneratedDatabase(cluster, create_client(cluster), "busy")
+    cluster.kill_node("shard-1")
+    database.append_pages(256)  # Too long to be copied forward in the journal.
+    archive_tail(cluster)
+    damage_archive(cluster, fault)
+    recycle_journals(busy_database)
+    cluster.start()
+    database.check_pages()
+
+
+def test_journals_restore_the_uploads_that_an_accepted_copy_of_the_store_lacks(
+    disks, start_cluster, request
+):
+    cluster = start_small_journals(
+        disks, start_cluster, "--plaintext", "--log-server-options=memory-mib=256"
+    )
+    client = open_client(cluster)
+    request.addfinalizer(client.close)
+    database = GeneratedDatabase(cluster, client, retention_seconds=3600)
+    append_until_upload_or_refusal(cluster, database)
+    wait_until(lambda: read_recorded_sequence(cluster), "etcd has a marker")
+    stop_in_etcd_outage_and_replace_store(cluster, database)
+    current_paths = list(cluster.directory.glob("current/databases/1/log/*/0*"))
+    assert len(list_archive_objects(cluster)) < len(current_paths)
+    # As with the loss of the uploaders' disks, but the log keeps its quorum.
+    for node in cluster.list_nodes():
+        for path in Path(node.data_directory).glob("worker-*/store-marker"):
+            path.unlink()
+    cluster.start()
+    recycle_journals(database)
+    assert not has_refused_store(cluster)
+    assert run_scrub(cluster)["unrepaired_count"] == 0
+    database.wait_until_readable()
