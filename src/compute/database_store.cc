@@ -10,6 +10,7 @@ namespace {
 
 template <typename Key>
 void report_failure(const Key& first_key, const Error& error) {
+  if (error.code == ErrorCode::kLsnTooOld) return;  // The caller has an alternative, or reports it.
   get_metrics().failed_reads.Increment();
   log_warning("store_read_failed", {{"first_key", first_key}, {"error", error}});
 }

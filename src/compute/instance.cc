@@ -131,8 +131,9 @@ Task<Status> Instance::supervise_process() {
     process_->set_deadline(get_deadline());
     get_metrics().confirmation_age.Set((runtime_.get_time() - get_confirmation_time()) / 1.0s);
     CO_RETURN_IF_ERROR(directory_->check_state());
-    if (context_.host.should_stop() && !std::exchange(is_stopping, true))
-      process_->send_signal(SIGINT);
+    is_stopping = context_.host.should_stop();
+    // Is repeated, because the server can ignore it before its program has started.
+    if (is_stopping) process_->send_signal(SIGINT);
     if (!is_ready_ && co_await directory_->is_server_ready()) {
       is_ready_ = true;
       const Lsn start_lsn = writer_->get_initial_cursor().end_lsn;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "compute/metrics.h"
+#include "compute/retention_lease.h"
 #include "postgres/wal_files.h"
 #include "protocol/retention_messages.h"
 
@@ -11,10 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLeaseHolder = "compute";
-constexpr Duration kLeaseDuration = 30min;
-constexpr Duration kLeaseRenewalInterval = 4min;
-// Also precedes the first request, so that a server that keeps failing does not exhaust the leases.
-constexpr Duration kRetryDelay = 1s;
+constexpr Duration kDeferredLoadDelay = 1s;
 constexpr Duration kSpaceReleaseInterval = 5s;
 // Residuals, and the dirty pages of the kernel, cannot be refused.
 constexpr uint64_t kMinQuotaExcessBytes = 4 * kGiB;
@@ -66,6 +64,7 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       catalog_(store_, cache_, tree_, state.fork_ids),
       directory_({tree_, catalog_, cache_, state_blocks_, appender_, log_reader_,
                   cursor.segment_size, context.options.owner}) {
+  local_space_.set_min_base_lsn(start_lsn_);
   tree_.add_file(
       "pg_wal/" + postgres::get_segment_file_name(cursor.timeline, start_lsn_, cursor.segment_size),
       std::make_shared<WalSegment>(appender_, log_reader_, start_lsn_, cursor.segment_size));
@@ -119,7 +118,10 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
                                            {.allows_other_users = !options.owner.is_process_user(),
                                             .has_writeback_cache = true}));
   tasks_.spawn(load_deferred_files());
-  tasks_.spawn(renew_retention_lease());
+  tasks_.spawn(hold_retention_lease(
+      context_.runtime, {std::bind_front(&WalAppender::get_acknowledged_lsn, &appender_),
+                         std::bind_front(&MountedDirectory::select_leased_lsn, this),
+                         std::bind_front(&MountedDirectory::request_lease, this)}));
   tasks_.spawn(release_free_space());
   co_return {};
 }
@@ -127,7 +129,7 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
 // Lets the lease of start_lsn_ end.
 Task<> MountedDirectory::load_deferred_files() {
   while (!unloaded_files_.empty()) {
-    co_await sleep_for(context_.runtime, kRetryDelay);
+    co_await sleep_for(context_.runtime, kDeferredLoadDelay);
     while (!unloaded_files_.empty() && co_await unloaded_files_.back()->load_blocks()) {
       unloaded_files_.pop_back();
       co_await state_blocks_.wait_for_backlog();
@@ -135,19 +137,22 @@ Task<> MountedDirectory::load_deferred_files() {
   }
 }
 
-// Without the lease, retention can make a residual unreadable, which replaces the server.
-Task<> MountedDirectory::renew_retention_lease() {
-  for (Duration delay = kRetryDelay;;) {
-    co_await sleep_for(context_.runtime, delay);
-    const Lsn lsn =
-        std::min({local_space_.get_oldest_base_lsn(), directory_.get_oldest_wal_lsn(),
-                  unloaded_files_.empty() ? appender_.get_acknowledged_lsn() : start_lsn_});
-    const auto response = co_await context_.client.call_controller(
-        HoldLeaseRequest{context_.database.get_route().database_id, lsn, kLeaseDuration / 1s,
-                         kLeaseHolder, /*is_renewed=*/true});
-    if (!response) log_warning("lease_failed", {{"lsn", lsn}, {"error", response.error()}});
-    delay = !response && is_transient(response.error().code) ? kRetryDelay : kLeaseRenewalInterval;
-  }
+Lsn MountedDirectory::select_leased_lsn(Lsn max_lsn) {
+  // PostgreSQL reads a prepared transaction from the WAL until the next checkpoint.
+  const Lsn wal_lsn =
+      std::max(appender_.get_transactions().get_oldest_lsn(), directory_.get_oldest_wal_lsn());
+  const Lsn lsn = std::min({local_space_.get_oldest_base_lsn(),
+                            wal_lsn - wal_lsn.value % postgres::kWalPageSize,
+                            unloaded_files_.empty() ? max_lsn : start_lsn_});
+  local_space_.set_min_base_lsn(lsn);
+  return lsn;
+}
+
+Task<Status> MountedDirectory::request_lease(Lsn lsn, Duration duration) {
+  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(
+      HoldLeaseRequest{context_.database.get_route().database_id, lsn,
+                       static_cast<uint64_t>(duration / 1s), kLeaseHolder, /*is_renewed=*/true}));
+  co_return {};
 }
 
 Task<> MountedDirectory::release_free_space() {

@@ -36,7 +36,8 @@ class MountedDirectory {
   // Returns the first block, or an empty buffer for a missing file.
   Task<Buffer> read_file_start(std::string_view path);
   Task<> load_deferred_files();
-  Task<> renew_retention_lease();
+  Lsn select_leased_lsn(Lsn max_lsn);
+  Task<Status> request_lease(Lsn lsn, Duration duration);
   Task<> release_free_space();
 
   const ComputeContext& context_;

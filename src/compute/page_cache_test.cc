@@ -6,6 +6,7 @@
 
 #include "compute/local_file.h"
 #include "compute/relation_file.h"
+#include "postgres/page.h"
 #include "simulation/simulator.h"
 
 namespace pagestore::compute {
@@ -40,6 +41,8 @@ class FakeStore final : public Store {
     read_page_count += keys.size();
     co_await sleep_for(scheduler_, scheduler_.get_random() % 2000 * 1us);
     if (is_down) co_return make_error(ErrorCode::kUnavailable, "the store is down");
+    if (!keeps_history && lsn < lsn_)
+      co_return make_error(ErrorCode::kLsnTooOld, "retention has passed");
     std::vector<Buffer> pages;
     for (const PageKey& key : keys) {
       if (key.block == corrupt_block)
@@ -53,6 +56,7 @@ class FakeStore final : public Store {
   }
 
   bool is_down = false;
+  bool keeps_history = true;
   BlockNumber corrupt_block = kSizeBlock;
   size_t read_page_count = 0;
 
@@ -165,6 +169,41 @@ TEST_F(PageCacheTest, PageWithAChecksumIsExactUntilTheKernelHasDroppedIt) {
   can_invalidate = true;
   simulator.run_for(5min);
   EXPECT_EQ(read_page(0), make_page(0));
+}
+
+TEST_F(PageCacheTest, PageThatHasChangedAgainIsComparedAtItsOwnLsn) {
+  create_file(0);
+  const auto log_version = [&](BlockNumber block, uint32_t seed) {
+    auto page = load<Page>(make_page(seed).data());
+    postgres::PageView(page).set_lsn(store.get_acknowledged_lsn() + 8);
+    store.log_page(block, Buffer::copy_from(page));
+    return page;
+  };
+  Buffer first_page;
+  for (BlockNumber block = 0; block < 50; ++block) {
+    Page page = log_version(block, 1);
+    log_version(block, 2);
+    if (block == 0) {
+      page[5000] = 1;
+      first_page = Buffer::copy_from(page);
+    }
+    ASSERT_TRUE(write_page(block, Buffer::copy_from(page)));
+  }
+  EXPECT_LT(space.get_used_bytes(), kPageSize);
+  EXPECT_EQ(read_page(0), first_page);
+}
+
+TEST_F(PageCacheTest, EvictedPageIsReadableAfterRetentionHasPassedIt) {
+  create_file(0);
+  for (BlockNumber block = 0; block < 50; ++block) store.log_page(block, make_page(block));
+  for (BlockNumber block = 0; block < 50; ++block) ASSERT_TRUE(write_page(block, make_page(block)));
+  simulator.run_for(1s);
+  store.keeps_history = false;
+  store.log_page(99, make_page(1));
+  runtime.post([this] { store.log_page(99, make_page(2)); });  // During the first attempt.
+  store.read_page_count = 0;
+  EXPECT_EQ(read_page(0), make_page(0));
+  EXPECT_EQ(store.read_page_count, 2);
 }
 
 TEST_F(PageCacheTest, DamagedFetchedPageIsFetchedAgain) {

@@ -109,7 +109,7 @@ bool needs_command_id(const heap::TupleHeader& header, Lsn page_lsn,
                       const TransactionTracker& transactions) {
   if (transactions.is_running(header.xmin)) return true;
   if (header.xmax == 0 || (header.infomask & heap::kXmaxLockOnly) != 0) return false;
-  return (header.infomask & heap::kXmaxIsMulti) != 0 ? transactions.has_transaction_before(page_lsn)
+  return (header.infomask & heap::kXmaxIsMulti) != 0 ? transactions.get_oldest_lsn() < page_lsn
                                                      : transactions.is_running(header.xmax);
 }
 

@@ -4,6 +4,7 @@
 #include "compute/metrics.h"
 #include "compute/page_comparison.h"
 #include "compute/relation_file.h"
+#include "postgres/page.h"
 
 namespace pagestore::compute {
 namespace {
@@ -15,6 +16,11 @@ constexpr size_t kComparisonsPerStep = 8;
 constexpr size_t kEntriesPerStep = 1024;
 // For a read(2) that had copied the first half of a page when the page was invalidated.
 constexpr Duration kReleaseDelay = 2s;
+
+// The pd_lsn of a page that an index build has not logged yet is at most this.
+constexpr Lsn kBuildLsn{1};
+
+Lsn get_page_lsn(const Buffer& page) { return postgres::get_page_lsn(load<Page>(page.data())); }
 
 void drop_entry(CacheEntry& entry) {
   get_metrics().evicted_pages.Increment();
@@ -49,25 +55,58 @@ Task<> PageEvictor::compare_pages(std::span<const EntrySnapshot> batch) {
   const auto stored_pages = co_await context_.store.read_pages(std::move(keys), lsn, {});
   if (!stored_pages && is_transient(stored_pages.error().code)) co_return;
   co_await context_.local_space.get_blocks().wait_for_backlog();
+  std::vector<Task<bool>> older_comparisons;
   for (size_t index = 0; index < batch.size(); ++index) {
     if (index % kComparisonsPerStep == 0) co_await yield_to_io(context_.scheduler);
     CacheEntry* entry = batch[index].find_entry();
     if (entry == nullptr || !written_pages[index]) continue;
-    compare_page(*entry, *written_pages[index], stored_pages ? (*stored_pages)[index] : Buffer(),
-                 lsn);
+    const Comparison comparison = compare_page(
+        *entry, *written_pages[index], stored_pages ? (*stored_pages)[index] : Buffer(), lsn);
+    if (comparison.cause == ResidualCause::kStoreIsNewer &&
+        get_page_lsn(comparison.written_page) > kBuildLsn) {
+      older_comparisons.push_back(compare_at_page_lsn(batch[index], comparison));
+    } else {
+      apply_comparison(*entry, comparison);
+    }
   }
+  co_await wait_for_all(context_.scheduler, std::move(older_comparisons));
 }
 
-// stored_page is empty if the store has refused the read.
-void PageEvictor::compare_page(CacheEntry& entry, const Buffer& written_page,
-                               const Buffer& stored_page, Lsn lsn) {
+PageEvictor::Comparison PageEvictor::compare_page(const CacheEntry& entry, Buffer written_page,
+                                                  Buffer stored_page, Lsn lsn) const {
   get_metrics().compared_pages.Increment();
-  const PageKey key = entry.file.get_key(entry.block);
-  std::optional<ResidualCause> cause = ResidualCause::kStoreError;
-  if (!stored_page.empty()) {
-    cause = find_difference(key.fork, load<Page>(written_page.data()),
+  const std::optional<ResidualCause> cause =
+      stored_page.empty()
+          ? ResidualCause::kStoreError
+          : find_difference(entry.file.get_segment().fork_id.fork, load<Page>(written_page.data()),
                             load<Page>(stored_page.data()), lsn, context_.transactions);
+  return {std::move(written_page), std::move(stored_page), lsn, cause};
+}
+
+// Any page of shared buffers can have changed since its write, too much for a small residual.
+Task<bool> PageEvictor::compare_at_page_lsn(const EntrySnapshot& snapshot, Comparison comparison) {
+  const PageKey key = snapshot.file->get_key(snapshot.block);
+  const Lsn page_lsn = get_page_lsn(comparison.written_page);
+  const auto pages = co_await context_.store.read_pages({key}, page_lsn, {});
+  CacheEntry* entry = snapshot.find_entry();
+  if (entry == nullptr) co_return false;
+  if (pages) {
+    Comparison older = compare_page(*entry, comparison.written_page, pages->front(), page_lsn);
+    if (!older.cause) {
+      // The halves in the kernel need no invalidation, because PostgreSQL overwrites them.
+      last_written_lsns_.raise_lsn(key, page_lsn);
+      drop_entry(*entry);
+      co_return true;
+    }
+    if (page_lsn >= context_.local_space.get_min_base_lsn()) comparison = std::move(older);
   }
+  apply_comparison(*entry, comparison);
+  co_return true;
+}
+
+void PageEvictor::apply_comparison(CacheEntry& entry, const Comparison& comparison) {
+  const auto& [written_page, stored_page, lsn, cause] = comparison;
+  const PageKey key = entry.file.get_key(entry.block);
   if (!cause) {
     last_written_lsns_.raise_lsn(key, lsn);
     // The kernel caches halves of pages. One of each version would fail PostgreSQL's checksum.

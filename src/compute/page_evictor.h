@@ -33,8 +33,19 @@ class PageEvictor {
  private:
   static constexpr size_t kIntervalCount = 6;
 
-  void compare_page(CacheEntry& entry, const Buffer& written_page, const Buffer& stored_page,
-                    Lsn lsn);
+  struct Comparison {
+    Buffer written_page;
+    Buffer stored_page;  // Empty if the store has refused the read.
+    Lsn lsn;
+    std::optional<ResidualCause> cause;
+  };
+
+  [[nodiscard]] Comparison compare_page(const CacheEntry& entry, Buffer written_page,
+                                        Buffer stored_page, Lsn lsn) const;
+  // Applies comparison unless one with the store's page at the written page's own LSN is better.
+  // Returns false if the entry has changed.
+  Task<bool> compare_at_page_lsn(const EntrySnapshot& snapshot, Comparison comparison);
+  void apply_comparison(CacheEntry& entry, const Comparison& comparison);
   [[nodiscard]] std::vector<EntrySnapshot> take_due_entries();
   Task<> repeat_comparisons();
   Task<> invalidate_kernel_cache();

@@ -20,8 +20,13 @@ Residual::Residual(LocalSpace& space, ResidualCause cause, const Buffer& written
                    ByteSpan stored_page, Lsn read_lsn)
     : space_(space), cause_(cause), page_crc_(compute_crc32c(written_page)) {
   auto difference = load<Page>(written_page.data());
+  // These residuals last, so a base would hold back retention.
+  const bool may_have_base = cause != ResidualCause::kSequence &&
+                             cause != ResidualCause::kFreeSpaceMap &&
+                             read_lsn >= space.min_base_lsn_;
   // A page that has only been allocated is all zeros, whatever the store has by now.
-  if (difference != Page{} && !stored_page.empty() && load<Page>(stored_page.data()) != Page{}) {
+  if (may_have_base && difference != Page{} && !stored_page.empty() &&
+      load<Page>(stored_page.data()) != Page{}) {
     apply_xor(difference, stored_page);
     base_lsn_ = read_lsn;
   }

@@ -25,6 +25,9 @@ class LocalSpace {
   [[nodiscard]] Lsn get_oldest_base_lsn() const {
     return counts_by_base_lsn_.empty() ? kMaxLsn : counts_by_base_lsn_.begin()->first;
   }
+  // Returns the LSN that the retention lease covers. A residual must not get a lower base.
+  [[nodiscard]] Lsn get_min_base_lsn() const { return min_base_lsn_; }
+  void set_min_base_lsn(Lsn lsn) { min_base_lsn_ = lsn; }
 
  private:
   friend class Residual;
@@ -32,6 +35,7 @@ class LocalSpace {
   BlockFile& blocks_;
   const uint64_t quota_bytes_;
   uint64_t memory_bytes_ = 0;
+  Lsn min_base_lsn_;
   absl::btree_map<Lsn, size_t> counts_by_base_lsn_;
 };
 

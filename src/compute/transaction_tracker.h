@@ -16,9 +16,9 @@ class TransactionTracker {
   [[nodiscard]] bool is_running(uint32_t transaction_id) const {
     return first_lsns_.contains(transaction_id);
   }
-  // Returns true if a running transaction has a record that starts below lsn.
-  [[nodiscard]] bool has_transaction_before(Lsn lsn) const {
-    return !sorted_first_lsns_.empty() && *sorted_first_lsns_.begin() < lsn;
+  // Returns the start of the first record of any running transaction, or kMaxLsn.
+  [[nodiscard]] Lsn get_oldest_lsn() const {
+    return sorted_first_lsns_.empty() ? kMaxLsn : *sorted_first_lsns_.begin();
   }
 
  private:

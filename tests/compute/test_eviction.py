@@ -109,15 +109,19 @@ def test_lease_keeps_residuals_readable_without_retention(cluster, create_databa
     create_database(options=["--retention=0"])
     compute = start_compute(cache_mib=1, **SETTINGS)
     create_filler(compute)
-    [(lsn,)] = compute.run_sql("select pg_current_wal_lsn()")
 
     def check_lease():
-        def find_leases():
-            leases = cluster.run_json("database", "retention", "db")["leases"]
-            return [lease for lease in leases if lease["holder"] == "compute"]
+        [(lsn,)] = compute.run_sql("select pg_current_wal_flush_lsn()")
+        compute.run_sql("create table later()")
 
-        lease = wait_until(find_leases, "the compute has a lease")[0]
-        assert postgres.parse_lsn(lease["lsn"]) <= postgres.parse_lsn(lsn)
+        def has_lease():
+            return any(
+                lease["holder"] == "compute"
+                and postgres.parse_lsn(lease["lsn"]) <= postgres.parse_lsn(lsn)
+                for lease in cluster.run_json("database", "retention", "db")["leases"]
+            )
+
+        wait_until(has_lease, "the compute has a lease")
 
     check_cursor_ignores_later_commands(compute, check_lease)
 

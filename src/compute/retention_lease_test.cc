@@ -1,0 +1,59 @@
+#include "compute/retention_lease.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulator.h"
+
+namespace pagestore::compute {
+namespace {
+
+class RetentionLeaseTest : public testing::Test {
+ protected:
+  RetentionLeaseTest() {
+    tasks.spawn(hold_retention_lease(
+        simulator.add_node("compute").get_runtime(),
+        {[this] { return end_lsn; }, [this](Lsn max_lsn) { return std::min(max_lsn, base_lsn); },
+         std::bind_front(&RetentionLeaseTest::grant_lease, this)}));
+  }
+
+  Task<Status> grant_lease(Lsn lsn, Duration duration) {
+    if (is_controller_down)
+      co_return make_error(ErrorCode::kUnavailable, "no controller is active");
+    expiry_times[lsn] = simulator.get_time() + duration;
+    co_return {};
+  }
+  Lsn get_leased_lsn() {
+    std::erase_if(expiry_times,
+                  [this](const auto& entry) { return entry.second <= simulator.get_time(); });
+    return expiry_times.empty() ? kMaxLsn : expiry_times.begin()->first;
+  }
+
+  Simulator simulator;
+  Lsn end_lsn{100};
+  Lsn base_lsn = kMaxLsn;
+  bool is_controller_down = false;
+  std::map<Lsn, TimePoint> expiry_times;
+  TaskGroup tasks;
+};
+
+TEST_F(RetentionLeaseTest, OnlyAComputeThatWritesHoldsALease) {
+  simulator.run_for(10s);
+  EXPECT_EQ(get_leased_lsn(), kMaxLsn);
+  end_lsn = Lsn{200};
+  simulator.run_for(1s);
+  EXPECT_EQ(get_leased_lsn(), Lsn{100});
+  simulator.run_for(2min);
+  EXPECT_EQ(get_leased_lsn(), kMaxLsn);
+}
+
+TEST_F(RetentionLeaseTest, BaseOfAResidualStaysLeasedAcrossAControllerFailover) {
+  base_lsn = std::exchange(end_lsn, Lsn{200});
+  simulator.run_for(1s);
+  for (const bool is_down : {false, true, false, false, false}) {
+    is_controller_down = is_down;
+    EXPECT_FALSE(simulator.run_until([this] { return get_leased_lsn() != base_lsn; }, 30s));
+  }
+}
+
+}  // namespace
+}  // namespace pagestore::compute
