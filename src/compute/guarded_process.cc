@@ -41,6 +41,7 @@ bool switch_user(const mount::FileOwner& owner) {
 [[noreturn]] void execute_server(const std::vector<std::string>& command,
                                  const mount::FileOwner& owner) {
   ::close(kWatchdogSocket);
+  ::unsetenv("PAGESTORE_TOKEN");
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(),

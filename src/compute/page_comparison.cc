@@ -44,6 +44,7 @@ constexpr uint16_t kGistLeaf = 0x01;
 constexpr uint16_t kGistDeleted = 0x02;
 constexpr uint16_t kGistGarbageHints = 0x14;
 constexpr uint16_t kGinDataPage = 0x01;
+constexpr uint16_t kGinDeleted = 0x04;
 constexpr uint16_t kGinMetapage = 0x08;
 constexpr uint16_t kGinCompressed = 0x80;
 constexpr uint16_t kSpgistMetapage = 0x01;
@@ -137,6 +138,10 @@ void mask_index_page(PageType type, PageView page) {
   } else if (type == PageType::kGist) {
     if ((flags & (kGistLeaf | kGistDeleted)) == kGistLeaf) clear_dead_hints(page, 0);
     page.update_bits(kIndexFlagsOffset, kGistGarbageHints, 0);
+  } else if (type == PageType::kGin && page_id == kGinDeleted) {
+    // No scan reaches a deleted page of the pending list. Redo empties it, and a primary does not.
+    clear_range(page, kPageLowerOffset, kPageSpecialOffset);
+    return clear_range(page, kPageHeaderSize, kPageIdOffset);
   } else if (type == PageType::kGin) {
     if ((page_id & kGinMetapage) != 0 ||
         (page_id & (kGinDataPage | kGinCompressed)) == kGinDataPage)

@@ -129,6 +129,27 @@ TEST_F(PageComparisonTest, FreeRangeIsDisposableOnlyInPagesOfKnownTypes) {
   }
 }
 
+TEST_F(PageComparisonTest, OnlyDeletedGinListPagesAndSpgistMetapagesHaveDisposableContent) {
+  // Each is the first and the last field of the special space, and whether the content matters.
+  for (const auto& [first_field, last_field, is_compared] : {std::tuple(0, 0x04, false),
+                                                             {0, 0x10, true},
+                                                             {0, 0x87, true},
+                                                             {1, 0xFF82, false},
+                                                             {4, 0xFF82, true}}) {
+    Page stored_page;
+    PageView view(stored_page);
+    view.initialize(8);
+    view.write<uint16_t>(kPageSize - 8, first_field);
+    view.write<uint16_t>(kPageSize - 2, last_field);
+    Page written_page = stored_page;
+    PageView(written_page).append_item(to_bytes("an index tuple.."));
+    if (first_field == 1)
+      std::copy_n(stored_page.begin(), kPageHeaderSize + kLinePointerSize, written_page.begin());
+    EXPECT_EQ(compare_pages(written_page, stored_page).has_value(), is_compared)
+        << "last_field=" << last_field;
+  }
+}
+
 TEST_F(PageComparisonTest, EveryByteOfTupleDataIsCompared) {
   const Page stored_page = make_heap_page({});
   for (size_t offset = kPageSize - 10; offset < kPageSize; ++offset) {

@@ -35,11 +35,12 @@ def get_file_path(compute, relation):
     return compute.mount_point / compute.run_sql(f"select pg_relation_filepath('{relation}')")[0][0]
 
 
-def evict_pages(compute):
+def evict_pages(compute, drops_kernel_cache=True):
     """Empties shared_buffers, the kernel's cache and the page cache, and writes no WAL record."""
     filler_path = get_file_path(compute, "filler")
     compute.run_sql("select pg_prewarm('filler') from generate_series(1, 3)")
-    compute.drop_kernel_cache()
+    if drops_kernel_cache:
+        compute.drop_kernel_cache()
     content = filler_path.read_bytes()
     with filler_path.open("r+b") as file:
         file.write(content)
@@ -126,19 +127,29 @@ def test_lease_keeps_residuals_readable_without_retention(cluster, create_databa
     check_cursor_ignores_later_commands(compute, check_lease)
 
 
-def test_speculative_insertions(compute):
-    compute.run_sql("create table t(id int primary key, value int, padding char(1500))")
-    script = compute.directory / "upsert.sql"
-    script.write_text(
-        "\\set id random(1, 2000)\n"
-        "insert into t values (:id, 1, '') on conflict (id) do update set value = t.value + 1;"
+def test_speculative_insertion(compute):
+    """The second index holds an insertion between its heap tuple and its confirmation."""
+    compute.run_sql(
+        "create table t(id int primary key, value int)",
+        "create function make_key(id int) returns int immutable language plpgsql as "
+        "$$ begin perform pg_advisory_xact_lock(1); return id; end $$",
+        "create index on t(make_key(id))",
     )
-    with ThreadPoolExecutor() as executor:
-        load = executor.submit(compute.run_client, "pgbench", "-n", "-c6", "-t400", "-f", script)
-        while not load.done():
-            evict_pages(compute)
-        load.result()
-    assert compute.run_sql("select sum(value) from t") == [(2400,)]
+    upsert = "insert into t values (1, 1) on conflict (id) do update set value = t.value + 1"
+
+    def wait_for_lock(lock_type):
+        query = f"select from pg_locks where not granted and locktype = '{lock_type}'"
+        wait_until(lambda: compute.run_sql(query), f"a session waits for a {lock_type} lock")
+
+    with ThreadPoolExecutor() as executor, compute.open_session() as session:
+        session.run_sql("select pg_advisory_lock(1)")
+        executor.submit(compute.run_sql, upsert)
+        wait_for_lock("advisory")
+        evict_pages(compute)
+        assert count_created_residuals(compute, "speculative_insertion") > 0
+        executor.submit(compute.run_sql, upsert)
+        wait_for_lock("spectoken")
+    assert compute.run_sql("table t") == [(1, 2)]
 
 
 @pytest.mark.parametrize("modifier", ["", "concurrently"])
@@ -199,6 +210,8 @@ def test_visibility_map_clear(compute):
     compute.run_sql(
         "create table t as select generate_series(1, 100) id", "create index on t(id)", "vacuum t"
     )
+    evict_pages(compute)
+    compute.run_sql("checkpoint")
     with compute.open_session() as session:
         # The cursor pins the heap page, whose eviction would flush the WAL.
         session.run_sql(
@@ -264,14 +277,8 @@ def test_half_of_a_page_in_the_kernel_cache(compute):
         "select count(*) from t",
         "checkpoint",
     )
-    path, filler_path = get_file_path(compute, "t"), get_file_path(compute, "filler")
-    compute.run_sql("select pg_prewarm('filler') from generate_series(1, 3)")
-    content = filler_path.read_bytes()
-    with filler_path.open("r+b") as file:
-        file.write(content)
-    evicted_count = compute.read_metric("evicted_pages_total")
-    pending_count = compute.read_metric('residuals{cause="kernel_cache"}')
-    assert evicted_count + pending_count > 0
+    path = get_file_path(compute, "t")
+    evict_pages(compute, drops_kernel_cache=False)
     wait_until(
         lambda: compute.read_metric('residuals{cause="kernel_cache"}') == 0, "residuals end", 200
     )

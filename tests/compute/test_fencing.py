@@ -111,3 +111,12 @@ def test_followed_database_switches_to_a_compute_and_back(
     with postgres.PostgresServer(directory) as restored:
         restored.start()
         assert restored.run_sql("select array_agg(id) from t") == "{1,2,3}"
+
+        # The restored server is on timeline 2.
+        follower.kill()
+        follower.wait()
+        cluster.run("database", "delete", "db")
+        backup = restored.take_base_backup(scratch_directory / "backup", "--wal-method=stream")
+    cluster.run("database", "create", "db", "--shards=2", f"--from-base-backup={backup}")
+    cluster.run("wal", "append", "db", f"--wal-directory={backup / 'pg_wal'}")
+    assert start_compute().run_sql("insert into t values (4)", "select sum(id) from t") == [(10,)]

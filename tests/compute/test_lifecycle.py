@@ -123,6 +123,16 @@ def test_sigterm_shuts_down_cleanly_and_keeps_asynchronous_commits(create_databa
     assert compute.run_sql("table t") == [(1,)]
 
 
+def test_start_continues_a_log_that_ends_at_a_segment_boundary(create_database, start_compute):
+    create_database("--wal-segsize=1")
+    compute = start_compute(autovacuum="off")
+    compute.run_sql("create table t as select generate_series(1, 50000)", "select pg_switch_wal()")
+    compute.kill()
+    assert start_compute().run_sql("insert into t values (0)", "select count(*) from t") == [
+        (50001,)
+    ]
+
+
 def test_killed_command_leaves_no_server(create_database, start_compute):
     create_database()
     compute = start_compute()
@@ -203,23 +213,6 @@ def test_old_wal_is_read_from_the_log(create_database, start_compute):
         f"select count(*) from pg_get_wal_records_info_till_end_of_wal('{start_lsn}') "
         "where resource_manager = 'LogicalMessage'"
     ) == [(400,)]
-
-
-def test_start_loads_only_the_relations_that_are_used(cluster, create_database, start_compute):
-    create_database()
-    compute = start_compute(autovacuum="off")
-    [(path,)] = compute.run_sql("create table t as select 1", "select pg_relation_filepath('t')")
-    compute.stop()
-    compute = start_compute("--store-timeout=5", autovacuum="off")
-    names = [node.name for node in cluster.list_nodes("shard-server")]
-    cluster.pause_node(*names)
-    try:
-        with pytest.raises(OSError, match="Input/output error"):
-            (compute.mount_point / path).stat()
-    finally:
-        cluster.resume_node(*names)
-    wait_until(lambda: os.path.exists(compute.mount_point / path), "the size is readable")
-    assert (compute.mount_point / path).stat().st_size == 8192
 
 
 def test_health_and_documented_metrics(create_database, start_compute):

@@ -1,5 +1,6 @@
 """The bounds of the cache directory, and damage to it."""
 
+import contextlib
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import psycopg2
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.compute import Compute
 
 CREATE_TABLE = (
     "create table t as select id, repeat('x', 500) padding from generate_series(1, 40000) id"
@@ -126,3 +128,17 @@ def test_index_build_beyond_the_quota_fails_alone(create_database, start_compute
         (20001,)
     ]
     assert compute.read_metric("replacements_total") == 0
+
+
+def test_full_cache_disk_loses_no_commit(disks, cluster, create_database, scratch_directory):
+    create_database()
+    with Compute(cluster, "db", scratch_directory / "compute") as compute:
+        compute.cache_directory = disks.mount_ext4("cache", 8)
+        compute.start(cache_mib=64, settings={"shared_buffers": "1MB", "autovacuum": "off"})
+        with contextlib.suppress(psycopg2.Error, OSError):
+            compute.run_sql("create table small as select 1 id", CREATE_TABLE, "checkpoint")
+            compute.drop_kernel_cache()
+            assert compute.run_sql(SUM_QUERY) == EXPECTED_SUM
+        compute.wait_for_server(2)
+        assert "cache_write_failed" in compute.read_log()
+        assert compute.run_sql("table small") == [(1,)]

@@ -1,9 +1,11 @@
 """A compute while the cluster changes or fails."""
 
 import contextlib
+import os
 import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg2
 import pytest
@@ -11,11 +13,17 @@ import pytest
 from tests.support.cluster import fetch_url, wait_until
 
 
+def is_paused(pid):
+    return all(") T " in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+
+
 @contextlib.contextmanager
 def pause_role(cluster, role):
-    names = [node.name for node in cluster.list_nodes(role)]
+    nodes = cluster.list_nodes(role)
+    names = [node.name for node in nodes]
     cluster.pause_node(*names)
     try:
+        wait_until(lambda: all(is_paused(node.pid) for node in nodes), "every thread has stopped")
         yield
     finally:
         cluster.resume_node(*names)
@@ -119,3 +127,15 @@ def test_commit_without_the_log_fails_and_the_server_returns(
     compute.wait_for_server(2)
     assert compute.run_sql("select min(id) from t") == [(1,)]
     wait_until(lambda: is_healthy(compute), "the health check passes")
+
+
+def test_start_loads_only_the_relations_that_are_used(cluster, create_database, start_compute):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    [(path,)] = compute.run_sql("create table t as select 1", "select pg_relation_filepath('t')")
+    compute.stop()
+    compute = start_compute("--store-timeout=5", autovacuum="off")
+    with pause_role(cluster, "shard-server"), pytest.raises(OSError, match="Input/output error"):
+        (compute.mount_point / path).stat()
+    wait_until(lambda: os.path.exists(compute.mount_point / path), "the size is readable")
+    assert (compute.mount_point / path).stat().st_size == 8192
