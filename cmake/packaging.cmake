@@ -41,7 +41,7 @@ endif()
 configure_package_config_file(cmake/pagestore-config.cmake.in packaging/pagestore-config.cmake
                               INSTALL_DESTINATION lib/cmake/pagestore)
 write_basic_package_version_file(packaging/pagestore-config-version.cmake
-                                 COMPATIBILITY SameMinorVersion)
+                                 COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/packaging/pagestore-config.cmake
               ${PROJECT_BINARY_DIR}/packaging/pagestore-config-version.cmake
         DESTINATION lib/cmake/pagestore COMPONENT client)
