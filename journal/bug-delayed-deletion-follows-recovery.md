@@ -25,8 +25,12 @@ would come too late, since its writer has removed the backup with the pointers.
 
 ## Cost
 
-Six more requests for each database in a recovery. If the store is full, the recovery warns with `backup_not_moved` and continues without this protection.
-A database without a readable backup lacks it too.
+Six more requests for each database in a recovery.
 
-`tests/faults/test_delayed_deletion_with_unreadable_backup.py` shows the latter, and is expected to fail. It records the backup of a real deletion, reverts the cluster, and stores
-that object between the recoveries, so it needs no timed pause. The same steps keep the database if its backup is readable.
+## Second fix
+
+With a full store the recovery warned and continued, and a database without a readable backup had no protection. Since 0.3.0 a recovery
+[fails](recovery-without-erasure.md) unless it has stored a backup of its generation for every live database, adopted ones included.
+
+`tests/faults/test_delayed_deletion_with_unreadable_backup.py` records the backup of a real deletion, reverts the cluster, and stores that object between
+the recoveries. `UnfinishedRecoveryTest.DoesNotFinishUntilEveryBackupIsInTheNewGeneration` has the full store.

@@ -11,7 +11,9 @@
 
 **Cost.** A copy that was made file by file while the database was created can have such an object and no backup. It is refused too; a recovery into an empty etcd accepts it.
 
-**What remains open.** If the store has no object of the database at all, it equals a copy from before the creation, which [must be accepted](bug-forced-recovery-refuses-older-copy.md).
-The content is recovered, and the name is lost. A fix would have to carry etcd's record across the erasure, in a form that survives a crash of the command. That was not built.
+**What remained.** If the store has no object of the database at all, it equals a copy from before the creation, which [must be accepted](bug-forced-recovery-refuses-older-copy.md).
+The content was recovered, and the name was lost.
 
-**Test.** `tests/faults/test_forced_recovery_of_unpublished_database.py`. The case with `removes_objects` is expected to fail.
+**Final fix.** [The recovery erases nothing](recovery-without-erasure.md) since 0.3.0, and the classification is deleted. A database without a backup needs `--adopt ID=NAME`.
+
+**Test.** `tests/faults/test_forced_recovery_of_unpublished_database.py`.

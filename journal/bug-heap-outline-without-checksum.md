@@ -36,3 +36,5 @@ another check only moves that window. `test_no_read_returns_a_wrong_page` shows 
 and before the page's CRC. Hash tables, search indexes and the list of database copies have no checksum either, and a flipped LSN can hide an entry from a search. All of these need ECC memory.
 
 A test of a flip in an index would need a hook that changes it inside a running server.
+
+The [fault model](../docs/faults.md#fault-model) therefore assumes ECC memory and correct CPUs.

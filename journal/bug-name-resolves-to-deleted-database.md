@@ -28,5 +28,6 @@ lost. The C++ client's refresh now sends the ID, as Python's did, so a failover 
 database; open ones continue. After `database delete --force` with two of its log servers down, the name is reserved until one returns
 or is marked lost.
 
-**Not covered.** By reading, two log servers that were marked lost but still run, cut off from etcd, can confirm the deleted name to a client on
-their side. They cannot tell that from an outage of etcd, in which they have to answer. `node mark-lost` is for stopped servers only.
+**Second fix.** Log servers that were marked lost but still ran, cut off from etcd, confirmed the deleted name to a client on their side. They cannot tell
+that from an outage of etcd. Since 0.3.0 only etcd confirms a name, and the reservation of names is deleted. During an outage of etcd, opening a database needs its ID.
+The test is `test_lost_log_servers_do_not_confirm_a_reused_name`.

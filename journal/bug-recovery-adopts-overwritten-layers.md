@@ -1,6 +1,6 @@
 # `metadata recover` adopted a pointer whose layers had been overwritten
 
-Found by the cluster simulator, in seeds 9,614 and 24,177 of commit da3cc13. Fixed, apart from the cases below.
+Found by the cluster simulator, in seeds 9,614 and 24,177 of commit da3cc13.
 
 ## How it showed
 
@@ -33,9 +33,8 @@ its root block fails the expected CRC, and [another manifest names it with anoth
 
 A recovery makes one ranged read for each such file, eight at a time.
 
-## What remains
+## Final fix
 
-By reading: a shard server that has accepted the rolled-back etcd can still upload after the recovery's check, until it notices the recovery. If it then overwrites an adopted layer,
-reads of that layer fail their CRC until it is repaired from the log. The same holds if it has overwritten a layer, but has stored no manifest that names it. Neither has a test.
-
-A test would need a hook that holds a shard server between the authorization of an upload and the upload, until the recovery has checked that layer.
+A shard server that had accepted the rolled-back etcd could still overwrite an adopted layer after the recovery's check, or without a manifest that names it.
+Since 0.3.0 each name has a [random tag](recovery-without-erasure.md#object-names), so nothing is overwritten. The detection and its first test are replaced by
+`RecoveredPointerTest.RepeatedWriterTermOverwritesNoObject` and `SkipsCopyOfALostHistoryWhoseLayerMayBeCollected`.

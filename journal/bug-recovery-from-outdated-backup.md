@@ -38,7 +38,8 @@ Before it acknowledges one of these or a release, the controller now also stores
 the backup. If that copy is newer than the backup, or there is no backup, the recovery takes its leases and window. An empty witness object could only
 have refused, and left an operator without the last backup no way to keep the leases. If the needed copy is damaged, the recovery fails until it is restored or removed.
 
-Each such command costs one more upload, listing and removal. Changes under earlier releases have no copy until the database's next one.
+Each such command costs one more upload, listing and removal.
 The tests are in `tests/faults/test_recovery_of_later_leases.py`.
 
-`tests/faults/test_recovery_without_record_copy.py` removes the copy, as if release 0.2.0 had made the changes, and is expected to fail.
+Changes under 0.2.0 had no copy until the database's next one. Since 0.3.0 the first backup of each term also stores a missing or damaged copy, so an
+upgrade needs no command. The test is `tests/faults/test_recovery_without_record_copy.py`.

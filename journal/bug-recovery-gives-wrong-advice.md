@@ -22,9 +22,7 @@ The first version refused such a name. But no backup lists the controllers, so i
 
 `tests/faults/test_recovery_refusals.py`, and `test_log_server_with_an_unreadable_journal_can_be_declared_lost`.
 
-## What remains open
+## Second fix
 
-A misspelled name is still ignored if all log servers have reported. The result is that of a recovery without the name, and no data is affected.
-`test_lost_option_refuses_a_misspelled_name` is expected to fail.
-
-The refusal of the first version is the failed attempt. To tell a misspelling from a lost controller, the cluster's backup would have to list the controllers, which changes its format.
+A misspelled name was still ignored if all log servers had reported. Since 0.3.0 it is refused, and so is a controller's name: the option is
+for log servers, and a list of controllers in the backup would serve only to ignore them. The test is `test_lost_option_refuses_a_misspelled_name`.

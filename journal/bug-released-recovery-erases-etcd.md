@@ -16,8 +16,6 @@ drop the intact log: a later recovery by 0.2.1 reports `log_copy_count` 0.
 **Cause.** `begin_recovery` reads only the cluster's backup, which still has version 1, before it erases etcd. The databases' records, now of version 4,
 are decoded afterwards. The [corrected advice](bug-recovery-gives-wrong-advice.md) is only in the new command.
 
-**Open.** The upgrade steps now require the new program for `metadata recover`, which is no fix. A new version of the cluster's backup might make
-the released command refuse before it erases etcd. That was not tried.
+**Fix.** Since 0.3.0 the cluster's backup has version 6, which the commands of all earlier releases refuse before their first write.
 
-**Test.** None in the suite, which has no program of 0.2.0. To reproduce it, load a database into a local cluster of 0.2.1, and run that program's
-`metadata recover --force` with the cluster's `--etcd` and `--object-store`. Restart the nodes at `etcd is ready`. The present command passes.
+**Test.** `test_cluster_backup_has_a_version_that_the_erasing_releases_refuse` in `tests/faults/test_recovery_refusals.py`. The suite has no earlier program.

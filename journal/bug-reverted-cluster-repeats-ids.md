@@ -28,3 +28,5 @@ repeat if the snapshot includes the controller's memory, or if the controller an
 keeps its ID, and its clients do not learn of the revert.
 
 A test of a snapshot with memory would need virtual machines, or a checkpoint and restore of all processes.
+
+No server keeps a fact that could reveal such a revert, so the [fault model](../docs/faults.md#fault-model) excludes it.

@@ -56,12 +56,8 @@ All are from reading, unless marked as seen.
 
 **Could lose data or answer wrongly**
 
-- Two running log servers that are cut off and marked lost could still confirm a deleted database's name. Two attempts did not reproduce it.
-- A former controller's map changes carry no generation; four attempts showed no effect.
-- One read error of `etcd-position` skips that worker's check for a rollback of etcd.
 - A sealed parent's finding may be missed if it retires in the same retention round. A second damage of one object starts no further scrub of its siblings.
-- With `timeline`, Python's chunker may yield nothing for an older timeline's segment. The SLRU check may misjudge a range of over half the SLRU.
-- Seen once: near a wraparound, a restored server logged `cannot truncate up to MultiXact 1`. Its rows were right, and stock recovery was not compared.
+- With `timeline`, Python's chunker may yield nothing for an older timeline's segment.
 - Followers keep no unflushed tail, and a long tail whose shard cannot flush depends on the archive alone.
 
 **Could hang**
@@ -87,15 +83,14 @@ All are from reading, unless marked as seen.
 **Other**
 
 - Failed backups have no alert. `PagestoreReadsFailing` misses timeouts of whole requests, and `PagestoreSeveralLogServersDown` a server that is marked lost.
-- A recovery without a database's backup does not take its name from the copy of its record. `scrub` reports no finding if it cannot replace an outdated backup.
+- `scrub` reports no finding if it cannot replace an outdated backup.
 - Seen: a plain backup with a manifest that spans `CREATE TABLESPACE ... LOCATION` is refused, because its link names the live directory.
 - `wal append` takes the identity from the first file, so it refuses an archive that still has an earlier cluster's segments.
 - A late hand-over is not ordered with later commands. `shard migrate --to` accepts a target that is only a warm replica.
 - Seen: `check_cluster` reports a false placement violation after log servers have changed addresses, because it dials the voters' stored addresses.
 - Seen: `OverloadTest`'s bound on the p99 depends on the simulator's schedule; one more disk call at a start failed two cases.
-- A refused `mount` may leave a lease of 24 h. `node wait` may return before the controller has noticed a replaced disk.
+- `node wait` may return before the controller has noticed a replaced disk.
 - For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` can stay null. A copy of a local cluster that 0.2.0 saved last is not recognized as one. Both were seen.
-- Seen: `metadata recover --force` accepted copies from before an earlier recovery although retention had advanced, so it may not check their backups.
 - A scrub compares counts of damaged layers, so it can miss a pending repair if one replaces another. A repair that keeps failing transiently fails every pass.
 - The address-space cap of `tests/security/test_limits.py` does not limit the premapped heap of a server.
 

@@ -10,6 +10,8 @@ class DatabaseCommand : public ClientCommand {
   void declare_arguments(ArgumentList& arguments) final {
     arguments.add_positional("NAME", name_, "The database");
     declare_options(arguments);
+    arguments.add_option("--database-id", "ID", database_id_,
+                         "The ID that NAME must have; opens it even while etcd is down");
   }
 
  protected:
@@ -22,11 +24,13 @@ class DatabaseCommand : public ClientCommand {
 
  private:
   Task<Status> run_with_client(ClientContext& context) final {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(
+                                                 name_, DatabaseId{database_id_.value_or(0)}));
     co_return co_await run_with_database(context, *database);
   }
 
   std::string name_;
+  std::optional<uint64_t> database_id_;
 };
 
 }  // namespace pagestore

@@ -7,11 +7,15 @@
 #include "cli/client_command.h"
 #include "cli/print_text.h"
 #include "cli/text_table.h"
+#include "controller/database_lifecycle.h"
 #include "metadata/etcd_store.h"
+#include "metadata/node_registration.h"
+#include "metadata/position_file.h"
 #include "metadata/records.h"
 #include "net/system_runtime.h"
 #include "node/detached_process.h"
 #include "node/local_credentials.h"
+#include "node/local_etcd.h"
 #include "recovery/metadata_recovery.h"
 
 namespace pagestore {
@@ -19,6 +23,8 @@ namespace {
 
 // As long as LocalCluster::start waits for the nodes.
 constexpr Duration kLocalTimeout = 90s;
+// Database IDs then stay below 2^53, which JSON readers keep exactly.
+constexpr uint64_t kMaxGeneration = 9000;
 
 void print_report(const GlobalOptions& options, const recovery::RecoveryReport& report) {
   Json databases = Json::array();
@@ -36,27 +42,20 @@ void print_report(const GlobalOptions& options, const recovery::RecoveryReport& 
           format_table(databases, {"name", "id", "shard_count", "log_copy_count", "warning"})));
 }
 
-// Without the data of a majority, the remaining members can never answer. Their directories are
-// renamed, so that all members start empty.
-Status retire_etcd_without_quorum(const std::string& directory) {
-  ASSIGN_OR_RETURN(const auto layout, ClusterLayout::load(std::filesystem::absolute(directory)));
-  std::vector<std::string> paths;
-  std::error_code error;
+// Returns the generation after the highest one that a log worker of layout has used. A log server
+// with an unreadable position refuses to start.
+Task<uint64_t> find_unused_generation(Disk& disk, ClusterLayout layout) {
+  uint64_t term = 0;
   for (const LocalNode& node : layout.nodes) {
-    const std::string path = layout.get_data_directory(node);
-    if (node.role != kEtcdRole) continue;
-    if (std::filesystem::exists(path + "/member/wal", error) || error) paths.push_back(path);
+    if (node.role != to_string(NodeRole::kLogServer)) continue;
+    const std::string directory = layout.get_data_directory(node);
+    const auto worker_count = co_await load_worker_count(disk, directory);
+    for (uint32_t index = 0; worker_count && index < worker_count->value_or(0); ++index) {
+      const auto saved = co_await load_position_file(disk, get_worker_directory(directory, index));
+      if (saved && *saved) term = std::max(term, (*saved)->term);
+    }
   }
-  if (paths.empty() || 2 * paths.size() > layout.list_addresses(kEtcdRole).size()) return {};
-  RETURN_IF_ERROR(LocalCluster(directory).stop());
-  for (const std::string& path : paths) {
-    const std::string new_path = fmt::format("{}.retired-{}", path, std::time(nullptr));
-    std::filesystem::rename(path, new_path, error);
-    if (error)
-      return make_error(ErrorCode::kIoError, "cannot rename {} to {}: {}", path, new_path,
-                        error.message());
-  }
-  return {};
+  co_return (term / kGenerationSpan) + 1;
 }
 
 void kill_controllers(const std::string& directory) {
@@ -68,19 +67,46 @@ void kill_controllers(const std::string& directory) {
   }
 }
 
+// Returns the cause of the failed recovery: that of a timeout is usually a node's failed start.
+Error cancel_start(const std::string& directory, std::future<Status>& start, const Error& error) {
+  const bool is_timeout = error.code == ErrorCode::kTimeout;
+  // The start fails as soon as one of its nodes exits, and then kills the others.
+  while (!is_timeout && start.wait_for(100ms) != std::future_status::ready) {
+    kill_controllers(directory);
+  }
+  const Status status = start.get();
+  return is_timeout && !status ? status.error() : error;
+}
+
+// For a recovery that has failed with cause before it has fenced the former etcd.
+Failure restore_former_etcd(LocalEtcd& etcd, const Error& cause) {
+  if (!etcd.has_retired_directories()) return Failure(cause);
+  const Status status = etcd.restore_directories();
+  return wrap_error(
+      cause, "{}; {}", cause.message,
+      status ? "etcd is left unchanged, and the cluster is stopped" : status.error().message);
+}
+
 class RecoverCommand final : public Command {
  public:
   void declare_arguments(ArgumentList& arguments) override {
     arguments.add_option("--etcd", "HOST:PORT,...", etcd_endpoints_,
-                         "The etcd to fill; with --cluster, that of the local cluster");
+                         "An empty etcd; with --cluster, that of the local cluster");
     arguments.add_option("--object-store", "LOCATION", object_store_location_,
                          "As given to the nodes");
     arguments.add_option("--lost", "NAME,...", options_.lost_node_names,
                          "Log servers whose disks are gone for good");
     arguments.add_option("--abandon", "ID,...", abandoned_ids_,
                          "Databases that cannot be recovered; their logs are dropped");
-    arguments.add_flag("--force", options_.replaces_current_etcd,
-                       "Replace an etcd that is not behind the backup");
+    arguments.add_option(
+        "--adopt", "ID=NAME", adoption_,
+        "Keep a database that has no readable backup, under this name; repeatable");
+    arguments.add_check([this] { return add_adoption(adoption_); });
+    arguments.add_option("--min-generation", "NUMBER", options_.min_generation,
+                         "For a copy of the object store from before an earlier recovery");
+    arguments.require_range(0, kMaxGeneration);
+    arguments.add_flag("--force", is_forced_,
+                       "With --cluster: rename etcd's directories, even if it is current");
     arguments.add_duration("--timeout", options_.timeout, "How long to wait for the log servers");
   }
 
@@ -106,7 +132,19 @@ class RecoverCommand final : public Command {
   }
 
  private:
-  // Runs begin_recovery or finish_recovery.
+  Status add_adoption(const std::string& text) {
+    const size_t separator_index = text.find('=');
+    if (separator_index == std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument, "--adopt {:?} is not ID=NAME", text);
+    }
+    uint64_t id = 0;
+    RETURN_IF_ERROR(parse_argument(text.substr(0, separator_index), id));
+    const std::string name = text.substr(separator_index + 1);
+    RETURN_IF_ERROR(validate_database_name(name));
+    if (options_.adopted_names.emplace(DatabaseId{id}, name).second) return {};
+    return make_error(ErrorCode::kInvalidArgument, "--adopt names database_id={} twice", id);
+  }
+
   template <typename T>
   T run_step(Task<T> (*step)(Runtime&, MetadataStore&, ObjectStore&,
                              recovery::RecoveryOptions)) const {
@@ -119,6 +157,8 @@ class RecoverCommand final : public Command {
   [[nodiscard]] Result<recovery::RecoveryReport> recover_remote_cluster() const {
     RETURN_IF_ERROR(run_step(recovery::begin_recovery));
     print_text(stderr, "etcd is ready; start every node that is not running\n");
+    RETURN_IF_ERROR(run_step(recovery::validate_recovery));
+    print_text(stderr, "every database can be recovered; nodes now refuse the former etcd\n");
     return run_step(recovery::finish_recovery);
   }
 
@@ -136,22 +176,45 @@ class RecoverCommand final : public Command {
     return {};
   }
 
-  Result<recovery::RecoveryReport> recover_local_cluster(const std::string& directory) {
-    const LocalCluster cluster(directory);
-    options_.timeout = std::min(options_.timeout, kLocalTimeout);
-    RETURN_IF_ERROR(retire_etcd_without_quorum(directory));
+  Status raise_min_generation(const ClusterLayout& layout) {
+    ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(credentials_));
+    const uint64_t generation =
+        runtime->run_task(find_unused_generation(runtime->get_disk(), layout));
+    options_.min_generation = std::max(options_.min_generation, generation);
+    return {};
+  }
+
+  // Leaves only etcd running.
+  Status begin_local_recovery(const std::string& directory, LocalEtcd& etcd) {
+    if (is_forced_ || etcd.has_lost_quorum()) RETURN_IF_ERROR(etcd.retire_directories());
     RETURN_IF_ERROR(start_local_etcd(directory));
-    RETURN_IF_ERROR(run_step(recovery::begin_recovery));
-    RETURN_IF_ERROR(cluster.stop());
-    RETURN_IF_ERROR(start_local_etcd(directory));
-    // The nodes become ready only after the recovery has finished.
-    std::future<Status> start = std::async(std::launch::async, [&] { return cluster.start(); });
-    Result<recovery::RecoveryReport> report = run_step(recovery::finish_recovery);
-    if (!report && report.error().code != ErrorCode::kTimeout) {
-      // The start fails as soon as one of its nodes exits, and then kills the others.
-      while (start.wait_for(100ms) != std::future_status::ready) kill_controllers(directory);
-      return report;
+    Status status = run_step(recovery::begin_recovery);
+    if (!status && status.error().code == ErrorCode::kFenced && !etcd.has_retired_directories()) {
+      RETURN_IF_ERROR(etcd.retire_directories());
+      RETURN_IF_ERROR(start_local_etcd(directory));
+      status = run_step(recovery::begin_recovery);
     }
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(LocalCluster(directory).stop());
+    return start_local_etcd(directory);
+  }
+
+  Result<recovery::RecoveryReport> recover_local_cluster(const std::string& directory) {
+    ASSIGN_OR_RETURN(const auto layout, ClusterLayout::load(std::filesystem::absolute(directory)));
+    options_.timeout = std::min(options_.timeout, kLocalTimeout);
+    RETURN_IF_ERROR(raise_min_generation(layout));
+    LocalEtcd etcd(layout);
+    if (const Status status = begin_local_recovery(directory, etcd); !status) {
+      return restore_former_etcd(etcd, status.error());
+    }
+    // The nodes become ready only after the recovery has finished.
+    std::future<Status> start =
+        std::async(std::launch::async, [&] { return LocalCluster(directory).start(); });
+    if (const Status status = run_step(recovery::validate_recovery); !status) {
+      return restore_former_etcd(etcd, cancel_start(directory, start, status.error()));
+    }
+    Result<recovery::RecoveryReport> report = run_step(recovery::finish_recovery);
+    if (!report) return Failure(cancel_start(directory, start, report.error()));
     RETURN_IF_ERROR(start.get());
     return report;
   }
@@ -160,6 +223,8 @@ class RecoverCommand final : public Command {
   std::string object_store_location_;
   CredentialsPtr credentials_;  // Of a node.
   std::vector<std::string> abandoned_ids_;
+  std::string adoption_;  // The last value of --adopt.
+  bool is_forced_ = false;
   recovery::RecoveryOptions options_;
 };
 

@@ -105,7 +105,8 @@ Task<Result<postgres::RestorePoint>> RestoreTarget::resolve_point(ClientContext&
                       co_await find_log_end(context, database, lsn_.value_or(Lsn{})));
   // The search reads the end of the log, which can be unreadable although the target is not.
   CO_ASSIGN_OR_RETURN(const auto whole_log,
-                      co_await context.client.open_database(database.get_route().name));
+                      co_await context.client.open_database(database.get_route().name,
+                                                            database.get_route().database_id));
   whole_log->skip_range_check();
   CO_ASSIGN_OR_RETURN(const auto state, co_await read_consistent_state(context, *whole_log, end));
   CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await resolve_lsn(context, *whole_log, end, state));

@@ -114,7 +114,8 @@ class VerifyCommand : public DatabaseCommand {
       // The retention LSN advances before the log is released, so that of this route is late
       // enough.
       CO_ASSIGN_OR_RETURN(const auto base_database,
-                          co_await context.client.open_database(get_database_name()));
+                          co_await context.client.open_database(get_database_name(),
+                                                                database.get_route().database_id));
       base_database->skip_range_check();  // The retention LSN can be below the consistency point.
       const std::pair start(std::max<uint64_t>(status.first_index, 1),
                             base_database->get_route().retention_lsn);

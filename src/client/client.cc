@@ -55,9 +55,10 @@ Task<Result<SplitShardRequest::Response>> Client::split_shard(SplitShardRequest 
   return call_controller(std::move(request), kMaxShardOperationTime);
 }
 
-Task<Result<std::unique_ptr<Database>>> Client::open_database(std::string name) {
+Task<Result<std::unique_ptr<Database>>> Client::open_database(std::string name,
+                                                              DatabaseId database_id) {
   CO_ASSIGN_OR_RETURN(DatabaseRoute route,
-                      co_await call_controller(GetRouteRequest{std::move(name)}));
+                      co_await call_controller(GetRouteRequest{std::move(name), database_id}));
   co_return make_database(std::move(route));
 }
 

@@ -34,7 +34,9 @@ class Client {
   Task<Error> cancel_import(DatabaseId database_id, Error cause);
   Task<Result<SplitShardRequest::Response>> split_shard(SplitShardRequest request);
 
-  Task<Result<std::unique_ptr<Database>>> open_database(std::string name);
+  // With database_id, the database must have it, and the call needs no etcd.
+  Task<Result<std::unique_ptr<Database>>> open_database(std::string name,
+                                                        DatabaseId database_id = DatabaseId::kNone);
 
   // Sends an idempotent request to the active controller, with retries. A controller answers
   // kTimeout after a short wait while an operation is running, so that a paused one is noticed;

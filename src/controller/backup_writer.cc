@@ -258,6 +258,26 @@ Task<Status> BackupWriter::save_record_copy(DatabaseId database_id) {
   co_return {};
 }
 
+// Each term stores every backup, so this reaches the databases of earlier releases.
+Task<Status> BackupWriter::store_missing_record_copy(DatabaseRecord database,
+                                                     HistoryPosition position) {
+  const DatabaseRecord* current = context_.catalog.find_database(database.id);
+  if (current == nullptr) co_return {};
+  // No backup is older than that of the creation, and each later change stores its own copy.
+  if (!current->log.is_created) checked_copy_ids_.insert(database.id);
+  if (checked_copy_ids_.contains(database.id)) co_return {};
+  const auto copy = co_await load_newer_record_copy(context_.object_store, database.id,
+                                                    /*has_readable_backup=*/false);
+  if (!copy && !is_damage(copy.error())) co_return Failure(copy.error());
+  if (!copy || !*copy) {
+    const Status status = co_await store_record_copy(context_.object_store, database, position);
+    // The collection that frees space needs this backup. The next one tries again.
+    if (!status) co_return is_store_full(status.error()) ? Status() : status;
+  }
+  checked_copy_ids_.insert(database.id);
+  co_return {};
+}
+
 Result<DatabaseRecord> BackupWriter::copy_record(DatabaseId database_id) const {
   const auto entry = context_.catalog.get_databases().find(database_id);
   if (entry == context_.catalog.get_databases().end())
@@ -294,6 +314,7 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_current_state(Databas
   const Status status = co_await store_database(name, current, pointers);
   count_backup("database", status);
   CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await store_missing_record_copy(current, position));
   saved_digests_[database_id] = compute_digest(current, pointers);
   if (auto& retention = saved_retentions_[database_id]; !retention) {
     retention = std::make_shared<SavedRetention>(
@@ -346,6 +367,7 @@ Task<Status> BackupWriter::remove_database(DatabaseId database_id, ListingMethod
   }
   saved_digests_.erase(database_id);
   saved_retentions_.erase(database_id);
+  checked_copy_ids_.erase(database_id);
   co_return {};
 }
 

@@ -67,6 +67,7 @@ class BackupWriter {
   [[nodiscard]] std::shared_ptr<SavedRetention> find_covering_retention(
       const DatabaseRecord& database) const;
   Task<Status> save_record_copy(DatabaseId database_id);
+  Task<Status> store_missing_record_copy(DatabaseRecord database, HistoryPosition position);
   Task<> replace_outdated_backup(DatabaseId database_id, const DatabaseBackup& stored);
   Task<> save_cluster_changes();
   Task<Status> save_cluster();
@@ -90,6 +91,7 @@ class BackupWriter {
   // Caches a scan of all databases. Only a change of a server's record can add a disk.
   std::optional<std::vector<ServerRecord>> former_disks_;
   absl::btree_set<DatabaseId> saving_ids_;
+  absl::btree_set<DatabaseId> checked_copy_ids_;      // They have a record copy, or need none.
   absl::btree_set<DatabaseId> retention_change_ids_;  // With a running save_retention_change.
   Signal save_signal_{context_.runtime};
   CoalescedOperation cluster_saving_{context_.runtime, [this] { return save_cluster(); }};

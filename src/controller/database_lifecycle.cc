@@ -93,9 +93,6 @@ Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseReq
   CO_ASSIGN_OR_RETURN(ShardMap map,
                       make_initial_map(request.shard_count, request.stripe_size_pages));
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
-  std::ignore = co_await retry(context_.runtime, {2ms, 200ms, deadline}, [&] {
-    return make_ready_future(check_name_reusable(request.name));
-  });
   const Status status = co_await context_.writer.create_database(
       request.name,
       [this, request, starts_with_import, map = std::move(map)](CatalogWriter::DatabaseEdit& edit) {
@@ -104,8 +101,7 @@ Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseReq
         edit.record.starts_with_import = starts_with_import;
         if (!starts_with_import) edit.record.validation = Validation{ValidationState::kValid};
         edit.record.retention.window_seconds = request.retention_seconds;
-        const Status name_status = check_name_reusable(request.name);
-        return name_status ? place_database(edit.record) : name_status;
+        return place_database(edit.record);
       });
   const DatabaseRecord* database = context_.catalog.find_database(request.name);
   if (database == nullptr || database->creation_token != request.request_token) {
@@ -174,8 +170,7 @@ Task<Status> DatabaseLifecycle::persist_deletion(DatabaseId database_id) {
   if (saved) co_return {};
   const auto entry = context_.catalog.get_databases().find(database_id);
   if (!is_store_full(saved.error()) || entry == context_.catalog.get_databases().end() ||
-      !entry->second.record.is_deleted ||
-      unstopped_logs_.contains({entry->second.record.name, database_id})) {
+      !entry->second.record.is_deleted || unstopped_logs_.contains(database_id)) {
     co_return Failure(saved.error());
   }
   co_return co_await backups_.discard_database(database_id);
@@ -186,7 +181,7 @@ void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
   if (current.is_deleted) {
     if (previous != nullptr && previous->is_deleted) return;
     unsaved_deletions_.emplace(current.name, current.id);
-    tasks_.spawn(stop_deleted_log(current.name, current.id, current.log));
+    tasks_.spawn(stop_deleted_log(current.id, current.log));
     tasks_.spawn(purge_database(current.name, current.id));
   } else if (previous == nullptr && !current.log.is_created) {
     tasks_.spawn(confirm_log_start(current.id));
@@ -231,18 +226,6 @@ Task<Status> DatabaseLifecycle::delete_stored_data(DatabaseId database_id) {
   co_return co_await delete_objects(context_, database_id);
 }
 
-Status DatabaseLifecycle::check_name_reusable(const std::string& name) const {
-  const auto entry = unstopped_logs_.lower_bound({name, DatabaseId::kNone});
-  if (entry == unstopped_logs_.end() || entry->first.first != name) return {};
-  std::string node_names;
-  for (const LogMemberRecord& member : entry->second) node_names += " " + member.worker.node_name;
-  return make_error(ErrorCode::kUnavailable,
-                    "the deleted database_id={} may still be served as '{}', because these log "
-                    "servers have not confirmed its deletion:{}; start them, or run `node "
-                    "mark-lost` if they are gone",
-                    entry->first.second, name, node_names);
-}
-
 Task<bool> DatabaseLifecycle::remove_log_replica(DatabaseId database_id,
                                                  LogMemberRecord member) const {
   const CatalogServer* server = context_.catalog.find_server(member.worker.node_name);
@@ -255,10 +238,10 @@ Task<bool> DatabaseLifecycle::remove_log_replica(DatabaseId database_id,
   co_return (co_await context_.call_worker(member.worker, request, 1s)).has_value();
 }
 
-// Ends when at most one replica is left, which is no quorum. See confirm_database_name.
-Task<> DatabaseLifecycle::stop_deleted_log(std::string name, DatabaseId database_id,
-                                           LogRecord log) {
-  std::vector<LogMemberRecord>& members = unstopped_logs_[{name, database_id}] = log.members;
+// Ends when at most one replica is left, which a recovery does not take for a database.
+Task<> DatabaseLifecycle::stop_deleted_log(DatabaseId database_id, LogRecord log) {
+  unstopped_logs_.insert(database_id);
+  std::vector<LogMemberRecord>& members = log.members;
   members.insert(members.end(), log.leaving_members.begin(), log.leaving_members.end());
   for (Backoff backoff(context_.runtime, 2ms, 1s); members.size() > 1;) {
     co_await backoff.sleep();
@@ -268,7 +251,7 @@ Task<> DatabaseLifecycle::stop_deleted_log(std::string name, DatabaseId database
       }
     }
   }
-  unstopped_logs_.erase({name, database_id});
+  unstopped_logs_.erase(database_id);
 }
 
 Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_id) {
@@ -284,8 +267,8 @@ Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_i
         });
   }
   unsaved_deletions_.erase({name, database_id});
-  // The next controller needs the record in order to keep the name reserved.
-  while (unstopped_logs_.contains({name, database_id})) co_await sleep_for(context_.runtime, 1s);
+  // Until then, only the backup of the deletion keeps a recovery from finding the log.
+  while (unstopped_logs_.contains(database_id)) co_await sleep_for(context_.runtime, 1s);
   const auto erase_record = [](CatalogWriter::DatabaseEdit& edit) -> Status {
     edit.erases_record = true;
     return {};

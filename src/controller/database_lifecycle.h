@@ -26,9 +26,8 @@ class DatabaseLifecycle {
   Task<Status> wait_until_serving(DatabaseId database_id, TimePoint deadline) const;
   Task<Status> check_shards_attached(DatabaseId database_id) const;
   Task<> confirm_log_start(DatabaseId database_id);
-  Status check_name_reusable(const std::string& name) const;
   Task<bool> remove_log_replica(DatabaseId database_id, LogMemberRecord member) const;
-  Task<> stop_deleted_log(std::string name, DatabaseId database_id, LogRecord log);
+  Task<> stop_deleted_log(DatabaseId database_id, LogRecord log);
   Task<Status> persist_deletion(DatabaseId database_id);
   Task<Status> save_deletions(std::string name);
   Task<> purge_database(std::string name, DatabaseId database_id);
@@ -39,8 +38,8 @@ class DatabaseLifecycle {
   // The names and IDs of deleted databases whose backup may not show the deletion.
   absl::btree_set<std::pair<std::string, DatabaseId>> unsaved_deletions_;
   Semaphore purge_permits_{context_.runtime, 8};
-  // The members that may not know of the deletion, by the database's name and ID.
-  std::map<std::pair<std::string, DatabaseId>, std::vector<LogMemberRecord>> unstopped_logs_;
+  // The deleted databases of which several log members may not know of the deletion.
+  absl::btree_set<DatabaseId> unstopped_logs_;
   TaskGroup tasks_;
 };
 

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "metadata/recovery_records.h"
+
 namespace pagestore {
 namespace {
 
@@ -88,12 +90,22 @@ Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, st
 Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
                                                            ObjectStore& object_store,
                                                            ListingMethod list) {
-  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
-                      co_await list_backups(object_store, kClusterBackupPrefix, list));
-  if (objects.empty()) co_return objects;
-  CO_ASSIGN_OR_RETURN(const auto position, parse_cluster_backup_name(objects.back().name));
-  CO_RETURN_IF_ERROR(co_await check_history(store, position, "the object store"));
-  co_return objects;
+  for (bool is_marker_absent = false;; is_marker_absent = true) {
+    CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
+                        co_await list_backups(object_store, kClusterBackupPrefix, list));
+    if (objects.empty()) co_return objects;
+    CO_ASSIGN_OR_RETURN(const auto position, parse_cluster_backup_name(objects.back().name));
+    const auto current = co_await check_history(store, position, "the object store");
+    if (current) co_return objects;
+    if (current.error().code != ErrorCode::kFenced || is_marker_absent) {
+      co_return Failure(current.error());
+    }
+    CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
+    if (get_generation_base(term.record.term) <= position.term) co_return Failure(current.error());
+    CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));
+    if (marker) co_return objects;
+    // The recovery may have finished since the listing.
+  }
 }
 
 Task<Result<ClusterBackup>> load_cluster_backup(ObjectStore& object_store) {
@@ -131,14 +143,6 @@ Task<Status> store_cluster_backup(ObjectStore& object_store, ClusterBackup backu
   return replace_backup(object_store, ClusterBackup::kFormat,
                         make_cluster_backup_name(backup.position),
                         encode_versioned(ClusterBackup::kFormat, backup), std::move(previous));
-}
-
-Task<Status> advance_backup_generation(ObjectStore& object_store, TermRecord term) {
-  CO_ASSIGN_OR_RETURN(ClusterBackup backup, co_await load_cluster_backup(object_store));
-  if (backup.position.term >= get_generation_base(term.term)) co_return {};
-  const std::string previous_name = make_cluster_backup_name(backup.position);
-  backup.position = get_history_position(term);
-  co_return co_await store_cluster_backup(object_store, std::move(backup), {{previous_name}});
 }
 
 }  // namespace pagestore

@@ -14,7 +14,9 @@
 namespace pagestore {
 
 struct ClusterBackup {
-  static constexpr Format kFormat{"PSCB", 1};
+  // The fields are those of version 1. `metadata recover` of earlier releases erases etcd, and
+  // refuses version 6 before that.
+  static constexpr Format kFormat{"PSCB", 6, 1};
 
   std::string cluster_uuid;
   HistoryPosition position;
@@ -63,6 +65,7 @@ Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, st
                                                    ListingMethod list = &ObjectStore::list);
 
 // Returns the stored cluster backups if etcd's history contains the newest, and otherwise kFenced.
+// An unfinished recovery accepts the backups of earlier generations.
 Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
                                                            ObjectStore& object_store,
                                                            ListingMethod list = &ObjectStore::list);
@@ -80,9 +83,5 @@ Task<Status> replace_backup(ObjectStore& object_store, Format format, std::strin
 // Stores backup under the name of its position, by replace_backup.
 Task<Status> store_cluster_backup(ObjectStore& object_store, ClusterBackup backup,
                                   std::vector<ObjectInfo> previous);
-
-// Moves the cluster's backup to the generation of term, the record that a recovery has put in etcd,
-// unless it is there. Every earlier etcd is refused from then on.
-Task<Status> advance_backup_generation(ObjectStore& object_store, TermRecord term);
 
 }  // namespace pagestore

@@ -1,5 +1,5 @@
 // Empty objects named metadata/generations/<number>, which keep a recovery from reusing a
-// generation if the cluster's backup is lost.
+// generation that the cluster's backup does not show.
 #pragma once
 
 #include "object_store/object_store.h"

@@ -41,13 +41,15 @@ Task<Result<HistoryPosition>> try_check_history(MetadataStore& store, HistoryPos
       term_end.transaction_count >= known.transaction_count) {
     co_return current;
   }
+  const uint64_t generation = known.term / kGenerationSpan;
   co_return make_error(
       ErrorCode::kFenced,
       "etcd is empty, restored from a snapshot or another cluster's: it is at term={} "
       "transaction_count={}, and lacks term={} transaction_count={} term_id={:016x}, which {} has "
-      "seen; check --etcd and --object-store, or run `pagestore metadata recover`",
+      "seen; check --etcd and --object-store, or run `pagestore metadata recover{}` with an "
+      "empty etcd",
       current.term, current.transaction_count, known.term, known.transaction_count, known.term_id,
-      source);
+      source, generation == 0 ? "" : fmt::format(" --min-generation={}", generation + 1));
 }
 
 }  // namespace

@@ -111,16 +111,27 @@ Task<Status> HistoryGuard::verify_cluster_uuid() {
            cluster.record.uuid, options_.node.cluster_uuid)});
 }
 
+// The file can be the only evidence of a rollback, so etcd is not used without it.
+Task<Result<std::optional<HistoryPosition>>> HistoryGuard::load_saved_position() {
+  const auto saved = co_await load_position_file(runtime_.get_disk(), options_.data_directory);
+  if (saved) co_return saved;
+  Error error = saved.error();
+  if (error.code == ErrorCode::kUnsupportedFormat) co_return Failure(stop_node(error).error());
+  error.message = fmt::format(
+      "cannot check etcd for a rollback: {}; if the other log servers accept this etcd, remove "
+      "the file etcd-position from {} and start the node again, and otherwise also run "
+      "`pagestore metadata recover`",
+      error.message, options_.data_directory);
+  if (error.code == ErrorCode::kCorruption) co_return Failure(stop_node(error).error());
+  log_warning("etcd_position_unreadable", {{"error", error}});
+  co_return Failure(Error{ErrorCode::kUnavailable, error.message});  // The next call reads again.
+}
+
 Task<Status> HistoryGuard::verify_history() {
   CO_RETURN_IF_ERROR(stop_status_);
   std::optional<HistoryPosition> known = position_;
   if (!known) {
-    const auto saved = co_await load_position_file(runtime_.get_disk(), options_.data_directory);
-    if (!saved && saved.error().code == ErrorCode::kUnsupportedFormat) {
-      co_return stop_node(saved.error());
-    }
-    if (!saved) log_warning("etcd_position_unreadable", {{"error", saved.error()}});
-    if (saved) known = *saved;
+    CO_ASSIGN_OR_RETURN(known, co_await load_saved_position());
   }
   // The node has registered in the current generation, unless a recovery has begun since.
   const uint64_t generation_base = get_generation_base(options_.node.incarnation);

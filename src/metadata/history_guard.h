@@ -44,6 +44,7 @@ class HistoryGuard final : public MetadataStore {
   Status stop_if_fenced(Status status);
 
  private:
+  Task<Result<std::optional<HistoryPosition>>> load_saved_position();
   Task<Status> verify_history();
   Task<Status> write_position_file();
   Task<Status> verify_claims();

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "metadata/backup.h"
+#include "metadata/generation_objects.h"
 #include "metadata/lost_disks.h"
 #include "metadata/record_file.h"
 #include "metadata/recovery_records.h"
@@ -69,7 +70,7 @@ Task<Result<Stored<ClusterRecord>>> load_cluster(Runtime& runtime, MetadataStore
                                                  ObjectStore* object_store, bool may_create) {
   CO_ASSIGN_OR_RETURN(auto cluster, co_await load_record<ClusterRecord>(store, kClusterKey));
   if (cluster.revision != 0 || !may_create) co_return cluster;
-  // After the read above, because a recovery can erase the keys at any time.
+  // After the read above, because an empty etcd can replace this one at any time.
   if (object_store != nullptr)
     CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, *object_store));
   cluster.record.uuid = generate_uuid(runtime);
@@ -120,15 +121,14 @@ Task<Status> exclude_lost_disks(MetadataStore& store, NodeRecord node, Transacti
   co_return {};
 }
 
-// A node's start shows that this etcd is meant to be the cluster's. Until then the recovery has
-// changed nothing that a node of another etcd reads.
+// Records the generation before a node has an incarnation in it, so that no recovery reuses it.
 Task<Status> join_recovery(MetadataStore& store, ObjectStore& object_store, TermRecord term) {
   CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));
   if (!marker) co_return {};
   CO_ASSIGN_OR_RETURN(const auto identity,
                       co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey));
   CO_RETURN_IF_ERROR(co_await check_store_identity(object_store, identity.record.object_name));
-  co_return co_await advance_backup_generation(object_store, std::move(term));
+  co_return co_await store_generation(object_store, term.term);
 }
 
 // A missing bucket or identity, or an untrusted certificate.

@@ -2,7 +2,8 @@
 //
 //   databases/<id>/record/<name of the backup that has the change>
 //
-// It preserves these changes if that backup is lost or replaced by an older one.
+// It preserves these changes if that backup is lost or replaced by an older one. The controller
+// also stores a missing copy by itself, because release 0.2.0 and earlier ones wrote none.
 #pragma once
 
 #include "metadata/backup.h"

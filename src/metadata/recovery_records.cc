@@ -9,11 +9,12 @@ namespace {
 
 constexpr size_t kMaxInventoryPartBytes = 256 * kKiB;
 
-Task<bool> is_recovery_running(Runtime& runtime, MetadataStore& store) {
+// Returns 0 if no recovery is running.
+Task<uint64_t> load_marker_revision(Runtime& runtime, MetadataStore& store) {
   const auto marker = co_await retry_until_success(
       runtime, 20ms, 500ms, [&] { return store.get(kRecoveryKey); },
       [](const Error& error) { log_debug("recovery_check_failed", {{"error", error}}); });
-  co_return marker.has_value();
+  co_return marker ? marker->revision : 0;
 }
 
 std::vector<InventoryRecord> divide_inventory(const WorkerContext& context,
@@ -35,14 +36,12 @@ std::vector<InventoryRecord> divide_inventory(const WorkerContext& context,
 }
 
 Task<Status> store_inventory(const WorkerContext& context,
-                             const std::vector<InventoryRecord>& parts) {
+                             const std::vector<InventoryRecord>& parts, uint64_t marker_revision) {
   for (size_t index = 0; index < parts.size(); ++index) {
     const std::string key = fmt::format("{}{}/{}/{}/{}", kInventoryPrefix, context.node.name,
                                         context.node.disk_uuid, context.worker_index, index);
-    CO_ASSIGN_OR_RETURN(const auto marker, co_await context.metadata_store.get(kRecoveryKey));
-    if (!marker) break;
     CO_RETURN_IF_ERROR(co_await context.metadata_store.commit(
-        {{{kRecoveryKey, marker->revision}}, {{key, encode_record(parts[index])}}}));
+        {{{kRecoveryKey, marker_revision}}, {{key, encode_record(parts[index])}}}));
   }
   co_return {};
 }
@@ -51,18 +50,26 @@ Task<Status> store_inventory(const WorkerContext& context,
 
 Task<> report_logs_during_recovery(const WorkerContext& context,
                                    absl::AnyInvocable<std::vector<StoredLog>()> list_logs) {
-  if (!co_await is_recovery_running(context.runtime, context.metadata_store)) co_return;
+  uint64_t revision = co_await load_marker_revision(context.runtime, context.metadata_store);
+  if (revision == 0) co_return;
+  log_warning("waiting_for_metadata_recovery");
   const std::vector<InventoryRecord> parts = divide_inventory(context, list_logs());
-  co_await retry_until_success(
-      context.runtime, 100ms, 2s, [&] { return store_inventory(context, parts); },
-      [](const Error& error) { log_warning("inventory_report_failed", {{"error", error}}); });
-  co_await wait_until_recovered(context.runtime, context.metadata_store);
+  Backoff backoff(context.runtime, 50ms, 500ms);
+  for (uint64_t reported_revision = 0; revision != 0;) {
+    if (revision != reported_revision) {
+      const Status status = co_await store_inventory(context, parts, revision);
+      if (status) reported_revision = revision;
+      if (!status) log_warning("inventory_report_failed", {{"error", status.error()}});
+    }
+    co_await backoff.sleep();
+    revision = co_await load_marker_revision(context.runtime, context.metadata_store);
+  }
 }
 
 Task<> wait_until_recovered(Runtime& runtime, MetadataStore& store) {
-  if (!co_await is_recovery_running(runtime, store)) co_return;
+  if (co_await load_marker_revision(runtime, store) == 0) co_return;
   log_warning("waiting_for_metadata_recovery");
-  for (Backoff backoff(runtime, 50ms, 1s); co_await is_recovery_running(runtime, store);) {
+  for (Backoff backoff(runtime, 50ms, 1s); co_await load_marker_revision(runtime, store) != 0;) {
     co_await backoff.sleep();
   }
 }

@@ -6,7 +6,7 @@
 
 namespace pagestore {
 
-// Exists during a recovery. Its value is unused.
+// Exists during a recovery. Its value is unused; each write requests new inventories.
 constexpr const char* kRecoveryKey = "pagestore/recovery";
 constexpr const char* kInventoryPrefix = "pagestore/inventories/";
 

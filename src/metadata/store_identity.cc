@@ -71,7 +71,8 @@ Failure make_outdated_store_error(ErrorCode code, std::string_view missing_conte
   return make_error(code,
                     "the object store may be an outdated copy of this cluster's: it lacks {}; all "
                     "nodes must share one store, so check --object-store, or continue from this "
-                    "copy with `metadata recover --force`",
+                    "copy with `metadata recover --force` in a local cluster, and otherwise with "
+                    "`metadata recover` into an empty etcd",
                     missing_content);
 }
 

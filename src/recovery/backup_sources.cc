@@ -7,6 +7,7 @@
 #include "base/parse_number.h"
 #include "integrity/finding_log.h"
 #include "metadata/generation_objects.h"
+#include "metadata/record_copy.h"
 #include "metadata/store_identity.h"
 #include "runtime/concurrency.h"
 
@@ -18,16 +19,22 @@ constexpr size_t kConcurrentLoadCount = 32;
 Task<Status> add_backup(ObjectStore& object_store, DatabaseId database_id,
                         DatabaseSources& sources) {
   Result<DatabaseBackup> backup = co_await load_database_backup(object_store, database_id);
+  if (!backup && !is_damage(backup.error())) co_return Failure(backup.error());
+  sources.record_copy =
+      co_await load_newer_record_copy(object_store, database_id, backup.has_value());
+  if (!sources.record_copy && sources.record_copy.error().code != ErrorCode::kCorruption) {
+    co_return Failure(sources.record_copy.error());
+  }
   if (backup) {
     for (DatabaseBackup::Shard& shard : backup->shards) shard.manifest = {};
     sources.backup = std::move(*backup);
     co_return {};
   }
-  if (!is_damage(backup.error())) co_return Failure(backup.error());
   log_warning("backup_damaged", {{"database_id", database_id}, {"error", backup.error()}});
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await object_store.list(fmt::format("databases/{}/shards/", database_id)));
-  sources.has_objects = backup.error().code == ErrorCode::kCorruption || !objects.empty();
+  sources.has_objects = backup.error().code == ErrorCode::kCorruption || !objects.empty() ||
+                        !sources.record_copy || sources.record_copy->has_value();
   co_return {};
 }
 
@@ -81,8 +88,6 @@ Task<Status> derive_from_databases(Runtime& runtime, ObjectStore& object_store,
 
 Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtime,
                                                                  ObjectStore& object_store) {
-  CO_ASSIGN_OR_RETURN(const auto listed_identities, co_await object_store.list(kIdentityPrefix));
-  if (!listed_identities.empty()) object_store.require_identity(listed_identities.front().name);
   const Result<ClusterBackup> stored = co_await load_cluster_backup(object_store);
   if (stored) co_return ClusterBackupSource{*stored};
   if (!is_damage(stored.error())) co_return Failure(stored.error());
@@ -105,6 +110,22 @@ Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtim
   co_return ClusterBackupSource{std::move(backup), stored.error()};
 }
 
+Task<Status> advance_backup_generation(Runtime& runtime, ObjectStore& object_store,
+                                       TermRecord term) {
+  CO_ASSIGN_OR_RETURN(auto previous, co_await list_backups(object_store, kClusterBackupPrefix));
+  CO_ASSIGN_OR_RETURN(ClusterBackupSource source,
+                      co_await load_or_rebuild_cluster_backup(runtime, object_store));
+  if (source.damage) {
+    log_warning("cluster_backup_rebuilt",
+                {{"error", *source.damage}, {"lost", "the draining and lost flags of servers"}});
+  } else if (source.backup.position.term >= term.term) {
+    co_return {};
+  }
+  source.backup.position = get_history_position(term);
+  co_return co_await store_cluster_backup(object_store, std::move(source.backup),
+                                          std::move(previous));
+}
+
 bool is_rebuilt(const ClusterBackup& backup) {
   return std::ranges::all_of(
       backup.servers, [](const ServerRecord& server) { return server.node.incarnation == 0; });
@@ -119,38 +140,43 @@ Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInv
         return add_backup(object_store, database_ids[index],
                           inventory.databases[database_ids[index]]);
       }));
-  // Nothing can be recovered of these, and their objects are left alone.
+  // The deletion of these has finished since the listing.
   std::erase_if(inventory.databases, [](const auto& entry) {
-    return !entry.second.backup && entry.second.copies.empty();
+    return !entry.second.backup && !entry.second.has_objects && entry.second.copies.empty();
   });
   co_return {};
 }
 
-Task<Status> move_backup_to_generation(ObjectStore& object_store, const DatabaseRecord& recovered,
-                                       uint64_t generation_base) {
+Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRecord& recovered,
+                                    bool has_backup) {
   CO_ASSIGN_OR_RETURN(auto previous, co_await list_backups(
                                          object_store, make_database_backup_prefix(recovered.id)));
-  CO_ASSIGN_OR_RETURN(DatabaseBackup backup,
-                      co_await load_database_backup(object_store, recovered.id));
-  CO_ASSIGN_OR_RETURN(DatabaseRecord database, backup.decode_database());
-  if (database.is_deleted) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "a former controller has stored the deletion of database_id={} during "
-                         "the recovery; run the command again",
-                         recovered.id);
+  Result<DatabaseBackup> stored = co_await load_database_backup(object_store, recovered.id);
+  if (!stored && (has_backup || !is_damage(stored.error()))) co_return Failure(stored.error());
+  DatabaseRecord database = recovered;
+  if (stored) {
+    CO_ASSIGN_OR_RETURN(database, stored->decode_database());
+    if (database.is_deleted || !has_backup) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "a former controller has stored {} of database_id={} during the "
+                           "recovery; run the command again",
+                           database.is_deleted ? "the deletion" : "a backup", recovered.id);
+    }
+    database.log.epoch = recovered.log.epoch;  // For derive_from_databases.
+    database.leases = recovered.leases;
+    database.retention.window_seconds = recovered.retention.window_seconds;
   }
-  database.log.epoch = generation_base;  // For derive_from_databases.
-  database.leases = recovered.leases;
-  database.retention.window_seconds = recovered.retention.window_seconds;
+  DatabaseBackup backup = std::move(stored).value_or(DatabaseBackup{});
   backup.encoded_record = encode_record(database);
   const Status status = co_await replace_backup(
       object_store, DatabaseBackup::kFormat,
-      make_database_backup_name(recovered.id, {generation_base}),
+      make_database_backup_name(recovered.id, {get_generation_base(recovered.log.epoch)}),
       encode_versioned(DatabaseBackup::kFormat, backup), std::move(previous));
   if (status || !is_store_full(status.error())) co_return status;
-  // Only a recovered cluster can delete a database to free space.
-  log_warning("backup_not_moved", {{"database_id", recovered.id}, {"error", status.error()}});
-  co_return {};
+  co_return wrap_error(status.error(),
+                       "cannot store the backup of database_id={}: {}; add space to the object "
+                       "store, and run the command again",
+                       recovered.id, status.error().message);
 }
 
 }  // namespace pagestore::recovery

@@ -11,9 +11,13 @@ struct ClusterBackupSource {
   std::optional<Error> damage;
 };
 
-// Also makes object_store require an identity object that it has, which confirms its listings.
 Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtime,
                                                                  ObjectStore& object_store);
+
+// Moves the cluster's backup to the generation of term, the record that the recovery has put in
+// etcd. From then on every earlier etcd is refused, and no former controller deletes anything.
+Task<Status> advance_backup_generation(Runtime& runtime, ObjectStore& object_store,
+                                       TermRecord term);
 
 // Returns true if the list of servers was derived, and can therefore lack log servers.
 [[nodiscard]] bool is_rebuilt(const ClusterBackup& backup);
@@ -21,10 +25,10 @@ Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtim
 // Adds what the object store has of each database, without the manifests.
 Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInventory& inventory);
 
-// Stores the backup of a database that is not deleted again, under a name of generation_base and
-// with the leases and window of recovered. A former controller's delayed backup, such as that of an
-// unacknowledged deletion, then neither supersedes nor removes it.
-Task<Status> move_backup_to_generation(ObjectStore& object_store, const DatabaseRecord& recovered,
-                                       uint64_t generation_base);
+// Stores the backup of a database that is not deleted under a name of the generation of recovered.
+// A former controller's delayed backup, such as that of an unacknowledged deletion, then neither
+// supersedes nor removes it. If has_backup, only the leases and the window come from recovered.
+Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRecord& recovered,
+                                    bool has_backup);
 
 }  // namespace pagestore::recovery

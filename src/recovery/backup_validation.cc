@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "metadata/record_copy.h"
-#include "metadata/worker_catalog.h"
 #include "storage/format/manifest.h"
 
 namespace pagestore::recovery {
@@ -57,46 +55,6 @@ Status check_layers_are_kept(DatabaseId database_id, const DatabaseBackup::Shard
   return {};
 }
 
-// The log is released only below the retention LSN and below each pointer in etcd. The controller
-// stores a backup first, so a current one has no pointer below both.
-Task<Status> check_log_is_retained(MetadataStore& store, const DatabaseRecord& database,
-                                   const DatabasePlan& plan) {
-  const auto published = co_await load_manifest_pointers(store, database.id);
-  if (!published && is_transient(published.error().code)) co_return Failure(published.error());
-  if (!published) co_return {};  // No controller can store a backup from damaged pointers.
-  uint64_t published_index = std::numeric_limits<uint64_t>::max();
-  for (const ShardRecord& shard : database.shards) {
-    const auto entry = std::ranges::find(*published, shard.shard_id, &ShardPointer::shard_id);
-    if (entry == published->end()) co_return {};
-    published_index = std::min(published_index, entry->pointer.position.index);
-  }
-  for (const auto& [shard_id, pointer] : plan.pointers) {
-    if (plan.record.map.get_shard(shard_id).state == ShardState::kStaged ||
-        pointer.position.index >= published_index ||
-        pointer.position.lsn >= database.retention.lsn) {
-      continue;
-    }
-    co_return make_outdated_backup_error(
-        database.id, fmt::format("shard_id={} ends at lsn={}, below retention_lsn={}", shard_id,
-                                 pointer.position.lsn, database.retention.lsn));
-  }
-  co_return {};
-}
-
-Task<Status> check_stored_backup(MetadataStore& store, ObjectStore& object_store,
-                                 const DatabaseRecord& database) {
-  DatabaseSources sources;
-  CO_ASSIGN_OR_RETURN(sources.backup, co_await load_database_backup(object_store, database.id));
-  ServerTable servers;
-  CO_ASSIGN_OR_RETURN(const auto plan,
-                      plan_database(database.id, sources, /*generation_base=*/0, servers));
-  if (!plan) co_return {};
-  CO_RETURN_IF_ERROR(
-      co_await load_newer_record_copy(object_store, database.id, /*has_readable_backup=*/true));
-  CO_RETURN_IF_ERROR(co_await check_log_is_retained(store, database, *plan));
-  co_return co_await check_backup_is_current(object_store, sources, *plan);
-}
-
 }  // namespace
 
 Task<Status> check_backup_is_current(ObjectStore& object_store, const DatabaseSources& sources,
@@ -119,21 +77,6 @@ Task<Status> check_backup_is_current(ObjectStore& object_store, const DatabaseSo
   for (const DatabaseBackup::Shard& shard : backup.shards) {
     CO_RETURN_IF_ERROR(check_layers_are_kept(database_id, shard, sources.copies, objects));
   }
-  co_return {};
-}
-
-Task<Status> check_backup_is_usable(MetadataStore& store, ObjectStore& object_store,
-                                    const DatabaseRecord& database) {
-  const std::string prefix = make_database_backup_prefix(database.id);
-  CO_ASSIGN_OR_RETURN(const auto previous, co_await list_backups(object_store, prefix));
-  const Status status = co_await check_stored_backup(store, object_store, database);
-  if (status) co_return {};
-  // A backup that the controller has stored meanwhile is current, but may not match the listing.
-  CO_ASSIGN_OR_RETURN(const auto backups, co_await list_backups(object_store, prefix));
-  if (backups.empty() || (!previous.empty() && backups.back().name <= previous.back().name)) {
-    co_return status;
-  }
-  CO_RETURN_IF_ERROR(co_await load_database_backup(object_store, database.id));
   co_return {};
 }
 

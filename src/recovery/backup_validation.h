@@ -9,9 +9,4 @@ namespace pagestore::recovery {
 Task<Status> check_backup_is_current(ObjectStore& object_store, const DatabaseSources& sources,
                                      const DatabasePlan& plan);
 
-// Returns kNotFound or kCorruption if the backup of database, which is etcd's record, is missing,
-// damaged or outdated. Needs no log server, and the cluster can be running.
-Task<Status> check_backup_is_usable(MetadataStore& store, ObjectStore& object_store,
-                                    const DatabaseRecord& database);
-
 }  // namespace pagestore::recovery

@@ -5,7 +5,8 @@
 namespace pagestore::recovery {
 namespace {
 
-constexpr uint64_t kUnknownRetentionSeconds = 7ULL * 24 * 3600;
+// No history expires until the operator sets the window.
+constexpr uint64_t kUnknownRetentionSeconds = 100ULL * 365 * 24 * 3600;
 
 bool is_disk_present(const ServerTable& servers, const LogMemberRecord& member) {
   const auto server = servers.find(member.worker.node_name);
@@ -153,6 +154,9 @@ std::vector<PointerRecord> make_pointers(const DatabaseRecord& record, const Dat
 // Returns nothing if the log is not needed.
 Result<std::optional<DatabaseRecord>> make_record_without_backup(DatabaseId database_id,
                                                                  const DatabaseSources& sources) {
+  if (sources.copies.empty()) {
+    return make_error(ErrorCode::kCorruption, "it has no readable backup, and no copy of its log");
+  }
   const StoredLog& log = sources.copies.front().log;
   const bool was_dropped = !has_enough_copies(sources.copies);
   if (!sources.has_objects && (log.writer_epoch == 0 || was_dropped)) return std::nullopt;
@@ -161,8 +165,28 @@ Result<std::optional<DatabaseRecord>> make_record_without_backup(DatabaseId data
                       "it has no readable backup, and its log is released up to first_index={}",
                       log.first_index);
   }
-  return DatabaseRecord{.id = database_id,
+  DatabaseRecord record{.id = database_id,
                         .retention = {.window_seconds = kUnknownRetentionSeconds}};
+  if (sources.record_copy && *sources.record_copy) {
+    record.name = (*sources.record_copy)->name;
+    record.starts_with_import = (*sources.record_copy)->starts_with_import;
+  }
+  return record;
+}
+
+// Restores the leases and the retention window that only a lost backup had.
+Status apply_record_copy(const Result<std::optional<DatabaseRecord>>& copy,
+                         DatabaseRecord& record) {
+  if (!copy) {
+    return make_error(ErrorCode::kCorruption,
+                      "it has leases or a retention that are newer than its backup, in the damaged "
+                      "{}; restore that object, or remove it to give them up",
+                      copy.error().message);
+  }
+  if (!*copy) return {};
+  record.leases = (*copy)->leases;
+  record.retention.window_seconds = (*copy)->retention.window_seconds;
+  return {};
 }
 
 WorkerId choose_default_shard_worker(const ServerTable& servers) {
@@ -239,11 +263,13 @@ Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, Databa
   place_shards(record, *origin, servers, choose_default_shard_worker(servers));
   add_unknown_servers(record, servers);
   if (record.is_deleted) return plan;
+  RETURN_IF_ERROR(apply_record_copy(sources.record_copy, record));
   plan.pointers = make_pointers(record, sources.backup.value_or(DatabaseBackup{}), generation_base);
   if (!has_enough_copies(copies)) {
     plan.warning = "too few copies of its log remain to elect a leader";
-  } else if (!sources.backup) {
-    plan.warning = "it has no readable backup, so its name and retention are lost";
+  } else if (!sources.backup && !*sources.record_copy) {
+    plan.warning =
+        "it has no readable backup, and keeps all history until `database set-retention`";
   }
   return plan;
 }

@@ -23,12 +23,14 @@ struct DatabaseSources {
   std::vector<LogCopy> copies;
   // Without a readable backup: the store has objects that a deletion would have removed.
   bool has_objects = false;
+  // Present if it is newer than the backup; kCorruption if it is also damaged.
+  Result<std::optional<DatabaseRecord>> record_copy;
 };
 
 struct DatabasePlan {
   DatabaseRecord record;
   std::vector<PointerRecord> pointers;
-  // Set if the database cannot serve until lost disks return, or if it has a generated name.
+  // Set if the database cannot serve until lost disks return, or if it needs another action.
   std::string warning;
 };
 
@@ -52,7 +54,7 @@ void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, 
 
 // Returns nothing for a log that remains of a deleted database or of a failed creation. Every
 // counter of the result is at generation_base. Adds a lost server to servers for each unknown one
-// that the record names. A database without a backup has an empty name.
+// that the record names. A database without a backup or a copy of its record has an empty name.
 Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, DatabaseSources sources,
                                                   uint64_t generation_base, ServerTable& servers);
 

@@ -83,9 +83,11 @@ std::set<std::string> list_unknown_names(const ClusterInventory& inventory,
 // Returns kUnavailable while a report is missing.
 Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
                                               const std::vector<ServerRecord>& known_servers,
-                                              const std::vector<std::string>& lost_names) {
+                                              const std::vector<std::string>& lost_names,
+                                              uint64_t min_report_revision) {
   CO_ASSIGN_OR_RETURN(const auto nodes, co_await load_records<NodeRecord>(store, kNodePrefix));
   CO_ASSIGN_OR_RETURN(auto parts, co_await load_records<InventoryRecord>(store, kInventoryPrefix));
+  std::erase_if(parts, [&](const auto& part) { return part.revision < min_report_revision; });
   ClusterInventory inventory{merge_servers(known_servers, nodes)};
   CO_ASSIGN_OR_RETURN(const Snapshot lost_disks, co_await store.list(kLostDiskPrefix));
   // A name's earlier records are former disks that logs still list.
@@ -123,14 +125,20 @@ Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
   std::erase_if(missing_names, [&](const std::string& name) {
     return reported_names.contains(name) || std::ranges::count(lost_names, name) != 0;
   });
-  if (missing_names.empty()) co_return inventory;
-  // An unknown name can be that of a lost controller, or a misspelling of a missing one.
   if (const auto names = list_unknown_names(inventory, lost_names); !names.empty()) {
+    if (missing_names.empty()) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "--lost names {}, which is no known log or shard server; correct or "
+                           "omit that name",
+                           fmt::join(names, ", "));
+    }
+    // A missing report can still name it as a voter.
     co_return make_error(ErrorCode::kUnavailable,
                          "--lost names {}, which is no known log or shard server; waiting for the "
                          "log servers {}",
                          fmt::join(names, ", "), fmt::join(missing_names, ", "));
   }
+  if (missing_names.empty()) co_return inventory;
   co_return make_error(ErrorCode::kUnavailable, "waiting for the log servers {}",
                        fmt::join(missing_names, ", "));
 }
@@ -139,12 +147,15 @@ Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
 
 Task<Result<ClusterInventory>> collect_inventory(Runtime& runtime, MetadataStore& store,
                                                  std::vector<ServerRecord> known_servers,
-                                                 RecoveryOptions options) {
+                                                 RecoveryOptions options,
+                                                 uint64_t min_report_revision) {
   const TimePoint deadline = runtime.get_time() + options.timeout;
   TimePoint progress_time = runtime.get_time() + 1s;
   auto inventory = co_await retry(
       runtime, {50ms, 1s, deadline},
-      [&] { return load_inventory(store, known_servers, options.lost_node_names); },
+      [&] {
+        return load_inventory(store, known_servers, options.lost_node_names, min_report_revision);
+      },
       [&](const Error& error) {
         if (runtime.get_time() < progress_time) return;
         log_info("recovery_progress", {{"state", error.message}});

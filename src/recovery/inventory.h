@@ -15,9 +15,10 @@ struct ClusterInventory {
 
 // Returns when every log server that is in known_servers, has registered or is a voter of a log has
 // reported all its workers or is lost. Returns kTimeout, with the missing names, after
-// options.timeout.
+// options.timeout. Ignores the reports that etcd has stored before min_report_revision.
 Task<Result<ClusterInventory>> collect_inventory(Runtime& runtime, MetadataStore& store,
                                                  std::vector<ServerRecord> known_servers,
-                                                 RecoveryOptions options);
+                                                 RecoveryOptions options,
+                                                 uint64_t min_report_revision);
 
 }  // namespace pagestore::recovery

@@ -1,6 +1,8 @@
 // Rebuilds the content of etcd from the backups in the object store and from the journals.
 #pragma once
 
+#include <map>
+
 #include "metadata/metadata_store.h"
 #include "object_store/object_store.h"
 #include "protocol/route.h"
@@ -12,8 +14,10 @@ struct RecoveryOptions {
   std::vector<std::string> lost_node_names;
   // Databases that cannot be recovered. Their logs are dropped; their objects are left alone.
   std::vector<uint64_t> abandoned_database_ids;
-  // Replaces an etcd that has everything that the backup has seen.
-  bool replaces_current_etcd = false;
+  // The names of the databases that have no readable backup.
+  std::map<DatabaseId, std::string> adopted_names;
+  // An older copy of the object store lacks the generations that the nodes have seen since.
+  uint64_t min_generation = 0;
   Duration timeout = 10min;  // For the reports of the log servers.
 };
 
@@ -30,14 +34,20 @@ struct RecoveryReport {
   std::vector<RecoveredDatabase> databases;
 };
 
-// Starts a new generation: erases pagestore's keys in store, which makes every running node stop,
-// and lets nodes register again. Continues an unfinished recovery. Refuses, without a change, an
-// etcd that is current or that holds another cluster's databases.
+// A recovery is these three calls. After a failure, all of them can be repeated.
+
+// Starts a new generation in an etcd without pagestore's keys, and lets nodes register. Continues
+// an unfinished recovery from the same object store. Refuses any other etcd without a change: with
+// kFenced if the object store shows that it is outdated, and otherwise with kConflict.
 Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
                             RecoveryOptions options);
 
-// Waits until the log servers have been started and have reported their journals, writes the
-// records, and lets the nodes serve. After a failure both functions can be called again.
+// Waits until the log servers have been started and have reported their journals, and checks that
+// every database can be recovered. The nodes can still return to the former etcd afterwards.
+Task<Status> validate_recovery(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
+                               RecoveryOptions options);
+
+// Fences every earlier etcd, writes the records, and lets the nodes serve.
 Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& store,
                                              ObjectStore& object_store, RecoveryOptions options);
 

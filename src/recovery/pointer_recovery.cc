@@ -1,13 +1,11 @@
 #include "recovery/pointer_recovery.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "base/log.h"
 #include "integrity/finding_log.h"
 #include "recovery/shard_objects.h"
-#include "runtime/concurrency.h"
 #include "storage/format/pointer_copy.h"
 
 namespace pagestore::recovery {
@@ -15,8 +13,6 @@ namespace {
 
 using storage::FileInfo;
 using storage::Manifest;
-
-constexpr size_t kConcurrentReadCount = 8;
 
 Result<ManifestPointer> decode_pointer_copy(const Buffer& bytes) {
   return decode_versioned<ManifestPointer>(storage::kPointerCopyFormat, bytes);
@@ -117,44 +113,8 @@ class PointerAdopter {
     co_return files;
   }
 
-  // Returns kCorruption if a stored manifest names another file with the name of file.
-  Task<Status> check_name_is_unique(FileInfo file) {
-    const auto has_other_root = [&](const FileInfo& other) {
-      return other.name == file.name && other.root.crc != file.root.crc;
-    };
-    for (const ObjectInfo& object : objects_) {
-      // Only the file's writer and later shards can name it.
-      if (!object.name.ends_with(".manifest") ||
-          std::get<ShardId>(get_write_order(object.name)) <
-              std::get<ShardId>(get_write_order(file.name))) {
-        continue;
-      }
-      if (!files_by_manifest_.contains(object.name)) {
-        CO_ASSIGN_OR_RETURN(
-            const std::optional<Manifest> manifest,
-            co_await read_intact_object(object_store_, object.name, storage::decode_manifest));
-        files_by_manifest_.emplace(object.name, list_files(manifest.value_or(Manifest{})));
-      }
-      if (std::ranges::any_of(files_by_manifest_.at(object.name), has_other_root)) {
-        co_return make_error(ErrorCode::kCorruption, "object={} has been overwritten", file.name);
-      }
-    }
-    co_return {};
-  }
-
-  // The root's CRC depends on every block, so it tells two files of the same name apart. A file
-  // that is merely damaged passes: a cache can repair it, and the log may be unable to reproduce
-  // it.
-  Task<Status> check_file_is_not_overwritten(FileInfo file) {
-    const Result<Buffer> root =
-        co_await object_store_.get_range(file.name, file.root.offset, file.root.byte_count);
-    if (!root && root.error().code != ErrorCode::kCorruption) co_return Failure(root.error());
-    if (root && compute_crc32c(*root) == file.root.crc) co_return {};
-    co_return co_await check_name_is_unique(std::move(file));
-  }
-
   // Returns kNotFound or kCorruption if the manifest of copy is unusable, or if a new file is
-  // missing or overwritten. A rolled-back etcd can have granted their writer term again.
+  // missing. A damaged file passes: a cache can repair it, and the log may be unable to.
   Task<Result<Manifest>> load_verified_manifest(ManifestPointer copy, ShardId shard_id) {
     CO_ASSIGN_OR_RETURN(Manifest manifest,
                         co_await storage::load_manifest(scheduler_, object_store_, copy));
@@ -164,10 +124,12 @@ class PointerAdopter {
       if (!std::ranges::binary_search(objects_, file.name, {}, &ObjectInfo::name)) {
         co_return make_error(ErrorCode::kNotFound, "object={} is missing", file.name);
       }
+      // The copy is from a history that etcd has lost, and whose writer term it has granted again.
+      if (!is_newer_than_backup(file.name, shard_id)) {
+        co_return make_error(ErrorCode::kNotFound, "a former controller may delete object={}",
+                             file.name);
+      }
     }
-    CO_RETURN_IF_ERROR(co_await run_concurrently(
-        scheduler_, files.size(), kConcurrentReadCount,
-        [&](size_t index) { return check_file_is_not_overwritten(files[index]); }));
     co_return manifest;
   }
 
@@ -190,8 +152,10 @@ class PointerAdopter {
                         co_await read_intact_object(object_store_, name, decode_pointer_copy));
     if (copy && copy->position.index > get_longest_log().last_position.index) {
       // New entries will take these indexes, and a later recovery could not tell.
-      if (has_enough_copies(sources_.copies))
+      // A run that was paused can also have listed the copies of the recovered cluster.
+      if (has_enough_copies(sources_.copies) && copy->writer_term < record.pointer.writer_term) {
         CO_RETURN_IF_ERROR(co_await object_store_.remove(name));
+      }
       co_return false;
     }
     const ShardId writer_id = std::get<ShardId>(get_write_order(name));
@@ -218,7 +182,6 @@ class PointerAdopter {
   const std::vector<ObjectInfo> objects_;
   const Lsn saved_target_lsn_ = plan_.record.retention.target_lsn;
   const Lsn max_retention_lsn_ = compute_max_retention_lsn(plan_);
-  std::map<std::string, std::vector<FileInfo>> files_by_manifest_;  // By object name.
   std::optional<DatabaseBackup> full_backup_;  // sources_.backup lacks the manifests.
   std::vector<std::string> copy_names_;        // Newest first.
 };

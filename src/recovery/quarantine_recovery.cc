@@ -63,9 +63,11 @@ Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id
   manifest->damaged_files.insert(manifest->damaged_files.end(), damaged_files.begin(),
                                  damaged_files.end());
   const Buffer content = encode_versioned(storage::kManifestFormat, *manifest);
-  // No server writes in this term, because each claim takes the next one.
+  // No server writes in this term, because each claim takes the next one. The CRC keeps a
+  // paused run of the command from replacing the manifest of another run by other content.
   pointer.object_name =
-      storage::make_object_name(database_id, {record.shard_id, pointer.writer_term, 0}, "manifest");
+      storage::make_object_name(database_id, {record.shard_id, pointer.writer_term, 0},
+                                fmt::format("{:08x}.manifest", compute_crc32c(content)));
   co_return co_await storage::store_manifest(object_store, content, /*has_quarantine=*/true,
                                              pointer);
 }

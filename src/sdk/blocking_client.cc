@@ -46,7 +46,7 @@ struct Session {
   std::unique_ptr<Database> database;
   std::unique_ptr<InsertLsnReader> reader;
 
-  Status open(const sdk::Options& options, const std::string& name) {
+  Status open(const sdk::Options& options, const std::string& name, uint64_t database_id) {
     if (options.retry_timeout <= 0ms) {
       return make_error(ErrorCode::kInvalidArgument, "retry_timeout={} ms is not positive",
                         options.retry_timeout.count());
@@ -61,7 +61,8 @@ struct Session {
     endpoint = RpcEndpoint::create(*runtime);
     client = std::make_unique<Client>(*runtime, *endpoint,
                                       ClientOptions{options.seed_addresses, timeout});
-    ASSIGN_OR_RETURN(database, runtime->run_task(client->open_database(name)));
+    ASSIGN_OR_RETURN(database,
+                     runtime->run_task(client->open_database(name, DatabaseId{database_id})));
     reader = std::make_unique<InsertLsnReader>(*runtime, *database, timeout);
     return {};
   }
@@ -119,11 +120,12 @@ Result<Lsn> Writer::append_until(std::span<const uint8_t> wal_bytes, Lsn end_lsn
   return state_->append_bytes(wal_bytes, pagestore::Lsn{end_lsn});
 }
 
-Result<Database> Database::open(const Options& options, const std::string& name) {
+Result<Database> Database::open(const Options& options, const std::string& name,
+                                uint64_t database_id) {
   static std::once_flag logger_flag;
   std::call_once(logger_flag, redirect_initial_logger);
   auto state = std::make_shared<State>();
-  const Status status = state->session.open(options, name);
+  const Status status = state->session.open(options, name, database_id);
   if (!status) return convert_error(status.error());
   return Database(std::move(state));
 }

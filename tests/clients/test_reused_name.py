@@ -1,6 +1,5 @@
 """A name resolves only to its present database, whichever node a new client reaches."""
 
-import subprocess
 import zlib
 
 import pytest
@@ -35,6 +34,12 @@ def check_new_clients(cluster, create_client, lsn, expected_page):
     assert cluster.run("page", "get", "db", *options).stdout == expected_page
 
 
+def assert_name_is_refused(cluster):
+    result = cluster.run("page", "get", "db", "--relation=1663/5/16384", "--block=0", check=False)
+    assert result.returncode != 0 and not result.stdout
+    assert b"cannot confirm that database 'db'" in result.stderr
+
+
 def test_cut_off_shard_server(network, start_cluster, create_client, create_database):
     cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1")
     network.tag_nodes(cluster)
@@ -57,24 +62,39 @@ def test_removed_shard_server(start_cluster, create_client, create_database):
     cluster.resume_node("shard-1")
     cluster.run("database", "delete", "db", "--force")
     lsn, expected_page = create_database(cluster, 2, "shard-2")
-    for name in ("controller-1", "etcd-1"):
-        cluster.kill_node(name)
-        check_new_clients(cluster, create_client, lsn, expected_page)
+    database_id = cluster.show_database("db")["id"]
+    assert cluster.run("database", "show", "db", "--database-id=1", check=False).returncode == 1
+    cluster.kill_node("controller-1")
+    check_new_clients(cluster, create_client, lsn, expected_page)
+    cluster.kill_node("etcd-1")
+    assert_name_is_refused(cluster)
+    database = create_client(cluster).open_database("db", database_id)
+    assert database.get_page(KEY, lsn).content == expected_page
+    cluster.start_node("etcd-1")
+    check_new_clients(cluster, create_client, lsn, expected_page)
 
 
-def test_name_is_reserved_while_the_deleted_log_can_have_a_quorum(
+def test_lost_log_servers_do_not_confirm_a_reused_name(
     start_cluster, create_client, create_database
 ):
-    cluster = start_cluster("--controllers=1", "--log-servers=5", "--shard-servers=1")
+    cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1")
     create_database(cluster, 1, "shard-1")
-    members = create_client(cluster).open_database("db").get_route().log.members
-    names = [member.location.node_name for member in members[:2]]
-    cluster.pause_node(*names)
+    cluster.start("--log-servers=6")
+    former_names = ["log-1", "log-2", "log-3", "shard-1"]
+    cluster.pause_node(*former_names)
+    cluster.restart_node("controller-1")  # Its former connections would deliver the deletion.
+    for name in former_names:
+        wait_until(
+            lambda name=name: cluster.run("node", "mark-lost", name, check=False).returncode == 0,
+            f"{name} is down and marked as lost",
+        )
     cluster.run("database", "delete", "db", "--force")
-    cluster.restart_node("controller-1")
-    cluster.run("database", "create", "other", "--shards=1")
-    creation = cluster.start_command("database", "create", "db", "--shards=1")
-    with pytest.raises(subprocess.TimeoutExpired):
-        creation.wait(3)
-    cluster.resume_node(names[0])
-    assert creation.wait(120) == 0
+    lsn, expected_page = create_database(cluster, 2, "shard-2")
+
+    cluster.kill_node("etcd-1", "controller-1", "shard-2")
+    cluster.resume_node(*former_names)
+    assert_name_is_refused(cluster)
+    cluster.kill_node(*former_names)
+    for name in ("etcd-1", "controller-1", "shard-2"):
+        cluster.start_node(name)
+    check_new_clients(cluster, create_client, lsn, expected_page)

@@ -28,10 +28,13 @@ def test_standby_finishes_split(start_cluster, load_database, step, fault):
 
 
 def test_appends_and_reads_need_neither_controller_nor_etcd(cluster, wal_directory):
-    cluster.run("database", "create", "db", "--shards=3")
-    cluster.kill_node("controller-1", "controller-2", "etcd-1")
-    cluster.run("wal", "append", "db", f"--wal-directory={wal_directory}")
-    cluster.run("verify", "db", f"--lsn={cluster.show_database('db')['commit_lsn']}")
+    database_id = cluster.run_json("database", "create", "db", "--shards=3")["id"]
+    cluster.kill_node("controller-1", "controller-2")
+    assert cluster.show_database("db")["id"] == database_id
+    cluster.kill_node("etcd-1")
+    database = ["db", f"--database-id={database_id}"]
+    cluster.run("wal", "append", *database, f"--wal-directory={wal_directory}")
+    cluster.run("verify", *database, f"--lsn={cluster.show_database(*database)['commit_lsn']}")
 
 
 def test_each_etcd_member_can_fail(start_cluster):

@@ -77,9 +77,10 @@ class Checker:
     def show_database(self) -> Any:
         return self.cluster.show_database(self.database)
 
-    def verify_pages(self) -> None:
+    def verify_pages(self, *options: str) -> None:
         """Reads every page at the present end of the log, so every shard must be serving."""
-        self.cluster.run("verify", self.database, f"--lsn={self.show_database()['commit_lsn']}")
+        lsn = self.cluster.show_database(self.database, *options)["commit_lsn"]
+        self.cluster.run("verify", self.database, f"--lsn={lsn}", *options)
 
     def finish(self) -> dict[str, Any]:
         """Ends the load, and returns the counts and the violations. All nodes must be running."""

@@ -92,3 +92,21 @@ def make_recovery_arguments(cluster: Cluster, etcd_address: str = "") -> list[st
         f"--etcd={address}",
         f"--object-store={cluster.directory}/objects",
     ]
+
+
+def recover_without_controller(
+    cluster: Cluster, command_lines: dict[str, list[str]], *options: str
+) -> Any:
+    """Recovers a stopped plaintext cluster, and runs only etcd and the log servers meanwhile."""
+    cluster.start_node("etcd-1")
+    arguments = [*make_recovery_arguments(cluster), *options]
+    cluster.run(*arguments, "--timeout=0", check=False)
+    with contextlib.ExitStack() as stack:
+        for node in cluster.list_nodes("log-server"):
+            stack.enter_context(run_process(command_lines[node.name]))
+        return cluster.run_json(*arguments, "--timeout=60")
+
+
+def read_etcd_entries(cluster: Cluster) -> Any:
+    key_range = {"key": encode_key("pagestore/"), "range_end": encode_key("pagestore0")}
+    return call_etcd(cluster, "range", [key_range]).get("kvs", [])

@@ -11,6 +11,7 @@ def test_appends_and_reads_continue_without_controllers_and_etcd(
 ):
     cluster = start_small_cluster()
     checker = start_checker(cluster, takeover_interval_ms=1000)
+    id_option = f"--database-id={checker.show_database()['id']}"
     # The cutover is only in the log, and etcd still lists the children as staged.
     with cluster.hold_at_hook("hold.split.decided"):
         split = actions.start_split(checker, actions.list_shards(checker, "active")[0])
@@ -18,7 +19,7 @@ def test_appends_and_reads_continue_without_controllers_and_etcd(
         with actions.inject_fault(cluster, fault, "controller-1", "controller-2", "etcd-1"):
             checker.wait_for_increase(2, "writer_count")
             checker.wait_for_increase(500, "acknowledged_count", "client_answer_count")
-            checker.verify_pages()
+            checker.verify_pages(id_option)
     split.communicate(timeout=120)
     assert checker.assert_promises_kept()["split_count"] == 1
 

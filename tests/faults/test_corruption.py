@@ -10,6 +10,7 @@ import pytest
 from tests.faults.actions import COPY_LAYERS_OPTION
 from tests.faults.corrupting_proxy import CorruptingProxy
 from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
+from tests.support.stored_objects import parse_object_id
 
 PROXY_HOST = "127.0.0.2"
 SHARD_SERVER_ROLE = "shard-server"
@@ -54,7 +55,7 @@ def has_flushed(cluster, shard_id):
             for path in cluster.directory.rglob(f"databases/*/shards/{shard_id}-*")
             if path.suffix in (".layer", ".manifest")
         ),
-        key=lambda path: [int(number) for number in path.stem.split("-")],
+        key=parse_object_id,
     )
     return any(path.suffix == ".layer" for path in paths) and paths[-1].suffix == ".manifest"
 

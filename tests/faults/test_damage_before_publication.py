@@ -32,9 +32,10 @@ def test_unpublished_objects_are_replaced(start_cluster, object_kind, kills_serv
     assert_pages_match(cluster, "db", wal)
     manifest_paths = list_objects(cluster, "manifest")
 
+    database_id = cluster.show_database("db")["id"]
     cluster.pause_node("etcd-1")
     with pytest.raises(wire.RemoteError, match="flush timed out"):
-        request_flush(cluster)
+        request_flush(cluster, database_id)
     wait_until(lambda: list_objects(cluster, "manifest") - manifest_paths, "a manifest is stored")
     if kills_servers:
         cluster.kill_node("shard-1", "shard-2")

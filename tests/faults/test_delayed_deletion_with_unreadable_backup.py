@@ -2,9 +2,15 @@
 
 import shutil
 
-from tests.faults.recovering import SMALL_CLUSTER, create_loaded_database, list_backups
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    assert_pages_match,
+    create_loaded_database,
+    list_backups,
+    read_command_lines,
+    recover_without_controller,
+)
 from tests.faults.test_recovery_sources import lose_etcd
-from tests.support.open_bugs import check_promise, open_bug
 
 
 def capture_deletion_backups(cluster):
@@ -22,18 +28,20 @@ def capture_deletion_backups(cluster):
     return backups
 
 
-@open_bug("bug-delayed-deletion-follows-recovery", is_race=True)
 def test_second_recovery_keeps_the_recovered_database(start_cluster):
-    cluster = start_cluster(*SMALL_CLUSTER, "--controller-options=collection-interval=3600")
-    create_loaded_database(cluster, "db")
+    cluster = start_cluster(*SMALL_CLUSTER, "--plaintext")
+    wal = create_loaded_database(cluster, "db")
     deletion_backups = capture_deletion_backups(cluster)
+    cluster.start()
+    command_lines = read_command_lines(cluster)
     lose_etcd(cluster)
     for path in list_backups(cluster, "databases/1"):
         path.unlink()
-    assert cluster.run_json("metadata", "recover")["databases"]
+    # No controller runs, so only the recovery can store a backup of its generation.
+    assert recover_without_controller(cluster, command_lines, "--adopt=1=db")["databases"]
     lose_etcd(cluster)
     for path, content in deletion_backups.items():  # The upload of a resumed former controller.
         path.parent.mkdir(exist_ok=True)
         path.write_bytes(content)
-    report = cluster.run_json("metadata", "recover")
-    check_promise(report["databases"], f"database_id=1 is deleted: {report=}")
+    assert cluster.run_json("metadata", "recover")["databases"]
+    assert_pages_match(cluster, "db", wal)

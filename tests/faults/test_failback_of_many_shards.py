@@ -1,6 +1,7 @@
 """The former primary of many shards returns during an outage of the object store."""
 
 import contextlib
+import re
 
 from pagestore import PagestoreError
 
@@ -27,10 +28,12 @@ def publish_pages(cluster, create_client):
 
 
 def are_rewrites_published(cluster):
-    """A server copies a manifest after its publication. The first one is SHARD-TERM-1.manifest."""
+    """A server copies a manifest after its publication. The first one has sequence number 1."""
     paths = list(cluster.directory.glob("data/shard-1/*/cache-manifests/1-*"))
     contents = [path.read_bytes() for path in paths]
-    return len(paths) == 24 and all(text and b"-1.manifest" not in text for text in contents)
+    return len(paths) == 24 and all(
+        text and not re.search(rb"-1\.\w+\.manifest", text) for text in contents
+    )
 
 
 def test_returning_server_serves_cached_layers_of_all_shards(
@@ -70,7 +73,7 @@ class RewriteRefusingProxy(HttpProxy):
         super().__init__(target_address)
 
     def forward_request(self, path, body, send):
-        if body and path.endswith(".manifest") and not path.endswith("-1.manifest"):
+        if body and path.endswith(".manifest") and "-1." not in path:
             self.refused_paths.add(path)
             return 403, b""
         return send(body)
@@ -94,7 +97,7 @@ def test_restart_in_an_outage_serves_layers_whose_rewrite_is_unpublished(
         wait_until(lambda: proxy.refused_paths, "a shard has rewritten its layer")
         with contextlib.suppress(TimeoutError):
             wait_until(
-                lambda: len(list(cluster.directory.glob("data/shard-1/*/cache/*-0.layer"))) < 2,
+                lambda: len(list(cluster.directory.glob("data/shard-1/*/cache/*-0.*.layer"))) < 2,
                 "the server deletes its copy of a published layer",
                 5,
             )

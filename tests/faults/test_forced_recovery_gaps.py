@@ -25,7 +25,8 @@ def test_older_copy_that_lacks_a_database_is_accepted(start_cluster, has_same_te
     cluster.resume_node(*node_names)
     if not has_same_term:
         cluster.restart_node("controller-1")
-    create_loaded_database(cluster, "newer")
+    newer_wal = create_loaded_database(cluster, "newer")
+    newer_id = cluster.show_database("newer")["id"]
     cluster.stop()
     shutil.rmtree(store_directory)
     copy_directory.rename(store_directory)
@@ -33,8 +34,10 @@ def test_older_copy_that_lacks_a_database_is_accepted(start_cluster, has_same_te
     assert b"continue from this copy with `metadata recover --force`" in errors
 
     result = cluster.run("metadata", "recover", "--force", check=False)
-    assert result.returncode == 0, result.stderr.decode()
+    assert f"--adopt {newer_id}=" in result.stderr.decode()
+    cluster.run("metadata", "recover", "--force", f"--adopt={newer_id}=newer")
     assert_pages_match(cluster, "db", wal)
+    assert_pages_match(cluster, "newer", newer_wal)
 
 
 @pytest.mark.parametrize("is_outdated", [False, True])

@@ -4,8 +4,7 @@ import shutil
 
 import pytest
 
-from tests.faults.recovering import SMALL_CLUSTER, create_loaded_database
-from tests.support.open_bugs import check_promise, open_bug
+from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, create_loaded_database
 
 
 @pytest.mark.parametrize(
@@ -13,17 +12,12 @@ from tests.support.open_bugs import check_promise, open_bug
     [
         (False, False),
         (True, False),
-        # The bug is hidden if the cluster stops before etcd has recorded a marker.
-        pytest.param(
-            True,
-            True,
-            marks=open_bug("bug-forced-recovery-skips-unpublished-database", is_race=True),
-        ),
+        (True, True),
     ],
 )
 def test_missing_backup_leaves_etcd_unchanged(start_cluster, removes_markers, removes_objects):
     cluster = start_cluster(*SMALL_CLUSTER)
-    create_loaded_database(cluster, "db")
+    wal = create_loaded_database(cluster, "db")
     cluster.run("database", "set-retention", "db", "--retention=999999")
     cluster.stop()
     # This object shows that the store is no copy from before the database's creation.
@@ -35,4 +29,10 @@ def test_missing_backup_leaves_etcd_unchanged(start_cluster, removes_markers, re
         shutil.rmtree(cluster.directory / "objects/databases/1")
 
     result = cluster.run("metadata", "recover", "--force", check=False)
-    check_promise(b"etcd is left unchanged" in result.stderr, result.stdout.decode())
+    assert b"etcd is left unchanged" in result.stderr, result
+    if removes_markers:  # The nodes refuse that store with the former etcd.
+        cluster.run("metadata", "recover", "--force", "--adopt=1=db")
+    else:
+        cluster.start()
+    assert cluster.run_json("database", "retention", "db")["retention_seconds"] >= 999999
+    assert_pages_match(cluster, "db", wal)

@@ -2,6 +2,7 @@
 
 from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.support.cluster import wait_until
+from tests.support.stored_objects import parse_object_id
 from tests.support.wal_generator import WalGenerator, count_wrong_pages
 
 
@@ -28,15 +29,10 @@ def test_collection_keeps_the_inputs_of_a_merge(start_small_cluster, create_clie
     with cluster.hold_at_hook("hold.merge.planned"):
         merge = cluster.start_command("shard", "merge", "db", "--shard=1", "--with=2")
         cluster.wait_for_hook("hold.merge.planned")
-        input_path = max(directory.glob("1-*.manifest"), key=parse_sequence)
+        input_path = max(directory.glob("1-*.manifest"), key=parse_object_id)
         append_until_published(8)
         assert input_path.exists()
     _, errors = merge.communicate(timeout=120)
     assert merge.returncode == 0, errors
     writer.append(wal.make_chunk())
     assert count_wrong_pages(database, wal.pages, wal.end_lsn) == 0
-
-
-def parse_sequence(path):
-    """Returns the shard, term and sequence number in the name of a manifest."""
-    return [int(part, 16) for part in path.stem.split("-")]

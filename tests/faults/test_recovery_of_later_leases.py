@@ -39,8 +39,8 @@ def change_retention_and_lose_etcd(start_cluster, backup_state):
     return cluster, wal
 
 
-def assert_changes_are_recovered(cluster, wal):
-    (database,) = cluster.run_json("metadata", "recover")["databases"]
+def assert_changes_are_recovered(cluster, wal, *options):
+    (database,) = cluster.run_json("metadata", "recover", *options)["databases"]
     retention = cluster.run_json("database", "retention", database["name"])
     lsns = [lease["lsn"] for lease in retention["leases"] if lease["holder"] != "recovery"]
     assert lsns == [format_lsn(wal.end_lsn)]
@@ -56,7 +56,8 @@ def damage_record_copy(cluster):
 
 @pytest.mark.parametrize("backup_state", ["outdated", "missing"])
 def test_changes_survive_the_loss_of_their_backup(start_cluster, backup_state):
-    assert_changes_are_recovered(*change_retention_and_lose_etcd(start_cluster, backup_state))
+    cluster, wal = change_retention_and_lose_etcd(start_cluster, backup_state)
+    assert_changes_are_recovered(cluster, wal, *["--adopt=1=db"] * (backup_state == "missing"))
 
 
 def test_current_backup_needs_no_readable_record_copy(start_cluster):

@@ -1,15 +1,20 @@
 """Input that `metadata recover` refuses, after which a correct run recovers everything."""
 
+import shutil
+
+import pytest
 from pagestore.crc32c import compute_crc32c
 
 from tests.faults.recovering import (
     SMALL_CLUSTER,
     assert_pages_match,
     create_loaded_database,
+    flip_last_bit,
     list_backups,
+    make_recovery_arguments,
+    read_etcd_entries,
 )
 from tests.faults.test_recovery_sources import lose_etcd
-from tests.support.open_bugs import check_promise, open_bug
 
 
 def add_envelope(magic, version, content):
@@ -34,19 +39,82 @@ def test_record_of_a_later_release_causes_no_advice_to_abandon(start_cluster):
     assert_pages_match(cluster, "db", wal)
 
 
-def test_lost_option_accepts_a_controller_that_no_backup_names(start_cluster):
+def test_lost_option_refuses_a_misspelled_name(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER)
     wal = create_loaded_database(cluster, "db")
     lose_etcd(cluster)
-    cluster.run("metadata", "recover", "--lost=controller-9")
+    result = cluster.run("metadata", "recover", "--lost=log-sevrer-1", check=False)
+    assert result.returncode != 0 and b"--lost names log-sevrer-1" in result.stderr
+    cluster.run("metadata", "recover")
     assert_pages_match(cluster, "db", wal)
 
 
-@open_bug("bug-recovery-gives-wrong-advice")
-def test_lost_option_refuses_a_misspelled_name(start_cluster):
-    cluster = start_cluster(*SMALL_CLUSTER)
-    create_loaded_database(cluster, "db")
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_etcd_with_keys_is_never_changed(start_cluster, is_rolled_back):
+    cluster = start_cluster(*SMALL_CLUSTER, "--plaintext")
+    etcd_directory = cluster.get_node("etcd-1").data_directory
+    cluster.stop()
+    snapshot_directory = shutil.copytree(etcd_directory, cluster.directory / "snapshot")
+    cluster.start()
+    wal = create_loaded_database(cluster, "db")
+    cluster.stop()
+    if is_rolled_back:
+        shutil.rmtree(etcd_directory)
+        snapshot_directory.rename(etcd_directory)
+    cluster.start_node("etcd-1")
+    entries = read_etcd_entries(cluster)
+    for options in (["--force"], []):
+        arguments = [*make_recovery_arguments(cluster), "--timeout=0", *options]
+        result = cluster.run(*arguments, check=False)
+        assert read_etcd_entries(cluster) == entries
+        assert b"a recovery needs an empty one" in result.stderr
+
+    cluster.run("metadata", "recover", *["--force"] * (not is_rolled_back))
+    assert_pages_match(cluster, "db", wal)
+    (retired_directory,) = cluster.directory.glob("data/etcd-1.retired-*")
     lose_etcd(cluster)
-    result = cluster.run("metadata", "recover", "--lost=log-sevrer-1", check=False)
-    check_promise(result.returncode != 0, "the recovery has accepted --lost=log-sevrer-1")
-    assert b"log-sevrer-1" in result.stderr
+    retired_directory.rename(etcd_directory)
+    cluster.start_node("etcd-1")
+    assert read_etcd_entries(cluster) == entries
+
+
+def test_cluster_backup_has_a_version_that_the_erasing_releases_refuse(start_cluster):
+    """Releases up to 0.2.1 decode it before their first write, and support only version 1."""
+    cluster = start_cluster(*SMALL_CLUSTER)
+    wal = create_loaded_database(cluster, "db")
+    lose_etcd(cluster)
+    path = list_backups(cluster, "cluster")[-1]
+    content = path.read_bytes()
+    assert content == add_envelope(b"PSCB", 6, content[12:])
+    path.write_bytes(add_envelope(b"PSCB", 1, content[12:]))
+    cluster.run("metadata", "recover")
+    assert_pages_match(cluster, "db", wal)
+
+
+def test_database_without_a_backup_needs_a_valid_adoption(start_cluster):
+    def read_refusal(*options):
+        result = cluster.run("metadata", "recover", *options, check=False)
+        assert result.returncode != 0
+        return result.stderr.decode()
+
+    cluster = start_cluster(*SMALL_CLUSTER)
+    streams = [create_loaded_database(cluster, name) for name in ("first", "second", "intact")]
+    cluster.run("database", "set-retention", "first", "--retention=7200")
+    lose_etcd(cluster)
+    flip_last_bit(list_backups(cluster, "databases/1")[-1])
+    shutil.rmtree(cluster.directory / "objects/metadata/databases/2")
+    shutil.rmtree(cluster.directory / "objects/databases/2/record", ignore_errors=True)
+
+    assert '--adopt 1="first" --adopt 2="NAME"' in read_refusal()
+    assert "is not ID=NAME" in read_refusal("--adopt=1")
+    assert "twice" in read_refusal("--adopt=1=a", "--adopt=1=b")
+    assert "byte_count=0" in read_refusal("--adopt=1=")
+    assert "database_id=3" in read_refusal("--adopt=3=other")
+    assert "another database has" in read_refusal("--adopt=1=intact", "--adopt=2=second")
+
+    cluster.run("metadata", "recover", "--adopt=1=first", "--adopt=2=a,b=c")
+    for name, wal in zip(("first", "a,b=c", "intact"), streams, strict=True):
+        assert_pages_match(cluster, name, wal)
+    assert cluster.run_json("database", "retention", "first")["retention_seconds"] == 7200
+    retention = cluster.run_json("database", "retention", "a,b=c")
+    assert retention["retention_seconds"] == 100 * 365 * 86400

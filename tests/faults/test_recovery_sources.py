@@ -15,6 +15,7 @@ from tests.faults.recovering import (
     encode_key,
     flip_last_bit,
     list_backups,
+    read_etcd_entries,
 )
 from tests.support.cluster import wait_until
 
@@ -46,8 +47,7 @@ def test_recovery_after_a_copy_of_etcd_keys_uses_the_newest_backup(start_cluster
     cluster.stop()
     former_backups = list_backups(cluster, "databases/1")
     cluster.start_node("etcd-1")
-    key_range = {"key": encode_key("pagestore/"), "range_end": encode_key("pagestore0")}
-    entries = call_etcd(cluster, "range", [key_range])["kvs"]
+    entries = read_etcd_entries(cluster)
     cluster.erase_disk("etcd-1")
     cluster.start_node("etcd-1")
     call_etcd(cluster, "put", [{"key": entry["key"], "value": entry["value"]} for entry in entries])
@@ -62,24 +62,16 @@ def test_recovery_after_a_copy_of_etcd_keys_uses_the_newest_backup(start_cluster
     assert_pages_match(cluster, "db", wal)
 
 
-@pytest.mark.parametrize("damaged_id", [1, 2])
-def test_generated_name_that_is_in_use_deletes_no_database(start_cluster, damaged_id):
+def test_generated_name_that_is_in_use_deletes_no_database(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER)
-    intact_id = 3 - damaged_id
-    names = {damaged_id: "shop", intact_id: f"recovered-{damaged_id}"}
-    streams = {number: create_loaded_database(cluster, names[number]) for number in (1, 2)}
+    create_loaded_database(cluster, "db")
     lose_etcd(cluster)
-    for path in list_backups(cluster, f"databases/{damaged_id}"):
-        flip_last_bit(path)
-
-    databases = recover_databases(cluster)
-    assert {number: entry["name"] for number, entry in databases.items()} == {
-        damaged_id: f"recovered-{damaged_id}-2",
-        intact_id: names[intact_id],
-    }
-    assert "no readable backup" in databases[damaged_id]["warning"]
-    for number, wal in streams.items():
-        assert_pages_match(cluster, databases[number]["name"], wal)
+    recover_databases(cluster, "--abandon=1")
+    streams = {name: create_loaded_database(cluster, name) for name in ("recovered-1", "db")}
+    lose_etcd(cluster)
+    assert recover_databases(cluster)[1]["name"] == "recovered-1-2"
+    for name, wal in streams.items():
+        assert_pages_match(cluster, name, wal)
 
 
 def test_abandoned_database_is_not_deleted_for_the_reuse_of_its_name(start_cluster):
@@ -114,10 +106,9 @@ def test_recovery_needs_no_readable_cluster_backup(start_cluster, damage):
         lose_etcd(cluster)
         if damage == "missing":
             shutil.rmtree(cluster.directory / "objects/metadata/cluster")
-            assert b"--force" in cluster.run("metadata", "recover", check=False).stderr
         for path in list_backups(cluster, "cluster"):
             flip_last_bit(path)
-        report = cluster.run_json("metadata", "recover", *["--force"] * (damage == "missing"))
+        report = cluster.run_json("metadata", "recover")
         assert report["generation"] == generation
         append_pages(cluster, "db", wal)
         assert_pages_match(cluster, "db", wal)

@@ -32,9 +32,9 @@ from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_ke
 FLUSH_SHARD_TYPE = 311
 
 
-def request_flush(cluster):
+def request_flush(cluster, database_id=0):
     with open_client(cluster) as client:
-        route = client.open_database("db").get_route()
+        route = client.open_database("db", database_id).get_route()
     credentials = Credentials.load_directory(cluster.directory / "credentials/node")
     context = wire.create_tls_context(credentials.ca_file)
     connection = wire.Connection(

@@ -10,6 +10,14 @@ void restart_server(SimulatedServer& server) {
   server.start();
 }
 
+Task<Result<recovery::RecoveryReport>> validate_and_finish_recovery(
+    SimulatedNode& host, recovery::RecoveryOptions options) {
+  CO_RETURN_IF_ERROR(co_await recovery::validate_recovery(
+      host.get_runtime(), host.get_metadata_store(), host.get_object_store(), options));
+  co_return co_await recovery::finish_recovery(host.get_runtime(), host.get_metadata_store(),
+                                               host.get_object_store(), options);
+}
+
 }  // namespace
 
 void restore_metadata(Simulator& simulator, const MetadataStoreState& snapshot,
@@ -36,18 +44,19 @@ void run_with_supervisor(Simulator& simulator, const std::vector<SimulatedServer
 
 Result<recovery::RecoveryReport> recover_metadata(Simulator& simulator, SimulatedNode& host,
                                                   const std::vector<SimulatedServer*>& servers) {
-  recovery::RecoveryOptions options{.replaces_current_etcd = true, .timeout = 60s};
+  recovery::RecoveryOptions options{.timeout = 60s};
   for (const SimulatedServer* server : servers) {
-    if (server->is_destroyed()) options.lost_node_names.push_back(server->get_name());
+    if (server->is_destroyed() && server->get_role() == NodeRole::kLogServer) {
+      options.lost_node_names.push_back(server->get_name());
+    }
   }
+  if (!simulator.get_metadata_store_state().entries.empty()) restore_metadata(simulator, {}, false);
   Runtime& runtime = host.get_runtime();
   RETURN_IF_ERROR(simulator.run_task(recovery::begin_recovery(runtime, host.get_metadata_store(),
                                                               host.get_object_store(), options)));
   TaskGroup tasks;
   Future<Result<recovery::RecoveryReport>> report =
-      start_task(runtime, tasks,
-                 recovery::finish_recovery(runtime, host.get_metadata_store(),
-                                           host.get_object_store(), options));
+      start_task(runtime, tasks, validate_and_finish_recovery(host, options));
   while (!report.is_ready()) run_with_supervisor(simulator, servers, kSupervisionInterval);
   // Each node notices the new generation within a few seconds.
   run_with_supervisor(simulator, servers, 4s);

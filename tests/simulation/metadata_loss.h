@@ -15,7 +15,8 @@ void restore_metadata(Simulator& simulator, const MetadataStoreState& snapshot,
 void run_with_supervisor(Simulator& simulator, const std::vector<SimulatedServer*>& servers,
                          Duration duration);
 
-// Runs `metadata recover --force` on host, with the destroyed log servers as lost.
+// Starts an empty etcd, and runs `metadata recover` on host, with the destroyed log servers as
+// lost.
 Result<recovery::RecoveryReport> recover_metadata(Simulator& simulator, SimulatedNode& host,
                                                   const std::vector<SimulatedServer*>& servers);
 

@@ -1,9 +1,11 @@
 // Recoveries, copies of etcd and copies of the object store, at chosen moments.
 #include <gmock/gmock.h>
 
+#include "base/error_reason.h"
 #include "metadata/backup.h"
 #include "metadata/node_registration.h"
 #include "postgres/wal_test_support.h"
+#include "protocol/log_messages.h"
 #include "protocol/retention_messages.h"
 #include "recovery/database_plan.h"
 #include "tests/simulation/corruption_injector.h"
@@ -15,7 +17,8 @@ namespace {
 
 using testing::HasSubstr;
 
-// Erases the keys that a recovery erases first, before the read with the given number.
+// Erases the keys that identify the cluster, as an empty etcd would, before the read with the given
+// number.
 class ErasingMetadataStore final : public MetadataStore {
  public:
   ErasingMetadataStore(MetadataStore& store, int read_number)
@@ -35,6 +38,31 @@ class ErasingMetadataStore final : public MetadataStore {
  private:
   MetadataStore& store_;
   int remaining_read_count_;
+};
+
+// Has no space for the backup of a database.
+class FullObjectStore final : public ObjectStore {
+ public:
+  explicit FullObjectStore(ObjectStore& store) : store_(store) {}
+
+  Task<Status> put(std::string name, Buffer content) override {
+    if (!name.starts_with(kDatabaseBackupPrefix)) co_return co_await store_.put(name, content);
+    co_return make_error(ErrorCode::kIoError, ErrorReason::kNoSpace, "No space left on device");
+  }
+  Task<Status> put_file(std::string name, std::string path) override {
+    return store_.put_file(name, path);
+  }
+  Task<Result<Buffer>> get(std::string name) override { return store_.get(name); }
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
+    return store_.get_range(name, offset, byte_count);
+  }
+  Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
+    return store_.list(prefix);
+  }
+  Task<Status> remove(std::string name) override { return store_.remove(name); }
+
+ private:
+  ObjectStore& store_;
 };
 
 class RecoverySafetyTest : public SmallClusterFixture {
@@ -85,7 +113,7 @@ class RecoverySafetyTest : public SmallClusterFixture {
   std::unique_ptr<Writer> writer;
 };
 
-TEST_F(RecoverySafetyTest, EmptyDiskGetsNoNewClusterUuidWhileRecoveryErasesEtcd) {
+TEST_F(RecoverySafetyTest, EmptyDiskGetsNoNewClusterUuidWhileEtcdIsReplaced) {
   for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
   simulator.run_for(1s);
   const auto entries = etcd.entries;
@@ -204,13 +232,15 @@ TEST_F(RecoveredPointerTest, KeepsCompactionOfSavedLayer) {
 }
 
 // A rollback of etcd that no node notices grants the first writer term again.
-TEST_F(RecoveredPointerTest, SkipsCopiesWhoseObjectsARepeatedTermHasOverwritten) {
+TEST_F(RecoveredPointerTest, RepeatedWriterTermOverwritesNoObject) {
   const std::string key = make_pointer_key(kDatabaseId, ShardId{1});
   ASSERT_FALSE(etcd.entries.contains(key));
   for (int count = 0; count < 3; ++count) {
     append_insert();
     ASSERT_TRUE(flush_shard());
   }
+  const ManifestPointer lost = read_pointer(1);
+  const auto objects = object_store.objects;
   get_server("shard").crash(CrashKind::kProcessKill);
   get_server("shard").get_node().get_disk().wipe();
   etcd.entries.erase(key);
@@ -218,6 +248,28 @@ TEST_F(RecoveredPointerTest, SkipsCopiesWhoseObjectsARepeatedTermHasOverwritten)
   ASSERT_TRUE(flush_shard());
   const ManifestPointer repeated = read_pointer(1);
   ASSERT_EQ(repeated.writer_term, 1);
+  for (const auto& [name, content] : objects) {
+    const auto object = object_store.objects.find(name);
+    EXPECT_TRUE(object == object_store.objects.end() || object->second == content) << name;
+  }
+  lose_and_recover_etcd();
+  EXPECT_EQ(read_pointer(1).position, lost.position);
+  expect_readable_page();
+}
+
+// The first layer of the lost history precedes the backup, which lets a collector delete it.
+TEST_F(RecoveredPointerTest, SkipsCopyOfALostHistoryWhoseLayerMayBeCollected) {
+  for (int count = 0; count < 2; ++count) {
+    append_insert();
+    ASSERT_TRUE(flush_shard());
+  }
+  get_server("shard").crash(CrashKind::kProcessKill);
+  get_server("shard").get_node().get_disk().wipe();
+  etcd.entries.erase(make_pointer_key(kDatabaseId, ShardId{1}));
+  get_server("shard").start();
+  ASSERT_TRUE(flush_shard());
+  ASSERT_TRUE(simulator.run_task(client->call_controller(SetRetentionRequest{kDatabaseId, 90000})));
+  const ManifestPointer repeated = read_pointer(1);
   lose_and_recover_etcd();
   expect_pointer(1, repeated);
   expect_readable_page();
@@ -236,12 +288,14 @@ TEST_F(RecoveredPointerTest, SkipsCopyWhoseManifestHasOtherContent) {
 
 TEST_F(RecoverySafetyTest, PausedRecoveryDoesNotEraseTheResultOfAnother) {
   SimulatedNode& host = simulator.add_node("paused-operator");
+  for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+  restore_metadata(simulator, {}, false);
   const size_t object_count = object_store.objects.size();
   TaskGroup tasks;
-  Future<Status> paused_run = start_task(
-      host.get_runtime(), tasks,
-      recovery::begin_recovery(host.get_runtime(), host.get_metadata_store(),
-                               host.get_object_store(), {.replaces_current_etcd = true}));
+  Future<Status> paused_run =
+      start_task(host.get_runtime(), tasks,
+                 recovery::begin_recovery(host.get_runtime(), host.get_metadata_store(),
+                                          host.get_object_store(), {}));
   // It has checked etcd, and has written its identity object.
   while (object_store.objects.size() == object_count) simulator.run_for(10us);
   host.pause();
@@ -249,6 +303,77 @@ TEST_F(RecoverySafetyTest, PausedRecoveryDoesNotEraseTheResultOfAnother) {
   host.resume();
   EXPECT_FALSE(simulator.run_task(std::move(paused_run)));
   EXPECT_TRUE(etcd.entries.contains(make_database_key(kDatabaseId)));
+}
+
+TEST_F(RecoverySafetyTest, ControllerFromBeforeARecoveryChangesNoMap) {
+  const auto stage_split = [&](uint64_t controller_term) {
+    const auto current = simulator.run_task(client->open_database("a")).value();
+    const ChangeMapRequest request{kDatabaseId, StageSplit{ShardId{2}, ShardId{1}, 1000},
+                                   controller_term};
+    return simulator.run_task(
+        endpoint->call(current->get_route().find_log_leader()->location.address, request, 5s));
+  };
+  lose_and_recover_etcd();
+  const Result<ShardMap> refusal = stage_split(1);
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().code, ErrorCode::kFenced);
+  EXPECT_TRUE(stage_split(kGenerationSpan + 1));
+}
+
+class UnfinishedRecoveryTest : public RecoverySafetyTest {
+ protected:
+  UnfinishedRecoveryTest() {
+    former_etcd = replace_etcd({});
+    CHECK(run_step(recovery::begin_recovery, host.get_object_store()));
+    for (SimulatedServer& server : servers) server.start();
+    CHECK(run_step(recovery::validate_recovery, host.get_object_store()));
+  }
+
+  // Stops the servers, and returns the replaced state.
+  MetadataStoreState replace_etcd(const MetadataStoreState& state) {
+    for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+    simulator.run_for(1s);
+    const MetadataStoreState replaced = etcd;
+    restore_metadata(simulator, state, false);
+    return replaced;
+  }
+  template <typename T>
+  T run_step(Task<T> (*step)(Runtime&, MetadataStore&, ObjectStore&, recovery::RecoveryOptions),
+             ObjectStore& store) {
+    return simulator.run_task(
+        step(host.get_runtime(), host.get_metadata_store(), store, {.timeout = 30s}));
+  }
+
+  SimulatedNode& host = simulator.add_node("operator");
+  MetadataStoreState former_etcd;
+};
+
+TEST_F(UnfinishedRecoveryTest, DoesNotFinishUntilEveryBackupIsInTheNewGeneration) {
+  FullObjectStore full_store(host.get_object_store());
+  const auto report = run_step(recovery::finish_recovery, full_store);
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("add space"));
+  EXPECT_FALSE(etcd.entries.contains(make_database_key(kDatabaseId)));
+  ASSERT_TRUE(run_step(recovery::begin_recovery, host.get_object_store()));
+  ASSERT_TRUE(run_step(recovery::finish_recovery, host.get_object_store()));
+  append_insert();
+}
+
+TEST_F(UnfinishedRecoveryTest, ReportsFromBeforeAReturnToTheFormerEtcdAreNotUsed) {
+  const MetadataStoreState unfinished = replace_etcd(former_etcd);
+  for (SimulatedServer& server : servers) server.start();
+  append_insert();
+  ASSERT_TRUE(flush_shard());
+  ASSERT_TRUE(simulator.run_task(client->split_shard({0, "a", ShardId{1}})));
+
+  replace_etcd(unfinished);
+  ASSERT_TRUE(run_step(recovery::begin_recovery, host.get_object_store()));
+  const auto stale_report = run_step(recovery::finish_recovery, host.get_object_store());
+  ASSERT_FALSE(stale_report);
+  EXPECT_EQ(stale_report.error().code, ErrorCode::kTimeout);
+  for (SimulatedServer& server : servers) server.start();
+  const auto report = run_step(recovery::finish_recovery, host.get_object_store());
+  EXPECT_EQ(report.value().databases.at(0).shard_count, 3);
 }
 
 TEST_F(RecoverySafetyTest, RunningNodesStopOnACopyOfEtcdWithLowerRevisions) {

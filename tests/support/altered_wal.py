@@ -26,7 +26,8 @@ class AlteredDatabase:
         self._replacements: list[tuple[str, int, bytes]] = []
         self.backup_directory = source.take_base_backup(self._directory / "backup")
         options = [f"--from-base-backup={self.backup_directory}", f"--shards={shard_count}"]
-        cluster.run("database", "create", "db", *options)
+        database_id = cluster.run_json("database", "create", "db", *options)["id"]
+        self._id_option = f"--database-id={database_id}"  # For outages of etcd.
 
     def _list_segments(self) -> list[Path]:
         return sorted(self.source.wal_directory.glob("[0-9A-F]" * 24))
@@ -59,8 +60,8 @@ class AlteredDatabase:
                 if name == path.name:
                     content[offset : offset + len(replacement)] = replacement
             (wal_directory / path.name).write_bytes(content)
-        self.cluster.run("wal", "append", "db", *options)
-        return str(self.cluster.show_database("db")["commit_lsn"])
+        self.cluster.run("wal", "append", "db", self._id_option, *options)
+        return str(self.cluster.show_database("db", self._id_option)["commit_lsn"])
 
     def select_page(self, relation_name: str, block: int = 0) -> None:
         number = self.source.run_sql(f"SELECT pg_relation_filenode('{relation_name}')")
@@ -93,7 +94,9 @@ class AlteredDatabase:
     def read_page_state(self, lsn: str, relation: str = "") -> str:
         """Returns "quarantined", "altered" or "intact", or the text of another error."""
         options = [f"--relation={relation or self.relation}", f"--block={self.block}"]
-        result = self.cluster.run("page", "get", "db", *options, f"--lsn={lsn}", check=False)
+        result = self.cluster.run(
+            "page", "get", "db", self._id_option, *options, f"--lsn={lsn}", check=False
+        )
         if result.returncode == 0:
             return "altered" if ALTERED_ROW in result.stdout else "intact"
         return "quarantined" if b"evidence=" in result.stderr else result.stderr.decode()

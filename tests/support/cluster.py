@@ -153,8 +153,8 @@ class Cluster:
         self._processes.append(process)
         return process
 
-    def show_database(self, name: str) -> Any:
-        return self.run_json("database", "show", name)
+    def show_database(self, name: str, *options: str) -> Any:
+        return self.run_json("database", "show", name, *options)
 
     def verify_database(self, name: str) -> None:
         """Compares every page at the commit LSN with a replay of the log."""

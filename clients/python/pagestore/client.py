@@ -55,8 +55,9 @@ class Client:
             summaries += part
         return summaries
 
-    def open_database(self, name: str) -> Database:
-        route = self._call_controller(GetRoute(name))
+    def open_database(self, name: str, database_id: int = 0) -> Database:
+        """Unless database_id is 0, the database must have it, and the call needs no etcd."""
+        route = self._call_controller(GetRoute(name, database_id))
         routes = RouteCache(self._pool, self._seed_addresses, self._retry_seconds, route)
         return Database(routes, self._announcer)
 

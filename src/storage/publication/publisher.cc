@@ -21,7 +21,10 @@ Publisher::Reservation::~Reservation() {
 std::string Publisher::allocate_name(std::string_view extension) {
   CHECK(state_.versions.get_writer_term() != 0);
   const ObjectId id{state_.identity.shard_id, state_.versions.get_writer_term(), next_sequence_++};
-  return make_object_name(state_.identity.database_id, id, extension);
+  // A rolled-back etcd can grant a writer term again. The tag keeps its two holders' objects apart.
+  const uint64_t tag = state_.context.runtime.get_random();
+  return make_object_name(state_.identity.database_id, id,
+                          fmt::format("{:016x}.{}", tag, extension));
 }
 
 bool Publisher::needs_publication() const {

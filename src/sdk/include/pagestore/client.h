@@ -128,7 +128,9 @@ class Writer {
 // or below it, and each page is verified against a checksum that covers its key and lsn.
 class Database {
  public:
-  static Result<Database> open(const Options& options, const std::string& name);
+  // Unless database_id is 0, the database must have it, and can be opened while etcd is down.
+  static Result<Database> open(const Options& options, const std::string& name,
+                               uint64_t database_id = 0);
 
   // The result is at or above every append that was acknowledged before the call.
   Result<Lsn> get_commit_lsn();
