@@ -1,6 +1,7 @@
 #include "log/archive_verifier.h"
 
 #include "log/journal_cleaner.h"
+#include "metadata/worker_catalog.h"
 #include "protocol/archive_messages.h"
 #include "runtime/concurrency.h"
 
@@ -127,8 +128,15 @@ Task<Status> ArchiveVerifier::read_back_object(DatabaseId database_id, ObjectRan
 Task<Status> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogProgress& progress,
                                               ObjectRange damaged, std::string cause) {
   const DatabaseId database_id = replica->get_database_id();
+  // A worker that has missed the deletion of the database must not store its entries again.
+  if (const DatabaseRoute* route = replica->find_route()) {
+    const auto current = co_await confirm_route(environment_.context.metadata_store, *route);
+    if (!current && current.error().code == ErrorCode::kNotFound) {
+      progress.verified_index = std::max(progress.verified_index, damaged.last_index);
+    }
+  }
   uint64_t last_index = std::min(damaged.last_index, replica->get_commit_index());
-  // A release or the deletion of the database can have removed the object.
+  // A release can have removed the object too.
   if (last_index <= get_verified_index(*replica)) co_return {};
   const uint64_t first_index = std::max(damaged.first_index, replica->get_base_index() + 1);
   if (damaged.name.empty()) {

@@ -2,6 +2,7 @@
 
 #include "log/testing/log_scenario.h"
 #include "log/traffic_counters.h"
+#include "metadata/records.h"
 
 namespace pagestore::log_testing {
 namespace {
@@ -80,6 +81,14 @@ TEST_F(ArchiveVerifierTest, JournalsKeepArchivedEntriesDuringAnOutage) {
   store.faults.is_unavailable = false;
   log.simulator.run_for(30s);
   expect_complete_archive(0);
+}
+
+TEST_F(ArchiveVerifierTest, ObjectsOfADeletedDatabaseAreNotRestored) {
+  const auto deleted_objects = std::exchange(store.objects, {});
+  log.simulator.get_metadata_store_state().entries.erase(make_database_key(kDatabaseId));
+  recycle_journals();
+  EXPECT_FALSE(has_first_entry_in_journal(0));
+  EXPECT_GT(store.objects.begin()->first, deleted_objects.rbegin()->first);
 }
 
 TEST_F(ArchiveVerifierTest, FollowerReadsBackWhileTheLeaderIsDown) {
