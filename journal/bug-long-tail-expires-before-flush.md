@@ -28,3 +28,7 @@ not in the suite. The earlier announcement has no test of its own.
 ## Cost
 
 A slow shard flushes after three quarters of a journal's cycle instead of a whole one.
+
+## Final fix
+
+A journal now makes a [read-back](read-back.md) before its trim, and restores a damaged object, so a shard that cannot flush keeps its tail (`tests/faults/test_archive_read_back.py`).

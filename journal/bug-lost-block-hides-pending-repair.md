@@ -14,3 +14,7 @@ are damaged, and fails if that remains so or a failure was temporary. The contro
 **Cost.** On a shard whose repair is failing, a pass that finds further damage waits for one more attempt, at most `flush_timeout`.
 
 **Test.** `tests/faults/test_repair_after_permanent_loss.py`.
+
+## Final fix
+
+With the [read-back](read-back.md), retention waits for every repair that needs the log. `test_log_is_retained_while_a_repair_fails` in `tests/faults/test_layer_read_back.py` is now the test on real processes.

@@ -39,3 +39,7 @@ A controller that takes over after the lease's removal does not resume an unfini
 ## Test
 
 `test_recovery_repeats_a_repair_whose_publication_is_lost` in `tests/faults/test_unnoticed_damage.py`.
+
+## Final fix
+
+The [read-back](read-back.md) before each release replaces that scrub, and closes the remainder.

@@ -95,9 +95,11 @@ the store at 80 moments of an upload.
 All but the DELETE delay it; the latency was not measured. An empty S3 object is now one copy of the identity instead of four requests. A slow database's hour has 32
 such markers, and `SlowDatabaseTest` bounds them separately. An erased disk or a recovery leaves two empty objects for each worker. There are two new formats, `PSWM` and `PSWF`.
 
-## Still open
+## Remainder
 
 The copy is accepted while the uploader is down, and for good if its disk is lost too, before etcd has a marker that follows the upload. In an outage of etcd, nothing
 but the original store and that disk then knows of the upload, so no check of the copy and etcd can tell this history from one without it. Only a further
 synchronous witness could, such as the other replicas of a log, and uploads would then depend on it.
-`test_copy_is_refused_after_the_loss_of_the_uploader` is expected to fail.
+
+The journals and the log now restore what such a copy lacks, in the [read-back](read-back.md) before they drop it (`tests/faults/test_archive_read_back.py`). Objects whose source was
+deleted before the replacement are lost; `docs/faults.md` states that as an assumption.

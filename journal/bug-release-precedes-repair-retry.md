@@ -20,3 +20,7 @@ retain the log for 24 h after each permanent loss. The cost is a further pass. O
 ## Test
 
 `test_log_is_retained_for_a_repair_that_an_outage_has_failed` in `tests/faults/test_recovery_scrub.py`.
+
+## Final fix
+
+With the [read-back](read-back.md), retention waits for every repair that needs the log. `test_log_is_retained_while_a_repair_fails` in `tests/faults/test_layer_read_back.py` is now the test on real processes.

@@ -42,3 +42,7 @@ the controller does not learn of it. The other shards then depend on their perio
 ## Test
 
 `test_sibling_of_a_repaired_child_loses_no_page` in `tests/faults/test_unnoticed_damage.py`. A first version deleted the object, and lost nothing.
+
+## Final fix
+
+Every shard that has the layer now makes a [read-back](read-back.md) before its log is released. That closes the remainder, and `ShardScrubber` is deleted.

@@ -29,3 +29,7 @@ follows the restoration of an archive object by up to 15 minutes. Retention stil
 During an outage, each shard with damage makes an attempt every 10 s. A waiting shard has a timer event each second.
 
 A test of retention before a repair would need a hook that holds the repair's next attempt. Without one, the release of the log has to fall between two attempts.
+
+## Final fix
+
+With the [read-back](read-back.md), retention waits for every repair that needs the log. `test_log_is_retained_while_a_repair_fails` in `tests/faults/test_layer_read_back.py` is now the test on real processes.

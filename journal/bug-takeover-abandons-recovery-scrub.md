@@ -1,6 +1,6 @@
 # A takeover releases the log during the scrub after a recovery
 
-Open. The remainder of [an earlier fix](bug-lost-manifest-undoes-repair.md), reproduced by an independent test of the controller's scrub, by a model.
+The remainder of [an earlier fix](bug-lost-manifest-undoes-repair.md), reproduced by an independent test of the controller's scrub, by a model.
 
 ## How it shows
 
@@ -11,10 +11,10 @@ released, and the block is lost. At the default rate, a pass over more than 28 G
 
 The lease is the only durable record of the pending scrub (`RetentionManager::on_database_change`), and its removal does not wait for the scrub.
 
-## Why it is open
+## Fix
 
-No further fix was built. Extending the lease would also stop the retention of layers, and an operator can release it. A flag of its own needs a new version of the database's record.
+The [read-back](read-back.md) before each release replaces the scrub. Extending the lease would also stop the retention of layers, and an operator can release it. A flag of its own needs a new version of the database's record.
 
 ## Test
 
-`test_takeover_retains_the_log_for_the_scrub` in `tests/faults/test_recovery_scrub.py`.
+`test_undone_repair_is_repeated_before_the_release` in `tests/faults/test_recovery_scrub.py`.

@@ -56,9 +56,9 @@ All are from reading, unless marked as seen.
 
 **Could lose data or answer wrongly**
 
-- A sealed parent's finding may be missed if it retires in the same retention round. A second damage of one object starts no further scrub of its siblings.
+- Closed by the [read-back](read-back.md), which depends on no finding: a sealed parent's finding could be missed if it retired in the same retention round, and a second damage of one object started no further scrub of its siblings.
 - With `timeline`, Python's chunker may yield nothing for an older timeline's segment.
-- Followers keep no unflushed tail, and a long tail whose shard cannot flush depends on the archive alone.
+- Followers keep no unflushed tail, and a long tail whose shard cannot flush depends on the archive alone. Its objects now pass a [read-back](read-back.md) first.
 
 **Could hang**
 

@@ -30,6 +30,7 @@ LogOptions draw_options(uint64_t seed, const LinkLimitOptions& link_limit) {
   options.max_copied_tail_bytes = kKiB << random.draw_below(6);
   options.max_batch_bytes = 512 << random.draw_below(7);
   options.peer_timeout = 100ms * random.draw_between(1, 10);
+  if (seed % 4 != 0) options.erasure_delay = 100ms * (seed % 13);
   return options;
 }
 
