@@ -9,7 +9,6 @@ namespace pagestore::wal_source {
 namespace {
 
 namespace fs = std::filesystem;
-using postgres::kWalPageSize;
 using postgres::RecordReader;
 using postgres::WalCursor;
 

@@ -207,9 +207,12 @@ def test_wrong_sources_do_not_fence_the_follower(
 
     # These files end before the log.
     old_directory = scratch_directory / "old_wal"
+    old_lsn = server.mark_lsn()
     shutil.copytree(server.wal_directory, old_directory)
     expect_running_follower()
-    assert database.append(wal_directory=old_directory)["record_count"] == 0
+    assert database.append(old_lsn, old_directory)["record_count"] == 0
+    with pytest.raises(RuntimeError, match="is not proven"):
+        database.append(wal_directory=old_directory)
     expect_running_follower()
 
 
