@@ -25,6 +25,9 @@ set(archive_directory lib/pagestore)
 foreach(component IN LISTS client_components)
   get_target_property(type pagestore_${component} TYPE)
   if(type STREQUAL STATIC_LIBRARY)
+    # Hidden symbols cannot be interposed, so their calls are direct and can be inlined.
+    set_target_properties(pagestore_${component} PROPERTIES POSITION_INDEPENDENT_CODE ON
+                          CXX_VISIBILITY_PRESET hidden)
     install(TARGETS pagestore_${component} DESTINATION ${archive_directory} COMPONENT client)
   else()
     list(REMOVE_ITEM client_components ${component})
