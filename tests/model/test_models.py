@@ -48,8 +48,9 @@ def run_verifier(directory, model_name, definitions, optimization):
         ("split.pml", []),
         ("inheritance.pml", []),
         ("merge.pml", []),
+        ("read_lease.pml", []),
     ],
-    ids=["election", "recovery", "split", "inheritance", "merge"],
+    ids=["election", "recovery", "split", "inheritance", "merge", "read_lease"],
 )
 def test_model_holds(tmp_path, model_name, definitions):
     output = run_verifier(tmp_path, model_name, definitions, "-O2")
