@@ -164,7 +164,7 @@ Task<Status> WindowAuditor::report_finding(AuditFinding finding) {
       std::ignore = co_await endpoint_.call(replica.address, request, kCallTimeout);
     }
   }
-  CO_RETURN_IF_ERROR(co_await database_.append_finding(std::move(finding)));
+  CO_RETURN_IF_ERROR(co_await database_.append_finding(make_finding(finding)));
   co_return {};
 }
 

@@ -38,7 +38,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
                                                std::optional<ChunkPart> part = std::nullopt,
                                                CompressedAppend compressed = {});
   Task<Result<ShardMap>> change_map(MapChange change);
-  Task<Result<EmptyResponse>> append_finding(AuditFinding finding);
+  Task<Result<EmptyResponse>> append_finding(LogFinding finding);
   Task<Result<LogStatus>> get_status();
   Task<Result<WalPosition>> get_wal_position();
   Task<Result<EmptyResponse>> release_entries(ReleaseLogRequest request);

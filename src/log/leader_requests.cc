@@ -4,11 +4,11 @@
 #include "base/metrics.h"
 #include "log/append_validation.h"
 #include "log/archive_release.h"
+#include "log/finding_requests.h"
 #include "log/follower.h"
 #include "log/leader.h"
 #include "log/legacy_backup.h"
 #include "postgres/abridged_chunk.h"
-#include "protocol/audit_messages.h"
 
 namespace pagestore {
 namespace {
@@ -265,21 +265,17 @@ Task<Result<ShardMap>> Leader::change_map(MapChange change) {
   co_return map;
 }
 
-Task<Result<EmptyResponse>> Leader::append_finding(AuditFinding finding) {
-  if (finding.key.fork > Fork::kInit || finding.first_lsn > finding.last_lsn ||
-      finding.cause.size() > AppendFindingRequest::kMaxCauseBytes) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "invalid finding: fork={} first_lsn={} last_lsn={} cause_bytes={}",
-                         static_cast<int>(finding.key.fork), finding.first_lsn, finding.last_lsn,
-                         finding.cause.size());
-  }
+Task<Result<EmptyResponse>> Leader::append_finding(LogFinding finding) {
+  CO_RETURN_IF_ERROR(validate_finding(finding));
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
   uint64_t index = 0;
   {
     const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
     CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
-    index = propose(make_next_state(), std::move(finding));
+    LogState state = make_next_state();
+    const LogPosition previous = std::exchange(*state.tail.last_finding, state.tail.position);
+    index = propose(state, FindingEntry{previous, std::move(finding)});
   }
   CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
   co_return EmptyResponse{};

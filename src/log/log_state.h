@@ -38,9 +38,10 @@ struct LogTail {
   LogPosition position;
   postgres::WalCursor cursor;
   uint64_t writer_epoch = 0;
-  uint64_t sequence = 0;     // Of that writer's last append.
-  Lsn import_lsn;            // Of the import in progress; otherwise 0.
-  uint64_t first_index = 1;  // Earlier entries are released.
+  uint64_t sequence = 0;               // Of that writer's last append.
+  Lsn import_lsn;                      // Of the import in progress; otherwise 0.
+  uint64_t first_index = 1;            // Earlier entries are released.
+  Since<6, LogPosition> last_finding;  // Of the last FindingEntry; otherwise all zeros.
 };
 
 // The state after one entry. The pointers are null until an entry sets them.

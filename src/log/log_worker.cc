@@ -3,6 +3,7 @@
 
 #include "integrity/scrubber.h"
 #include "log/entry_reader.h"
+#include "log/finding_requests.h"
 #include "log/follower.h"
 #include "log/follower_order.h"
 #include "log/hedged_log_reader.h"
@@ -45,6 +46,7 @@ class LogWorkerImpl final : public LogWorker {
                       ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
                       FetchPayloadRequest, GetLogTrafficRequest>();
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
+    register_handlers<ReadLeaseRequest, ReadFindingRequest>();
     register_handlers<AppendFindingRequest, ReadStoredLogRequest, SetFirstLogIndexRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
@@ -306,11 +308,24 @@ class LogWorkerImpl final : public LogWorker {
     co_return co_await leader->append_finding(std::move(request.finding));
   }
 
+  Task<Result<ReadLeaseRequest::Response>> handle(ReadLeaseRequest request) {
+    ReadLeaseRequest::Response response{environment_.self};
+    for (const DatabaseId id : request.database_ids) {
+      response.replies.push_back(make_lease_reply(table_.find_member_replica(id).get()));
+    }
+    co_return response;
+  }
+
+  Task<Result<ReadFindingRequest::Response>> handle(ReadFindingRequest request) {
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
+    co_return co_await read_finding(replica, request.position);
+  }
+
   Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request) {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
     CO_ASSIGN_OR_RETURN(auto entries, co_await hedged_reader_.read_entries(replica, request));
     for (LogEntry& entry : entries) {
-      if (std::holds_alternative<AuditFinding>(entry.body)) entry.body = MembershipEntry{};
+      if (entry.has_finding()) entry.body = MembershipEntry{};
     }
     co_return entries;
   }

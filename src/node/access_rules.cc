@@ -20,6 +20,7 @@
 #include "protocol/node_messages.h"
 #include "protocol/ordered_messages.h"
 #include "protocol/progress_relay_messages.h"
+#include "protocol/read_lease_messages.h"
 #include "protocol/retention_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
@@ -129,6 +130,7 @@ AccessRules create_rules() {
             ReadStoredLogRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});
+  add_rules<ReadLeaseRequest, ReadFindingRequest>(rules, {kNode});
   add_rules<AppendFindingRequest>(rules, {kAdmin});
   add_rules<ListSkippedDatabasesRequest, ListQuarantineFindingsRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,

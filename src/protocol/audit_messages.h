@@ -1,4 +1,4 @@
-// The auditor's requests to shard and log servers. Types 330 to 339.
+// Reports of failed verifications to shard and log servers. Types 330 to 339.
 #pragma once
 
 #include "net/rpc.h"
@@ -19,11 +19,10 @@ struct ReportAuditFindingRequest {
 // To the log's leader. Returns when the finding is a committed entry.
 struct AppendFindingRequest {
   static constexpr uint16_t kType = 333;
-  static constexpr size_t kMaxCauseBytes = 4096;
   using Response = EmptyResponse;
 
   DatabaseId database_id = DatabaseId::kNone;
-  AuditFinding finding;
+  LogFinding finding;
 };
 
 }  // namespace pagestore

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "postgres/wal_cursor.h"
+#include "protocol/finding.h"
 #include "protocol/route.h"
 #include "sharding/piece.h"
 
@@ -100,8 +101,8 @@ struct MembershipEntry {
   std::vector<LogMember> voters;
 };
 
-// The store's value of key at last_lsn differs from a replay of the log from first_lsn onwards. No
-// shard could find that again, so it is an entry of the log.
+// The store's value of key at last_lsn differs from a replay of the log from first_lsn onwards.
+// Only release 0.2.1 has stored it as an entry.
 struct AuditFinding {
   PageKey key;
   Lsn first_lsn;
@@ -109,10 +110,30 @@ struct AuditFinding {
   std::string cause;
 };
 
+[[nodiscard]] inline LogFinding make_finding(const AuditFinding& finding) {
+  return {.failed_keys = {{finding.key, finding.first_lsn, finding.last_lsn, finding.cause}}};
+}
+
+// The findings of a log form a list, which a shard can read without the entries between them.
+struct FindingEntry {
+  LogPosition previous;  // All zeros in the first.
+  LogFinding finding;
+};
+
 struct LogEntry {
   LogPosition position;
   postgres::WalCursor start_cursor;  // Before this entry, so that decoding can start here.
-  std::variant<AppendEntry, WriterEntry, MapEntry, MembershipEntry, AuditFinding> body;
+  std::variant<AppendEntry, WriterEntry, MapEntry, MembershipEntry, AuditFinding, FindingEntry>
+      body;
+
+  [[nodiscard]] bool has_finding() const {
+    return std::holds_alternative<FindingEntry>(body) || std::holds_alternative<AuditFinding>(body);
+  }
+  // Requires has_finding.
+  [[nodiscard]] LogFinding get_finding() const {
+    const auto* entry = std::get_if<FindingEntry>(&body);
+    return entry != nullptr ? entry->finding : make_finding(std::get<AuditFinding>(body));
+  }
 
   // Returns nullptr unless this is an AppendEntry with such content.
   template <typename Content>

@@ -62,7 +62,7 @@ struct StreamFrame {
   std::vector<Batch> batches;
   std::vector<ShardId> idle_shard_ids;  // Shards without pieces, which only advance.
   LogDelegation delegation;             // Where the leader wants the shards to subscribe.
-  std::optional<AuditFinding> finding;  // Present if it is the last entry.
+  std::optional<LogFinding> finding;       // Present if it is the last entry.
 };
 
 // A slice of an encoded StreamFrame. The slices of one frame are consecutive on their channel.

@@ -32,8 +32,8 @@ void truncate_step(std::vector<LogEntryPtr>& entries, uint64_t last_index) {
     const size_t byte_count = count_decoded_wal_bytes(*entry);
     total_bytes += byte_count;
     return byte_count >= kMinLargeEntryBytes || total_bytes >= LiveCursor::kMaxEntryBytes ||
-           std::holds_alternative<MapEntry>(entry->body) ||
-           std::holds_alternative<AuditFinding>(entry->body) || entry->position.index >= last_index;
+           std::holds_alternative<MapEntry>(entry->body) || entry->has_finding() ||
+           entry->position.index >= last_index;
   });
   if (last != entries.end()) entries.erase(last + 1, entries.end());
 }

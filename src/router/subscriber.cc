@@ -46,7 +46,7 @@ void SubscriberGroup::send_frames(StreamFrame frame,
 
 void add_control_entry(const LogEntry& last_entry, StreamFrame& frame) {
   if (const auto* map_entry = std::get_if<MapEntry>(&last_entry.body)) frame.map = map_entry->map;
-  if (const auto* finding = std::get_if<AuditFinding>(&last_entry.body)) frame.finding = *finding;
+  if (last_entry.has_finding()) frame.finding = last_entry.get_finding();
 }
 
 }  // namespace pagestore

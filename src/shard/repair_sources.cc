@@ -2,6 +2,7 @@
 
 #include "metadata/backup.h"
 #include "router/router.h"
+#include "storage/verification/evidence.h"
 
 namespace pagestore {
 namespace {
@@ -55,12 +56,9 @@ Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, Da
       if (!entries) cause = to_string(entries.error());
       if (!entries || entries->empty() || entries->front().position.index != first_index) break;
       for (const LogEntry& entry : *entries) {
-        const auto* const finding = std::get_if<AuditFinding>(&entry.body);
-        if (finding != nullptr && entry.position.index <= last_index &&
-            range.contains(compute_stripe_hash(finding->key, route.map.stripe_size_pages))) {
-          findings.add_failure(
-              {finding->key, finding->first_lsn, finding->last_lsn, finding->cause});
-        }
+        if (!entry.has_finding() || entry.position.index > last_index) continue;
+        findings.add_failures(
+            storage::select_failures(entry.get_finding(), range, route.map.stripe_size_pages));
       }
       first_index += entries->size();
     }

@@ -10,6 +10,7 @@
 #include "shard/fsm_replay.h"
 #include "shard/repair_sources.h"
 #include "storage/format/manifest.h"
+#include "storage/verification/evidence.h"
 
 namespace pagestore {
 namespace {
@@ -514,8 +515,8 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
   }
   // First, so that no pointer can pass the entry without a manifest that has the finding.
   if (frame.finding) {
-    const auto& [key, first_lsn, last_lsn, cause] = *frame.finding;
-    store_->add_failures({.failed_keys = {{key, first_lsn, last_lsn, cause}}});
+    store_->add_failures(storage::select_failures(*frame.finding, get_info().range,
+                                                  database_->get_map().stripe_size_pages));
   }
   if (batch == nullptr) return frame.to == frame.from ? Status() : store_->ingest(frame.to, {});
   const TimePoint start_time = context_.worker.runtime.get_time();

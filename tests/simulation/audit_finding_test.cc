@@ -25,8 +25,8 @@ TEST_F(AuditFindingTest, SurvivesRestartsWithoutPublicationAndIsHiddenFromClient
   const Lsn lsn = insert_row(1);
   ASSERT_TRUE(simulator.run_task(database->get_page(kKey, lsn)));
   simulator.get_object_store_state().faults.is_unavailable = true;
-  EXPECT_FALSE(simulator.run_task(database->append_finding({kKey, lsn + 1, lsn})));
-  ASSERT_TRUE(simulator.run_task(database->append_finding({kKey, lsn, lsn})));
+  EXPECT_FALSE(simulator.run_task(database->append_finding(make_finding({kKey, lsn + 1, lsn}))));
+  ASSERT_TRUE(simulator.run_task(database->append_finding(make_finding({kKey, lsn, lsn}))));
   const Lsn last_lsn = insert_row(2);
   for (const Lsn read_lsn : {last_lsn, lsn}) {
     const auto page = simulator.run_task(database->get_page(kKey, read_lsn));
@@ -65,7 +65,7 @@ TEST_F(AuditFindingTest, ClosedShardIngestsItsTailBeforeAReadUnlessTheLogIsSilen
   simulator.run_for(1min);
   EXPECT_TRUE(read_with_log_delay(2s));
   simulator.run_for(1min);
-  ASSERT_TRUE(simulator.run_task(database->append_finding({kKey, lsn, lsn})));
+  ASSERT_TRUE(simulator.run_task(database->append_finding(make_finding({kKey, lsn, lsn}))));
   const auto page = read_with_log_delay(500ms);
   ASSERT_FALSE(page);
   EXPECT_EQ(page.error().code, ErrorCode::kCorruption);

@@ -62,8 +62,8 @@ TEST_F(FsmQuarantineTest, RetentionWaitsOnceAndKeepsTheCauseOfEachSkippedKey) {
   };
   const Lsn failed_lsn =
       append_one_record(postgres::test_support::make_insert(0, 1, std::string(6497, 'a')));
-  ASSERT_TRUE(simulator.run_task(database->append_finding(
-      {kHeapKey, failed_lsn, failed_lsn, std::string(postgres::kUnknownFreeSpaceText)})));
+  ASSERT_TRUE(simulator.run_task(database->append_finding(make_finding(
+      {kHeapKey, failed_lsn, failed_lsn, std::string(postgres::kUnknownFreeSpaceText)}))));
   append_one_record(postgres::test_support::make_insert(1, 1, "row"));
   append_one_record(postgres::test_support::make_truncation(1));
   for (const Duration duration : {15min, 3min}) {

@@ -5,39 +5,15 @@
 #include <string>
 #include <vector>
 
+#include "protocol/finding.h"
 #include "storage/format/layer_format.h"
 #include "storage/value.h"
 
 namespace pagestore::storage {
 
-// A key that became wrong at some LSN from first_lsn to last_lsn. It is quarantined from first_lsn
-// up to its first full-page image or barrier above last_lsn. A shard's own image does not end the
-// quarantine, because it can derive from the wrong value.
-struct FailedKey {
-  PageKey key;
-  Lsn first_lsn;
-  Lsn last_lsn;
-  std::string cause;
-  bool is_rebuild_attempted = false;
-};
-
-// Bit i stands for block first_block + i.
-struct BlockMask {
-  RelationId relation;
-  BlockNumber first_block = 0;  // A multiple of 64.
-  uint64_t bits = 0;
-};
-
-// Stands for a FailedKey of each key from first_key to last_key that has their fork, is a size key
-// if they are, and is in masks.
-struct FailedRange {
-  PageKey first_key;
-  PageKey last_key;
-  Lsn first_lsn;
-  Lsn last_lsn;
-  // In ascending order. If empty, the range includes the healthy keys between the failed ones.
-  std::vector<BlockMask> masks;
-};
+using pagestore::BlockMask;
+using pagestore::FailedKey;
+using pagestore::FailedRange;
 
 constexpr size_t kMaxFailedKeyCount = 4096;
 constexpr size_t kMaxFailedRangeCount = 4096;

@@ -237,4 +237,15 @@ Quarantine derive_fsm_failures(const Quarantine& failures) {
   return leaves;
 }
 
+Quarantine select_failures(const LogFinding& finding, HashRange range, uint32_t stripe_size_pages,
+                           Lsn end_lsn) {
+  const Quarantine listed{.failed_keys = finding.failed_keys,
+                          .failed_ranges = finding.failed_ranges};
+  Quarantine failures = derive_fsm_failures(listed);
+  if (finding.hash_range.first <= range.last && range.first <= finding.hash_range.last) {
+    failures.add_failures(listed);
+  }
+  return failures.select_failures(range, stripe_size_pages, end_lsn);
+}
+
 }  // namespace pagestore::storage

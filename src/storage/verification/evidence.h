@@ -81,5 +81,9 @@ struct VerificationFailure {
 [[nodiscard]] Quarantine select_unconfirmed_free_space(const Quarantine& failures);
 // Returns a failure for the FSM leaf of each of those pages.
 [[nodiscard]] Quarantine derive_fsm_failures(const Quarantine& failures);
+// Returns what a shard with `range` must refuse up to end_lsn: its keys in finding, and its FSM
+// leaves of the pages whose free space is unconfirmed.
+[[nodiscard]] Quarantine select_failures(const LogFinding& finding, HashRange range,
+                                         uint32_t stripe_size_pages, Lsn end_lsn = kMaxLsn);
 
 }  // namespace pagestore::storage

@@ -1,0 +1,41 @@
+// The requests with which a shard replica obtains a read lease. Types 230 to 239.
+#pragma once
+
+#include "net/rpc.h"
+#include "protocol/log_entry.h"
+
+namespace pagestore {
+
+// To any log worker, which answers from memory and changes nothing. The sender decides from the
+// replies of several workers whether it has a lease; see shard/lease_renewer.h.
+struct ReadLeaseRequest {
+  static constexpr uint16_t kType = 230;
+  // The default value stands for a log of which the worker has no replica.
+  struct Reply {
+    bool is_recovering = true;
+    // All three describe the end of the replica's log, committed or not.
+    LogPosition last_position;
+    LogPosition last_finding;
+    std::vector<LogMember> voters;  // Without addresses.
+  };
+  struct Response {
+    LogMember sender;
+    std::vector<Reply> replies;
+  };
+
+  std::vector<DatabaseId> database_ids;
+};
+
+// To any log replica. Returns kNotFound if its log has no FindingEntry at position.
+struct ReadFindingRequest {
+  static constexpr uint16_t kType = 231;
+  struct Response {
+    FindingEntry entry;
+    bool is_committed = false;  // As far as the replica knows.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  LogPosition position;
+};
+
+}  // namespace pagestore
