@@ -73,3 +73,7 @@ A read of a leaf waits for the checks of its heap pages, each of which runs only
 After such a failure, `export` and `verify` fail until the leaf has an image or its relation is rewritten, and retention waits once for an hour.
 A rebuild of the heap page does not end the leaf's entry. The leaf is also refused if the failed version has updated no slot, or has the right free space by chance.
 A source without hint logging never logs an image of it, so there only a rewrite, such as `VACUUM FULL`, helps.
+
+## Later
+
+One [finding in the log](read-leases.md) now covers the page and its leaf, on every replica. The time before that finding is final is an assumption of the fault model.

@@ -40,3 +40,7 @@ failures would separate the two for a restart in place, but not after a failover
 ## Cost
 
 After a restart, each worker replays up to 50 short tails a second, so 10,000 idle shards take at least 200 s.
+
+## Later
+
+With [read leases](read-leases.md) this is the specified behavior: no shard serves pages without a majority of its log. The replay of idle tails is gone.

@@ -53,3 +53,7 @@ partition does, and its reads must continue.
 Page reads fail while all controllers and all replicas of the log are unreachable, and one of the latter is silent.
 Without a controller, one read a second of each idle shard waits for a round trip.
 A lagging secondary serves no page while its primary is unreachable, until it is promoted. That includes an outage of all three log replicas.
+
+## Later
+
+Fixed by [read leases](read-leases.md), which replace both fixes above. Every case of the test passes.

@@ -18,3 +18,7 @@ The shard keeps a replica until that fails, and returns to the direct link after
 
 `test_sealed_shard_keeps_a_working_relay`. If the direct link has recovered while all log replicas are silent, reads now wait
 1.5 s for each of them, and not once.
+
+## Later
+
+With [read leases](read-leases.md), a sealed shard sends nothing to its successors, and so needs no relay.

@@ -21,3 +21,7 @@ of the server's logs, so current members precede it. Removing the addresses woul
 `PeerEndpointTest.FormerLogServersDoNotDelayARelay`. Removed servers are still tried if the current ones have failed since the last direct answer.
 
 The symptom is only a delay of 1.25 s for each removed server, so a test of it would need the simulator's clock.
+
+## Later
+
+With [read leases](read-leases.md), no read of a heap or index page uses a relay. FSM reads still do.

@@ -31,3 +31,7 @@ evidence, and the other two log servers stop with the shard server.
 ## Cost
 
 A shard whose server restarts while its log has only a restarted minority serves no page until the election, even if its tail is empty.
+
+## Later
+
+Fixed by [read leases](read-leases.md): the failure is a log entry, and a minority grants no lease. The report of an empty tail is gone.

@@ -36,3 +36,7 @@ In `tests/faults/test_quarantine_availability.py`, `test_sealed_shard_serves_cac
 ## Cost
 
 Message type 336, for which log servers connect to shard servers. On a silent link, reads wait 1.5 s once a minute.
+
+## Later
+
+Fixed by [read leases](read-leases.md). A sealed shard reads findings from the log, and sends nothing to its successors.

@@ -21,10 +21,16 @@
  *   NO_REPLY_CHECK      a read checks the lease only when it starts
  *   NO_VERSION_CHECK    a lease with a new finding covers a read that started before it
  */
-#define REPLICA_COUNT 4
-#define MAX_CHANGES 2
+#ifndef MAX_CHANGES
+#define MAX_CHANGES 0
+#endif
+#ifndef MAX_RESTARTS
 #define MAX_RESTARTS 1
+#endif
+#ifndef LEASE_TICKS
 #define LEASE_TICKS 1
+#endif
+#define REPLICA_COUNT (3 + MAX_CHANGES / 2)
 #define SLOW_LEASE_TICKS (LEASE_TICKS + 1)
 
 #ifdef NO_CLOCK_MARGIN
@@ -82,7 +88,7 @@ byte last_index;
 byte commit_index;
 byte membership_index;
 byte finding_index;
-byte length[REPLICA_COUNT];
+byte length[4];
 byte recovering_set = BIT(3);
 byte restart_count;
 

@@ -11,7 +11,9 @@ enum class ErrorReason : uint8_t {
   kOrphanDelta = 1,           // kCorruption: a key has a delta, but no page to apply it to.
   kFailedVerification = 2,    // kCorruption: a key is quarantined after a failed verification.
   kOutsideTokenValidity = 3,  // kUnauthenticated: a token has expired or is not valid yet.
-  kNoSpace = 70,              // Any code: a disk, a quota or an object store is full.
+  kNoReadLease = 30,          // kUnavailable: a replica may lack a finding of its log.
+  kPendingFinding = 31,  // kUnavailable: a key has failed verification, which is not final yet.
+  kNoSpace = 70,         // Any code: a disk, a quota or an object store is full.
   kS3Refusal =
       71,  // Any code: an S3 server's error other than NoSuchKey, NoSuchBucket and kNoSpace.
 };

@@ -118,6 +118,7 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
   if constexpr (std::is_same_v<Request, GetPagesRequest>) {
     if (request.keys.size() == 1) key = &request.keys.front();
   }
+  std::optional<Error> refusal;  // The previous attempt's, if the server has given a reason.
   for (size_t retry_count = 0;;) {
     Result<Output> output =
         co_await ShardCall(shard_caller_, request.target, key, deadlines).run(request, convert);
@@ -130,6 +131,8 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
     // Requests can also queue in a socket, where the server cannot refuse them in time. The
     // deadline of a nested read is that of one client, which must not slow the others.
     const bool has_expired = code == ErrorCode::kTimeout && runtime_.get_time() >= deadlines.call;
+    if (has_expired && refusal) co_return Failure(std::move(*refusal));
+    refusal = output.error().reason != ErrorReason{} ? std::optional(output.error()) : std::nullopt;
     if (code == ErrorCode::kOverloaded ||
         (has_expired && !context_.is_nested && !context_.peers.has_outage())) {
       // Credits bound these retries, in place of the budget.

@@ -317,13 +317,16 @@ bool ServerMonitor::is_degraded(const std::string& node_name) const {
 bool ServerMonitor::is_cut_off(const WorkerId& worker, const LogRecord& log) const {
   const WorkerState* state = find_worker(worker);
   if (state == nullptr || state->unreachable_log_workers.empty()) return false;
-  bool has_unreachable_member = false;
+  size_t up_count = 0;
+  size_t reached_count = 0;
   for (const LogMemberRecord& member : log.members) {
     if (member.is_disk_lost || !is_up(member.worker.node_name)) continue;
-    if (!std::ranges::binary_search(state->unreachable_log_workers, member.worker)) return false;
-    has_unreachable_member = true;
+    ++up_count;
+    reached_count += !std::ranges::binary_search(state->unreachable_log_workers, member.worker);
   }
-  return has_unreachable_member;
+  // A stream needs one member, and a read lease needs a majority.
+  const size_t majority = log.members.size() / 2 + 1;
+  return up_count > 0 && reached_count < (up_count >= majority ? majority : 1);
 }
 
 std::span<const ShardActivity> ServerMonitor::get_activity(const WorkerId& worker) const {

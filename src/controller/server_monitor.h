@@ -56,7 +56,8 @@ class ServerMonitor {
   // Returns true if a worker of the shard server cannot use etcd, the object store or its disk.
   // The server can be up nevertheless, and serves what it has cached.
   [[nodiscard]] bool is_degraded(const std::string& node_name) const;
-  // Returns true if the shard worker reaches no member of log, although the controller does.
+  // Returns true if the shard worker reaches no member or no majority of log, although the
+  // controller does.
   [[nodiscard]] bool is_cut_off(const WorkerId& worker, const LogRecord& log) const;
   // Returns the worker's last report, or nothing if its server is down. Valid until a suspension.
   [[nodiscard]] std::span<const ShardActivity> get_activity(const WorkerId& worker) const;

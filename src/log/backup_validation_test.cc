@@ -95,7 +95,7 @@ TEST_F(BackupValidationTest, JournalOfVersion1AllowsNoSwitchBelowTheConsistencyP
   tail.cursor = postgres::make_initial_cursor();
   tail.cursor.consistent_lsn = start_lsn + 100;
   // The index replaces the four bytes of the fields that version 1 lacks.
-  const Buffer record = encode(CheckpointRecord{.base = {tail}});
+  const Buffer record = encode(CheckpointRecord{.base = {tail}}, /*version=*/1);
   Bytes old_record(ByteSpan(record).subspan(3));
   *old_record.data() = 1;
   tail = std::get<CheckpointRecord>(decode_replica_record(std::move(old_record)).value()).base.tail;

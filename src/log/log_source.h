@@ -16,18 +16,9 @@ class LogSource {
   // the worker has no such replica yet. Valid until the caller returns to the event loop.
   [[nodiscard]] virtual const LogStatus* find_status(DatabaseId database_id) = 0;
 
-  // Returns the last entry of this replica that may be committed, which is after the commit
-  // position of find_status if the replica has not learned of a commit. find_status must not be
-  // nullptr.
-  [[nodiscard]] virtual LogPosition get_max_commit_position(DatabaseId database_id) = 0;
-
   // Returns true if the route names this replica as the leader, so that the shards report to it.
   // find_status must not be nullptr.
   [[nodiscard]] virtual bool is_appointed(DatabaseId /*database_id*/) { return false; }
-
-  // Returns true if this replica leads and has committed in its epoch. Any other can lack committed
-  // entries. find_status must not be nullptr.
-  [[nodiscard]] virtual bool is_established_leader(DatabaseId /*database_id*/) { return true; }
 
   // Returns what the leader has last told this replica.
   [[nodiscard]] virtual LogDelegation get_delegation(DatabaseId /*database_id*/) { return {}; }

@@ -67,20 +67,8 @@ class LogWorkerImpl final : public LogWorker {
     return replica ? replica->find_status() : nullptr;
   }
 
-  LogPosition get_max_commit_position(DatabaseId database_id) override {
-    const ReplicaPtr replica = table_.find_member_replica(database_id);
-    return is_established_leader(database_id) ? replica->get_committed_state().tail.position
-                                              : replica->get_last_state().tail.position;
-  }
-
   bool is_appointed(DatabaseId database_id) override {
     return is_route_leader(*table_.find_member_replica(database_id));
-  }
-
-  bool is_established_leader(DatabaseId database_id) override {
-    const ReplicaPtr replica = table_.find_member_replica(database_id);
-    return table_.find_leader(database_id) &&
-           replica->get_committed_state().tail.position.epoch == replica->get_promised_epoch();
   }
 
   LogDelegation get_delegation(DatabaseId database_id) override {

@@ -28,7 +28,6 @@
 #include "protocol/stream_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
-#include "shard/quarantine_messages.h"
 
 namespace pagestore {
 namespace {
@@ -126,8 +125,7 @@ AccessRules create_rules() {
             ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
       rules, {kNode});
   add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest>(rules, {kNode});
-  add_rules<AddFailuresRequest, GetFailuresRequest, RelayRequest, PaddedProbeRequest,
-            ReadStoredLogRequest>(rules, {kNode});
+  add_rules<RelayRequest, PaddedProbeRequest, ReadStoredLogRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});
   add_rules<ReadLeaseRequest, ReadFindingRequest>(rules, {kNode});

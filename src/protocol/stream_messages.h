@@ -19,7 +19,6 @@ struct SubscribeRequest {
   struct Response {
     ShardMap map;  // At least as new as position, so the shard has missed no change of the map.
     bool is_referred = false;  // No stream has started; the shard catches up at a follower first.
-    LogPosition max_commit_position;  // The responding replica's last entry that may be committed.
   };
 
   DatabaseId database_id = DatabaseId::kNone;
@@ -62,7 +61,7 @@ struct StreamFrame {
   std::vector<Batch> batches;
   std::vector<ShardId> idle_shard_ids;  // Shards without pieces, which only advance.
   LogDelegation delegation;             // Where the leader wants the shards to subscribe.
-  std::optional<LogFinding> finding;       // Present if it is the last entry.
+  std::optional<LogFinding> finding;    // Present if it is the last entry.
 };
 
 // A slice of an encoded StreamFrame. The slices of one frame are consecutive on their channel.
@@ -113,7 +112,6 @@ enum class TailLength : uint8_t {
   kUnknown,  // The log replica has not committed the position.
   kShort,    // It can be replayed within a read.
   kLong,
-  kEmpty,     // As kShort, and the log replica has no later entry that may be committed.
   kExpiring,  // Its first entry is leaving the journal, so the shard has to flush at once.
 };
 

@@ -16,10 +16,6 @@ constexpr Duration kPinDuration = 10min;
 TailLength LogWatches::measure_tail(DatabaseId database_id, const LogPosition& position) const {
   const LogStatus* status = source_.find_status(database_id);
   if (status == nullptr) return TailLength::kUnknown;
-  if (source_.get_max_commit_position(database_id) == position) {
-    // An empty tail tells the shard that no evidence follows its manifest.
-    return source_.is_established_leader(database_id) ? TailLength::kEmpty : TailLength::kUnknown;
-  }
   if (status->commit_position.index < position.index) return TailLength::kUnknown;
   const auto pinned = pinned_logs_.find(database_id);
   if (position.index < source_.get_trimmed_index(database_id) ||

@@ -71,9 +71,7 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
   co_await wait_for_delegated_commit(request.database_id, request.position.index);
   const LogStatus* status = source_.find_status(request.database_id);
   CO_RETURN_IF_ERROR(check_subscription(request, status));
-  SubscribeRequest::Response response{
-      .map = status->map,
-      .max_commit_position = source_.get_max_commit_position(request.database_id)};
+  SubscribeRequest::Response response{.map = status->map};
   const ShardInfo& shard = *response.map.find_shard(request.shard_id);
   if (shard.state == ShardState::kAborted || request.position.lsn >= shard.end_lsn) {
     co_return response;

@@ -23,12 +23,7 @@ class MemoryLog : public LogSource {
  public:
   const LogStatus* find_status(DatabaseId /*database_id*/) override { return &status; }
 
-  LogPosition get_max_commit_position(DatabaseId /*database_id*/) override {
-    return status.commit_position;
-  }
-
   bool is_appointed(DatabaseId /*database_id*/) override { return is_route_leader; }
-  bool is_established_leader(DatabaseId /*database_id*/) override { return is_elected; }
 
   uint64_t count_journal_bytes(DatabaseId /*database_id*/, uint64_t /*after_index*/) override {
     return journal_bytes;
@@ -59,7 +54,6 @@ class MemoryLog : public LogSource {
   uint64_t journal_bytes = 0;
   size_t read_count = 0;
   bool is_route_leader = false;
-  bool is_elected = true;
 };
 
 class StreamServerTest : public testing::Test {
@@ -337,8 +331,8 @@ TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailBecomesLong) {
         ->front();
   };
   EXPECT_EQ(watch({.index = 1}), TailLength::kUnknown);
-  EXPECT_EQ(watch(get_position(0)), TailLength::kEmpty);
-  EXPECT_EQ(watch(get_position(0)), TailLength::kEmpty);
+  EXPECT_EQ(watch(get_position(0)), TailLength::kShort);
+  EXPECT_EQ(watch(get_position(0)), TailLength::kShort);
   commit_wal(TailLimits().max_entry_count, 10ms);
   EXPECT_EQ(notice_count, 0);
   commit_wal(2, 10ms);
@@ -357,20 +351,12 @@ class TailReportTest : public StreamServerTest {
   }
 };
 
-TEST_F(TailReportTest, CandidateReportsNoEmptyTail) {
-  commit_wal(3, 10ms);
-  log.is_elected = false;
-  EXPECT_EQ(report_tail(1, 3), TailLength::kUnknown);
-  log.is_elected = true;
-  EXPECT_EQ(report_tail(1, 3), TailLength::kEmpty);
-}
-
 TEST_F(TailReportTest, LeaderKeepsShortTailUntilEveryShardHasReported) {
   commit_wal(40, 10ms);
   log.is_route_leader = true;
   for (const uint32_t shard_number : {1, 2, 3, 4}) {
     EXPECT_EQ(server.prepare_trim(kDatabaseId, 40), 40 - TailLimits().max_entry_count);
-    EXPECT_EQ(report_tail(shard_number, 40), TailLength::kEmpty);
+    EXPECT_EQ(report_tail(shard_number, 40), TailLength::kShort);
   }
   EXPECT_EQ(server.prepare_trim(kDatabaseId, 40), 40);
 }

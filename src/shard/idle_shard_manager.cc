@@ -14,8 +14,8 @@ constexpr size_t kMaxItemsPerRequest = 64;
 constexpr Duration kWatchTimeout = 5s;
 // Each flush syncs two objects. Thousands at once would delay the other users of the disk.
 constexpr size_t kMaxConcurrentFlushCount = 8;
-constexpr Duration kTailVerificationInterval = 20ms;
-constexpr Duration kTailVerificationTimeout = 2s;
+constexpr Duration kCatchUpPollInterval = 20ms;
+constexpr Duration kCatchUpTimeout = 2s;
 constexpr Duration kMaxTailReportInterval = 60s;
 
 }  // namespace
@@ -143,48 +143,25 @@ void IdleShardManager::apply_tail_length(const WatchLogsRequest::Item& item, Tai
     if (expiring_keys_.insert(key).second) tasks_.spawn(flush_expiring_tail(key));
     return;
   }
-  const ManifestPointer* pointer = replicas_.find_pointer(key);
-  if (length == TailLength::kEmpty && pointer != nullptr && pointer->position == item.position) {
-    replicas_.mark_verified(key);
-  }
-  if (length == TailLength::kShort && replicas_.needs_verification(key) &&
-      unverified_keys_.insert(key).second && unverified_keys_.size() == 1) {
-    tasks_.spawn(verify_tails());
-  }
   const auto entry = replicas_.get_open_replicas().find(key);
   if (entry == replicas_.get_open_replicas().end()) {
     if (length == TailLength::kLong) std::ignore = replicas_.get_replica(key.first, key.second);
     if (length == TailLength::kUnknown) queue_watch(key);
   } else if (is_idle(*entry->second) && entry->second.use_count() == 1) {
     if (length == TailLength::kLong) tasks_.spawn(flush_replica(entry->second));
-    if (length == TailLength::kShort || length == TailLength::kEmpty) {
+    if (length == TailLength::kShort) {
       replicas_.close_replica(key);
       has_closed_replica_ = true;
     }
   }
 }
 
-// Opens one shard at a time, so that none depends on the log when its first read arrives. See
-// ShardReplica::has_earlier_evidence.
-Task<> IdleShardManager::verify_tails() {
-  while (!unverified_keys_.empty()) {
-    const ReplicaKey key = *unverified_keys_.begin();
-    verifying_key_ = key;
-    if (replicas_.needs_verification(key)) {
-      const ShardReplicaTable::ReplicaPtr replica = *replicas_.get_replica(key.first, key.second);
-      co_await close_unused_replica(key, replica);
-    }
-    unverified_keys_.erase(key);
-  }
-  verifying_key_ = {};
-}
-
 Task<> IdleShardManager::close_unused_replica(ReplicaKey key,
                                               const ShardReplicaTable::ReplicaPtr& replica) {
   Runtime& runtime = context_.worker.runtime;
-  const TimePoint deadline = runtime.get_time() + kTailVerificationTimeout;
+  const TimePoint deadline = runtime.get_time() + kCatchUpTimeout;
   do {
-    co_await sleep_for(runtime, kTailVerificationInterval);
+    co_await sleep_for(runtime, kCatchUpPollInterval);
   } while (replica.use_count() > 1 && replica->get_read_count() == 0 && !replica->can_close() &&
            runtime.get_time() < deadline);
   // The table has the other reference. In every other case a sweep closes the replica.
@@ -202,9 +179,9 @@ Task<> IdleShardManager::flush_expiring_tail(ReplicaKey key) {
   const Semaphore::Permit permit = co_await flush_permits_.acquire();
   const bool was_closed = replicas_.get_closed_shards().contains(key);
   if (const auto replica = replicas_.get_replica(key.first, key.second)) {
-    const TimePoint deadline = runtime.get_time() + kTailVerificationTimeout;
+    const TimePoint deadline = runtime.get_time() + kCatchUpTimeout;
     while (!(*replica)->is_caught_up() && runtime.get_time() < deadline) {
-      co_await sleep_for(runtime, kTailVerificationInterval);
+      co_await sleep_for(runtime, kCatchUpPollInterval);
     }
     std::shared_ptr<ShardStore> store = (*replica)->get_store();
     const bool is_flushed = (*replica)->is_primary() && (co_await store->flush()).has_value();

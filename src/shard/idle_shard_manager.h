@@ -22,10 +22,6 @@ class IdleShardManager {
   void queue_watch(const ShardReplicaTable::ReplicaKey& key);
   // The log server at address has dropped this worker's watches.
   void on_channel_closed(const Address& address);
-  // Returns true while the shard replays its tail, and closes again unless it is used.
-  [[nodiscard]] bool is_verifying_tail(DatabaseId database_id, ShardId shard_id) const {
-    return verifying_key_ == ReplicaKey{database_id, shard_id};
-  }
 
  private:
   using ReplicaKey = ShardReplicaTable::ReplicaKey;
@@ -41,7 +37,6 @@ class IdleShardManager {
   Task<> flush_expiring_tail(ReplicaKey key);
   // For a replica that this class has opened. Waits briefly until it can close.
   Task<> close_unused_replica(ReplicaKey key, const ShardReplicaTable::ReplicaPtr& replica);
-  Task<> verify_tails();
 
   const ReplicaContext& context_;
   ShardReplicaTable& replicas_;
@@ -50,9 +45,7 @@ class IdleShardManager {
   std::map<Address, absl::btree_set<ReplicaKey>> queued_keys_;
   absl::btree_set<Address> watching_addresses_;  // Of the leaders that may hold watches.
   bool has_closed_replica_ = false;              // Since the caches were last swept.
-  absl::btree_set<ReplicaKey> unverified_keys_;  // Not empty while verify_tails runs.
   absl::btree_set<ReplicaKey> expiring_keys_;    // Each has a running flush_expiring_tail.
-  ReplicaKey verifying_key_;
   Semaphore flush_permits_;
   TaskGroup tasks_;
 };

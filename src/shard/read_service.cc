@@ -30,6 +30,13 @@ constexpr size_t kReadAheadKeysPerSlot = 5;
 // the deadline.
 constexpr Duration kMinClientDelay = 700ms;
 constexpr Duration kMaxReplyMargin = 60ms;
+// The client then tries the other replicas.
+constexpr Duration kMaxLeaseWait = 1s;
+
+// FSM updates are only the input of a page whose own shard has a lease.
+template <typename Request>
+constexpr bool kNeedsLease =
+    std::is_same_v<Request, GetPagesRequest> || std::is_same_v<Request, GetSizesRequest>;
 
 struct Metrics {
   Counter& keys = get_counter("shard_read_keys_total", "Keys read");
@@ -106,6 +113,7 @@ struct ReadSource {
   // Below the request's LSN if its hint allows that. The store never learns of the higher LSN, so a
   // wrong hint cannot reach its cache.
   Lsn lsn;
+  ReadLease::Snapshot lease;
   bool is_delayed = false;                      // See was_delayed.
   const ReplyLimiter* reply_limiter = nullptr;  // Set if the request has a reservation.
   bool (*is_short_of_memory)() = nullptr;
@@ -206,6 +214,29 @@ Status check_deferred_damage(const ShardReplica& replica,
     }
   }
   return {};
+}
+
+// kCorruption tells a client that no replica serves the version any longer.
+void defer_pending_finding(ShardReplica& replica, std::optional<PageKey> key, Error& error) {
+  if (!storage::is_verification_failure(error) || replica.are_failures_final(key)) return;
+  error.code = ErrorCode::kUnavailable;
+  error.reason = ErrorReason::kPendingFinding;
+  error.message.insert(0, "a finding is not final yet: ");
+}
+
+// The last step before a reply. Returns the error of the whole request, if it has one.
+template <typename Request>
+Status finish_results(const ReadSource& source, const Request& request,
+                      std::vector<KeyResult<typename Request::Item>>& results) {
+  RETURN_IF_ERROR(check_deferred_damage(source.replica, results));
+  bool has_value = false;
+  for (size_t index = 0; index < results.size(); ++index) {
+    Error* const error = std::get_if<Error>(&results[index]);
+    has_value |= error == nullptr;
+    if (error != nullptr) defer_pending_finding(source.replica, request.keys[index], *error);
+  }
+  if (!kNeedsLease<Request> || !has_value) return {};
+  return source.replica.get_read_lease().check_reply(source.lease);
 }
 
 template <typename Request>
@@ -475,8 +506,11 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   CO_RETURN_IF_ERROR(check_keys(request));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
   if (const auto* admitted = std::get_if<ShardReplicaTable::ReplicaPtr>(&admission);
-      kReadsPages && admitted != nullptr && !(*admitted)->has_earlier_evidence()) [[unlikely]] {
-    CO_RETURN_IF_ERROR(co_await (*admitted)->wait_for_earlier_evidence());
+      kNeedsLease<Request> && admitted != nullptr &&
+      !(*admitted)->get_read_lease().is_valid(context_.runtime.get_time())) [[unlikely]] {
+    CO_RETURN_IF_ERROR(check_request_count());
+    CO_RETURN_IF_ERROR(co_await (*admitted)->get_read_lease().wait_until_valid(
+        std::min(deadline - kMaxReplyMargin, context_.runtime.get_time() + kMaxLeaseWait)));
     // The store can have rewound during the wait, or retention can have advanced.
     CO_ASSIGN_OR_RETURN(admission, co_await admit(request.target, request.keys));
   }
@@ -484,21 +518,11 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
   ReadSource source{replica, replica.get_store(), *channel, deadline};
   source.lsn = std::min(request.target.lsn, source.store->get_position().lsn);
+  source.lease = replica.get_read_lease().get_snapshot();
   source.is_delayed = was_delayed(context_.runtime, request.target, deadline);
   // The controller splits and replicates for the counted reads, which omit those of replay.
   if (!request.target.skips_range_check) replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
-  if (kReadsPages && !replica.has_recent_contact()) [[unlikely]] {
-    CO_RETURN_IF_ERROR(co_await replica.renew_contact());
-  }
-  if (kReadsPages && replica.is_lagging_secondary()) [[unlikely]] {
-    const Status status = co_await replica.fetch_primary_failures(request.keys, source.lsn);
-    if (replica.is_lagging_secondary()) CO_RETURN_IF_ERROR(status);
-  }
-  // The evidence against a sealed shard's versions can be in later shards.
-  if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
-    CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys, source.lsn));
-  }
   if (kReadsPages) sample_channel(channel);
   const bool is_single = request.keys.size() == 1;
   ReplyLimiter::Reservation reservation;
@@ -542,11 +566,8 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     auto read = read_each_key(context_.runtime, scheduler_, source, request);
     if (lacks_stored_layers(replica)) read = run_while_attached(request.target, std::move(read));
     auto results = co_await canceller.run_until(deadline, std::move(read));
-    if (results && has_verification_failure(*results)) [[unlikely]] {
-      co_await replica.wait_for_failure_delivery();
-    }
     if (results) {
-      CO_RETURN_IF_ERROR(check_deferred_damage(replica, *results));
+      CO_RETURN_IF_ERROR(finish_results(source, request, *results));
       co_return Response(std::move(*results));
     }
     if (results.error().code != ErrorCode::kUnavailable) co_return Failure(results.error());
@@ -558,11 +579,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (lacks_stored_layers(replica)) read = run_while_attached(request.target, std::move(read));
   std::vector<KeyResult<typename Request::Item>> results;
   results.push_back(make_key_result(co_await canceller.run_until(deadline, std::move(read))));
-  if (has_verification_failure(results)) [[unlikely]] {
-    slot.reset();
-    co_await replica.wait_for_failure_delivery();
-  }
-  CO_RETURN_IF_ERROR(check_deferred_damage(replica, results));
+  CO_RETURN_IF_ERROR(finish_results(source, request, results));
   co_return Response(std::move(results));
 }
 
@@ -575,6 +592,7 @@ Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksReques
   const std::shared_ptr<ShardStore> store = replica.get_store();
   Result<std::vector<ForkId>> fork_ids = co_await store->list_forks(request.target.lsn);
   if (!fork_ids) {
+    defer_pending_finding(replica, std::nullopt, fork_ids.error());
     co_return Failure(defer_damage_to_primary(replica, make_read_error(fork_ids.error())));
   }
   co_return Response(std::move(*fork_ids));

@@ -76,7 +76,6 @@ const ShardReplicaTable::ReplicaPtr& ShardReplicaTable::open_replica(const Repli
   CHECK(find_database(key.first) != nullptr);
   auto replica = std::make_shared<ShardReplica>(context_, databases_.at(key.first), key.second,
                                                 std::move(pointer));
-  if (verified_keys_.erase(key) > 0) replica->mark_reopened();
   const auto entry = replicas_.emplace(key, std::move(replica)).first;
   update_gauges();
   return entry->second;
@@ -85,17 +84,8 @@ const ShardReplicaTable::ReplicaPtr& ShardReplicaTable::open_replica(const Repli
 void ShardReplicaTable::close_replica(const ReplicaKey& key) {
   const ReplicaPtr replica = std::move(replicas_.extract(key).mapped());
   closed_shards_.emplace(key, replica->get_store()->get_pointer());
-  verified_keys_.insert(key);
   replica->stop();
   update_gauges();
-}
-
-void ShardReplicaTable::mark_verified(const ReplicaKey& key) {
-  if (ShardReplica* replica = find_open_replica(key.first, key.second)) {
-    replica->skip_earlier_evidence();
-  } else {
-    verified_keys_.insert(key);
-  }
 }
 
 HostedDatabase* ShardReplicaTable::find_database(DatabaseId database_id) {
@@ -210,7 +200,6 @@ void ShardReplicaTable::update_replicas(DatabaseId database_id, const DatabaseRo
   auto closed = closed_shards_.lower_bound({database_id, ShardId::kNone});
   while (closed != closed_shards_.end() && closed->first.first == database_id) {
     const bool stays = route != nullptr && is_placed_here(*route, closed->first.second);
-    if (!stays) verified_keys_.erase(closed->first);
     closed = stays ? std::next(closed) : closed_shards_.erase(closed);
   }
   update_gauges();

@@ -42,12 +42,6 @@ class ShardReplicaTable {
   Result<ReplicaPtr> get_replica(DatabaseId database_id, ShardId shard_id);
   // The replica is open, and ShardReplica::can_close.
   void close_replica(const ReplicaKey& key);
-  // The log has no entry after the pointer of this attached shard.
-  void mark_verified(const ReplicaKey& key);
-  // Returns true for a closed shard that needs its log before it can serve a page.
-  [[nodiscard]] bool needs_verification(const ReplicaKey& key) const {
-    return closed_shards_.contains(key) && !verified_keys_.contains(key);
-  }
   // Replaces up to max_count databases without an open replica by their encoded routes, which take
   // a third of the memory. Returns true if it should be called again.
   bool pack_idle_routes(size_t max_count);
@@ -89,9 +83,6 @@ class ShardReplicaTable {
   absl::flat_hash_map<DatabaseId, uint64_t> final_revisions_;
   absl::btree_map<ReplicaKey, ReplicaPtr> replicas_;
   absl::btree_map<ReplicaKey, ManifestPointer> closed_shards_;
-  // Those of closed_shards_ that have been open or have had no tail, and so have verified their
-  // log.
-  absl::btree_set<ReplicaKey> verified_keys_;
   WatchHandler request_watch_;
   // The databases that wait for an attach; those that a request needs go first.
   absl::btree_set<DatabaseId> queued_ids_;

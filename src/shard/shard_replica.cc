@@ -10,7 +10,6 @@
 #include "shard/fsm_replay.h"
 #include "shard/repair_sources.h"
 #include "storage/format/manifest.h"
-#include "storage/verification/evidence.h"
 
 namespace pagestore {
 namespace {
@@ -20,8 +19,6 @@ constexpr Duration kSubscribeTimeout = 2s;
 constexpr Duration kQueuedSubscribeTimeout = 60s;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
-constexpr Duration kMaxEvidenceWait = 1s;
-constexpr Duration kMaxContactAge = 1s;
 // A replica that needs more than this to become live again is behind because of a fault. Its
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
 constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
@@ -40,6 +37,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
     : context_(context),
       database_(std::move(database)),
       shard_id_(shard_id),
+      range_(get_info().range),
       skips_position_check_(is_test_hook_active("defect.shard.skip_position_check")),
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
       waiters_(context.worker.runtime),
@@ -48,6 +46,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
   awaits_parent_ = !database_->get_map().is_merged(get_info()) &&
                    context.find_open_replica(database_->get_id(), get_info().parent_id) != nullptr;
   open_store(std::move(pointer));
+  read_lease_.start_renewals();
   stream_task_.spawn(follow_log());
 }
 
@@ -61,12 +60,12 @@ void ShardReplica::open_store(ManifestPointer pointer) {
   configure_store();
 }
 
-QuarantineExchange& ShardReplica::get_quarantine_exchange() {
-  if (!quarantine_exchange_) {
-    quarantine_exchange_ =
-        std::make_unique<QuarantineExchange>(context_.worker, *database_, shard_id_, store_);
+FindingReporter& ShardReplica::get_finding_reporter() {
+  if (!finding_reporter_) {
+    finding_reporter_ =
+        std::make_unique<FindingReporter>(context_.worker.runtime, *database_, range_, store_);
   }
-  return *quarantine_exchange_;
+  return *finding_reporter_;
 }
 
 bool ShardReplica::is_primary_in_route() const {
@@ -89,7 +88,6 @@ void ShardReplica::start_warm_up() {
 void ShardReplica::apply_route() {
   const bool was_primary = is_primary_;
   configure_store();
-  if (quarantine_exchange_) quarantine_exchange_->apply_route();
   const bool is_promoted = is_primary_ && !was_primary;
   promotion_count_ += is_promoted;
   if (is_primary_ != was_primary) start_warm_up();
@@ -117,6 +115,7 @@ void ShardReplica::on_rewind() {
 void ShardReplica::stop() {
   is_stopped_ = true;
   stream_task_.cancel_all();
+  read_lease_.stop_renewals();
   warmer_.stop();
   reporter_.stop();
   close_stream(/*is_temporary=*/false);
@@ -198,62 +197,6 @@ std::string ShardReplica::describe_stream_failure() const {
                      store_->get_position().index + 1, *stream_failure_);
 }
 
-// A later epoch can have replaced the entry at evidence_end_, which then was never committed.
-bool ShardReplica::has_reached_evidence_end() const {
-  const LogPosition& position = store_->get_position();
-  return evidence_end_ &&
-         (position.index >= evidence_end_->index || position.epoch > evidence_end_->epoch);
-}
-
-Task<Status> ShardReplica::wait_for_earlier_evidence() {
-  // No tail is on its way before the first subscription.
-  if (is_reopened_ && source_address_.empty()) co_return {};
-  const TimePoint deadline = context_.worker.runtime.get_time() + kMaxEvidenceWait;
-  ++waiting_read_count_;
-  const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
-  while (!has_earlier_evidence()) {
-    sources_.record_waiting_read();
-    // Each call of wake_readers ends a wait for LSN 0.
-    if (!is_stopped_ && co_await waiters_.wait_until(Lsn{}, deadline)) continue;
-    // A live stream lacks only entries that are not known to be committed.
-    if (is_reopened_ && !is_stopped_ && (is_live_ || stream_state_ != StreamState::kOpen)) {
-      skip_earlier_evidence();
-      wake_readers();
-      break;
-    }
-    co_return make_error(ErrorCode::kUnavailable,
-                         "shard_id={} is catching up at lsn={}, and needs the later log to verify "
-                         "its pages{}",
-                         shard_id_, store_->get_position().lsn, describe_stream_failure());
-  }
-  co_return {};
-}
-
-bool ShardReplica::has_recent_contact() const {
-  return context_.worker.runtime.get_time() <
-         std::max(context_.last_ping_time, log_contact_time_) + kMaxContactAge;
-}
-
-bool ShardReplica::is_lagging_secondary() const {
-  if (is_primary_ || is_caught_up()) return false;
-  return context_.worker.runtime.get_time() >=
-         std::max(last_live_time_, ahead_of_source_time_) + kMaxContactAge;
-}
-
-Task<Status> ShardReplica::renew_contact() {
-  std::vector<Address> addresses;
-  for (const LogMember& member : database_->get_route().log.members) {
-    addresses.push_back(member.location.address);
-  }
-  if (!co_await context_.channels.is_cut_off(std::move(addresses), kSubscribeTimeout)) {
-    log_contact_time_ = context_.worker.runtime.get_time();
-  }
-  if (has_recent_contact()) co_return {};
-  co_return make_error(ErrorCode::kUnavailable,
-                       "shard_id={} is cut off from the controller and from all log replicas",
-                       shard_id_);
-}
-
 Task<> ShardReplica::follow_log() {
   Runtime& runtime = context_.worker.runtime;
   Backoff backoff(runtime, 5ms, 200ms);
@@ -311,7 +254,6 @@ void ShardReplica::start_from_parent(const ShardReplica* parent) {
   if (has_inherited) {
     has_asked_primary_ = true;
     has_been_live_ = parent->has_been_live_;
-    if (has_been_live_) evidence_end_ = parent->evidence_end_;
     warmer_.inherit_state(parent->warmer_);
     sources_.inherit_state(parent->sources_);
   }
@@ -385,19 +327,10 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
     if (response.error().code == ErrorCode::kTimeout && is_reply_queued()) {
       co_return close_stream(/*is_temporary=*/true);
     }
-    if (response.error().code == ErrorCode::kUnavailable && channel_ && !channel_->is_closed()) {
-      ahead_of_source_time_ = context_.worker.runtime.get_time();
-    }
     sources_.record_failure(source_address_);
-    if (is_reopened_ && ++failed_subscription_count_ == database_->get_route().log.members.size()) {
-      skip_earlier_evidence();
-      wake_readers();
-    }
     co_return close_stream(/*is_temporary=*/false);
   }
-  ahead_of_source_time_ = TimePoint::min();
   database_->update_map(std::move(response->map));
-  if (!evidence_end_) evidence_end_ = response->max_commit_position;
   wake_readers();
   is_referred_ = response->is_referred;
   if (is_referred_) sources_.record_referral();
@@ -414,7 +347,7 @@ void ShardReplica::close_stream(bool is_temporary) {
   if (channel_) channel_->notify(Unsubscribe{database_->get_id(), shard_id_, is_temporary});
   if (!is_temporary) channel_ = nullptr;
   stream_state_ = StreamState::kNone;
-  if (std::exchange(is_live_, false)) last_live_time_ = context_.worker.runtime.get_time();
+  is_live_ = false;
   stream_signal_.notify_all();
 }
 
@@ -429,7 +362,6 @@ void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) 
 void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
   if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
-  log_contact_time_ = context_.worker.runtime.get_time();
   if (const Status status = ingest(frame, batch); !status) {
     if (status.error().code == ErrorCode::kOverloaded) {
       large_batch_ = std::make_unique<LargeBatch>(frame.from, frame.to, batch->pieces);
@@ -448,13 +380,11 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
   if (frame.is_live || frame.to != frame.from) stream_failure_ = nullptr;
   sources_.record_delegate(is_primary_ ? frame.delegation.primary_source
                                        : frame.delegation.secondary_source);
-  if (is_live_) last_live_time_ = log_contact_time_;
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {
     sources_.record_live_stream();
     if (!is_primary_) start_warm_up();
   }
   has_been_live_ |= is_live_;
-  if (is_live_ && has_reached_evidence_end()) skip_earlier_evidence();
   if (is_live_) last_live_bytes_ = ingested_bytes_;
   wake_readers();
   if (has_reached_end()) {
@@ -514,10 +444,7 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
                       store_->get_position());
   }
   // First, so that no pointer can pass the entry without a manifest that has the finding.
-  if (frame.finding) {
-    store_->add_failures(storage::select_failures(*frame.finding, get_info().range,
-                                                  database_->get_map().stripe_size_pages));
-  }
+  if (frame.finding) apply_finding(*frame.finding, /*is_committed=*/true);
   if (batch == nullptr) return frame.to == frame.from ? Status() : store_->ingest(frame.to, {});
   const TimePoint start_time = context_.worker.runtime.get_time();
   if (const uint32_t crc = compute_crc32c(batch->pieces);
@@ -561,8 +488,8 @@ Duration ShardReplica::measure_idle_duration() {
 }
 
 bool ShardReplica::can_close() const {
-  return is_caught_up() && has_earlier_evidence() && !warmer_.is_warming_up() &&
-         store_->is_quiescent() &&
+  return is_caught_up() && !(finding_reporter_ && finding_reporter_->is_reporting()) &&
+         !warmer_.is_warming_up() && store_->is_quiescent() &&
          !must_stay_open(database_->get_route(), shard_id_, store_->get_pointer());
 }
 

@@ -6,10 +6,11 @@
 #include "protocol/stream_messages.h"
 #include "runtime/position_waiters.h"
 #include "shard/cache_warmer.h"
+#include "shard/finding_reporter.h"
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
-#include "shard/quarantine_exchange.h"
+#include "shard/read_lease.h"
 #include "shard/source_selector.h"
 #include "storage/shard_store.h"
 
@@ -25,7 +26,7 @@ struct ReplicaContext {
   // Returns nullptr unless the worker has an open replica of the shard.
   absl::AnyInvocable<ShardReplica*(DatabaseId, ShardId) const> find_open_replica;
   IngestMeter& ingest_meter;
-  const TimePoint& last_ping_time;  // By a controller.
+  LeaseRenewer& lease_renewer;
 };
 
 // One replica of one shard: follows the log into a ShardStore, and knows which LSNs it may serve.
@@ -33,7 +34,7 @@ struct ReplicaContext {
 //
 // A split child whose parent is open on the same worker has no stream until that has reached its
 // end. It then inherits the parent's versions and goes on from there.
-class ShardReplica : private ShardStoreHost {
+class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
  public:
   ShardReplica(const ReplicaContext& context, std::shared_ptr<HostedDatabase> database,
                ShardId shard_id, ManifestPointer pointer);
@@ -61,35 +62,10 @@ class ShardReplica : private ShardStoreHost {
   // so it returns kUnavailable instead, unless the log ends below lsn.
   Task<Status> wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline);
 
-  // A previous process can have failed a page by evidence that no manifest covers. Returns true if
-  // this replica has ingested the log that was committed when it started, and so has that evidence.
-  [[nodiscard]] bool has_earlier_evidence() const {
-    return has_reached_evidence_end() || has_reached_end();
-  }
-  // Returns kUnavailable if has_earlier_evidence is still false after 1 s.
-  Task<Status> wait_for_earlier_evidence();
-  // This process has already ingested that evidence.
-  void skip_earlier_evidence() { evidence_end_ = LogPosition{}; }
-  // This process had that evidence when it closed the shard, so no replica has failed a page by the
-  // later log. wait_for_earlier_evidence then succeeds if no log replica supplies that log.
-  void mark_reopened() { is_reopened_ = true; }
-
-  // Returns true if a controller or a log replica has reached this worker within the last second.
-  // Otherwise another server can have replaced it, and have failed one of its pages.
-  [[nodiscard]] bool has_recent_contact() const;
-  // Asks the log's replicas. Returns kUnavailable if StreamChannels::is_cut_off.
-  Task<Status> renew_contact();
-
-  // Returns true for a secondary that has been behind its log for over a second.
-  [[nodiscard]] bool is_lagging_secondary() const;
-
-  // These three are as in QuarantineExchange.
-  Task<> wait_for_failure_delivery() { return get_quarantine_exchange().wait_for_delivery(); }
-  Task<Status> fetch_primary_failures(std::span<const PageKey> keys, Lsn lsn) {
-    return get_quarantine_exchange().fetch_primary_failures(keys, lsn);
-  }
-  Task<Status> fetch_failures(std::span<const PageKey> keys, Lsn lsn) {
-    return get_quarantine_exchange().fetch_failures(keys, lsn);
+  [[nodiscard]] ReadLease& get_read_lease() { return read_lease_; }
+  // As in FindingReporter.
+  [[nodiscard]] bool are_failures_final(std::optional<PageKey> key) {
+    return !finding_reporter_ || finding_reporter_->are_failures_final(key);
   }
 
   // Valid until the caller next suspends.
@@ -112,7 +88,10 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] bool can_close() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   // See ReadTarget::is_hedge.
-  [[nodiscard]] bool accepts_hedges() const { return is_caught_up() && !warmer_.is_warming_up(); }
+  [[nodiscard]] bool accepts_hedges() const {
+    return is_caught_up() && !warmer_.is_warming_up() &&
+           read_lease_.is_valid(context_.worker.runtime.get_time());
+  }
   [[nodiscard]] bool is_prefetch_failing() const { return warmer_.is_prefetch_failing(); }
 
   void count_reads(size_t count) { read_count_ += count; }
@@ -138,10 +117,7 @@ class ShardReplica : private ShardStoreHost {
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   void on_rewind() override;
-  void on_failures_changed() override { get_quarantine_exchange().send_failures(); }
-  [[nodiscard]] bool has_predecessor() const override {
-    return has_earlier_shard(database_->get_route(), shard_id_);
-  }
+  void on_failures_changed() override { get_finding_reporter().on_failures_changed(); }
   Task<Result<uint64_t>> load_first_log_index() override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
@@ -150,8 +126,15 @@ class ShardReplica : private ShardStoreHost {
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
   Task<Result<SavedManifest>> load_saved_manifest() override;
 
+  [[nodiscard]] uint64_t get_ingested_index() const override {
+    return store_->get_position().index;
+  }
+  void apply_finding(const LogFinding& finding, bool is_committed) override {
+    get_finding_reporter().apply_finding(finding, get_info().end_lsn, is_committed);
+  }
+
   void open_store(ManifestPointer pointer);
-  QuarantineExchange& get_quarantine_exchange();
+  FindingReporter& get_finding_reporter();
   [[nodiscard]] bool is_primary_in_route() const;
   void configure_store();
   [[nodiscard]] bool has_replayed(Lsn lsn) const;
@@ -164,7 +147,6 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] ProgressReporter::ReplicaState get_progress_state() const;
   void send_progress(StreamProgress report);
   void restart_stream();
-  [[nodiscard]] bool has_reached_evidence_end() const;
   // Returns a suffix for the error of a read that has waited for the log, or an empty string.
   [[nodiscard]] std::string describe_stream_failure() const;
   void wake_readers();
@@ -189,6 +171,7 @@ class ShardReplica : private ShardStoreHost {
   const ReplicaContext& context_;
   const std::shared_ptr<HostedDatabase> database_;
   const ShardId shard_id_;
+  const HashRange range_;  // The map can lose the shard while its last reads run.
   const bool skips_position_check_;
   const bool skips_replay_wait_;
   bool is_primary_ = false;
@@ -196,7 +179,6 @@ class ShardReplica : private ShardStoreHost {
   bool is_live_ = false;
   bool has_been_live_ = false;
   bool is_used_ = true;
-  bool is_reopened_ = false;
   bool has_asked_primary_ = false;
   bool awaits_parent_ = false;
   bool is_referred_ = false;              // By the last subscription, so the next needs no delay.
@@ -204,7 +186,6 @@ class ShardReplica : private ShardStoreHost {
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
   uint32_t promotion_count_ = 0;
-  uint32_t failed_subscription_count_ = 0;
   uint64_t stream_epoch_ = 0;              // Of the route when the stream was requested.
   std::unique_ptr<Error> stream_failure_;  // Null if the position has advanced since.
   Address source_address_;
@@ -214,13 +195,8 @@ class ShardReplica : private ShardStoreHost {
   uint64_t ingested_bytes_ = 0;
   uint64_t last_live_bytes_ = 0;  // ingested_bytes_ after the last live frame.
   uint64_t publication_count_ = 0;
-  std::optional<LogPosition> evidence_end_;  // See has_earlier_evidence.
-  uint64_t idle_index_ = 0;                  // The position at idle_start_time_.
+  uint64_t idle_index_ = 0;  // The position at idle_start_time_.
   TimePoint idle_start_time_;
-  TimePoint log_contact_time_;
-  TimePoint last_live_time_;  // Valid unless is_live_.
-  // When a log replica has last answered that it lacks this position, since the last subscription.
-  TimePoint ahead_of_source_time_ = TimePoint::min();
   uint64_t announced_map_version_ = 0;
   PositionWaiters<Lsn> waiters_;
   MapConfirmer map_confirmer_;
@@ -230,8 +206,9 @@ class ShardReplica : private ShardStoreHost {
                           }};
   Signal stream_signal_;
   std::shared_ptr<ShardStore> store_;
-  std::unique_ptr<QuarantineExchange> quarantine_exchange_;  // Null until its first use.
+  std::unique_ptr<FindingReporter> finding_reporter_;  // Null until its first use.
   std::unique_ptr<LargeBatch> large_batch_;  // follow_log ingests it while the stream is closed.
+  ReadLease read_lease_{context_.worker, context_.lease_renewer, *database_, *this};
   TaskGroup stream_task_;
   CacheWarmer warmer_{context_.worker, *database_, shard_id_,
                       [this] { return get_warmer_state(); }};

@@ -12,9 +12,9 @@
 #include "shard/cache_eraser.h"
 #include "shard/dependency_monitor.h"
 #include "shard/idle_shard_manager.h"
+#include "shard/lease_renewer.h"
 #include "shard/merge_service.h"
 #include "shard/peer_endpoint.h"
-#include "shard/quarantine_messages.h"
 #include "shard/read_service.h"
 #include "shard/replica_peers.h"
 #include "shard/stop_flush.h"
@@ -47,7 +47,7 @@ class DefaultShardWorker : public ShardWorker {
         replica_context_{
             peer_context_, *engine_,
             channels_,     std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
-            ingest_meter_, last_ping_time_},
+            ingest_meter_, lease_renewer_},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
         reads_(context, replicas_, options.storage),
@@ -66,8 +66,6 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<FlushShardRequest>(&DefaultShardWorker::flush_shard);
     handle_request<GetHotKeysRequest>(&DefaultShardWorker::get_hot_keys);
     handle_request<ReportAuditFindingRequest>(&DefaultShardWorker::quarantine_finding);
-    handle_request<AddFailuresRequest>(&DefaultShardWorker::add_failures);
-    handle_request<GetFailuresRequest>(&DefaultShardWorker::get_failures);
     handle_request<FindMissingObjectsRequest>(&DefaultShardWorker::find_missing_objects);
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_request<ListQuarantineFindingsRequest>(&DefaultShardWorker::list_quarantine_findings);
@@ -132,7 +130,6 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   Task<Result<PingRequest::Response>> answer_ping(PingRequest /*request*/) {
-    last_ping_time_ = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(check_routes_loaded());
     dependencies_.record_symptoms(engine_->get_io_failure_count(), replicas_.is_attaching(),
                                   engine_->get_pending_io_duration(),
@@ -237,24 +234,6 @@ class DefaultShardWorker : public ShardWorker {
     co_return EmptyResponse{};
   }
 
-  Task<Result<AddFailuresRequest::Response>> add_failures(AddFailuresRequest request) {
-    CO_ASSIGN_OR_RETURN(const auto replica,
-                        replicas_.get_replica(request.database_id, request.shard_id));
-    const std::shared_ptr<ShardStore> store = replica->get_store();
-    store->add_failures(request.failures);
-    co_return AddFailuresRequest::Response{replica->is_primary() &&
-                                           store->has_unpublished_failures()};
-  }
-
-  Task<Result<GetFailuresRequest::Response>> get_failures(GetFailuresRequest request) {
-    CO_ASSIGN_OR_RETURN(const auto replica,
-                        co_await get_current_replica(request.database_id, request.shard_id));
-    CO_RETURN_IF_ERROR(co_await replica->wait_for_earlier_evidence());
-    const std::shared_ptr<ShardStore> store = replica->get_store();
-    CO_RETURN_IF_ERROR(co_await store->verify_keys(request.keys, request.lsn));
-    co_return GetFailuresRequest::Response{store->list_failures().select_failures(request.keys)};
-  }
-
   Task<Result<ListQuarantineFindingsRequest::Response>> list_quarantine_findings(
       ListQuarantineFindingsRequest request) {
     CO_RETURN_IF_ERROR(check_routes_loaded());
@@ -302,7 +281,6 @@ class DefaultShardWorker : public ShardWorker {
 
   void start_audit(const StreamFrame& frame) {
     const ShardId shard_id = frame.batches.front().shard_id;
-    if (idle_shards_.is_verifying_tail(frame.database_id, shard_id)) return;
     const auto replica = replicas_.get_replica(frame.database_id, shard_id);
     if (!replica || !(*replica)->is_primary()) return;
     auditor_.start_audit({*replica, &(*replica)->get_database().get_client()},
@@ -454,7 +432,7 @@ class DefaultShardWorker : public ShardWorker {
   const std::unique_ptr<StorageEngine> engine_;
   StreamChannels channels_;
   IngestMeter ingest_meter_;
-  TimePoint last_ping_time_;
+  LeaseRenewer lease_renewer_{context_.runtime, context_.endpoint, channels_};
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;
   IdleShardManager idle_shards_;

@@ -15,7 +15,6 @@ constexpr Duration kReportDuration = 5min;
 // Thousands of waiting streams would otherwise saturate the log servers for which they wait.
 constexpr Duration kProbeTokenInterval = 4ms;
 constexpr int kMaxProbeTokenCount = 128;
-constexpr Duration kMaxRefusalDelay = 300ms;
 // The small probe takes the middle third of the padded one's time, so that a log server that
 // pauses or resumes answers both or neither.
 constexpr Duration kSmallProbeTimeout = 1s;
@@ -40,35 +39,6 @@ bool StreamChannels::take_probe_token() {
   if (probe_token_time_ >= now + kMaxProbeTokenCount * kProbeTokenInterval) return false;
   probe_token_time_ = std::max(probe_token_time_, now) + kProbeTokenInterval;
   return true;
-}
-
-Task<bool> StreamChannels::is_cut_off(std::vector<Address> addresses, Duration timeout) {
-  if (std::ranges::any_of(addresses,
-                          std::bind_front(&StreamChannels::is_transferring_frame, this))) {
-    co_return false;
-  }
-  size_t remaining_count = addresses.size();
-  Signal finished(runtime_);
-  TaskGroup probes;
-  for (const Address& address : addresses) {
-    probes.spawn(probe_once(address, timeout, remaining_count, finished));
-  }
-  if (remaining_count > 0) co_await finished.wait_until(runtime_.get_time() + timeout);
-  co_return remaining_count > 0;
-}
-
-Task<> StreamChannels::probe_once(Address address, Duration timeout, size_t& remaining_count,
-                                  Signal& finished) {
-  auto response = co_await get_channel(address)->call(ProbeStreamRequest{}, timeout);
-  // The first channel can have been closed for its silence.
-  const TimePoint refusal_deadline = runtime_.get_time() + kMaxRefusalDelay;
-  if (!response) response = co_await get_channel(address)->call(ProbeStreamRequest{}, timeout);
-  if (response) {
-    remaining_count = 0;
-  } else if (remaining_count > 0 && runtime_.get_time() < refusal_deadline) {
-    --remaining_count;
-  }
-  if (remaining_count == 0) finished.notify_all();
 }
 
 bool StreamChannels::is_transferring_frame(const Address& address) const {

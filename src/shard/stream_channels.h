@@ -32,17 +32,12 @@ class StreamChannels {
   [[nodiscard]] std::vector<Address> list_unreachable_addresses(Duration min_duration);
   // Returns false if the worker's streams have recently asked for too many commit indexes.
   [[nodiscard]] bool take_probe_token();
-  // Returns false as soon as one of the log workers at addresses answers, or all have refused a
-  // connection, as the hosts of dead processes do. Otherwise returns true after timeout.
-  Task<bool> is_cut_off(std::vector<Address> addresses, Duration timeout);
 
  private:
   Task<> monitor_channel(Address address, RpcChannelPtr channel);
   Task<> send_probes(Address address);
   Task<> check_large_packets(Address address);
   Task<> send_small_probe(Address address, bool& has_reply);
-  // An answer clears remaining_count, and a refused connection decrements it.
-  Task<> probe_once(Address address, Duration timeout, size_t& remaining_count, Signal& finished);
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;

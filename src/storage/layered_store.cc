@@ -210,31 +210,14 @@ Task<Result<ValuePtr>> LayeredStore::read_verified_value(PageKey key, Lsn lsn, T
   co_return co_await state_.read_value(key, lsn, deadline);
 }
 
-Task<Status> LayeredStore::verify_keys(std::vector<PageKey> keys, Lsn lsn) {
-  const ManifestPointer& pointer = state_.get_pointer();
-  const std::optional<ObjectId> manifest_id = parse_object_name(pointer.object_name);
-  // The shard that has written an inherited manifest answers for its content.
-  const bool needs_manifest = manifest_id && manifest_id->shard_id == state_.identity.shard_id &&
-                              !has_verified_mark(pointer);
-  if (const Status status = needs_manifest ? co_await state_.load_layers() : Status(); !status) {
-    // The loss of this manifest must not make the intact history of other shards unreadable.
-    co_return state_.is_manifest_damaged&& state_.is_repair_failing ? Status() : status;
-  }
-  CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_keys(keys, lsn));
-  if (!has_unconfirmed_failures(state_)) co_return {};
-  state_.notify_change();
-  CO_RETURN_IF_ERROR(co_await confirm_failures(state_));
-  const TimePoint deadline = state_.context.runtime.get_time() + state_.context.options.repair_wait;
-  while (has_unconfirmed_failures(state_)) {
-    if (co_await state_.changed.wait_until(deadline)) continue;
-    co_return make_error(ErrorCode::kUnavailable, "shard_id={} has not rechecked its quarantine",
-                         state_.identity.shard_id);
-  }
-  co_return {};
+bool LayeredStore::has_unconfirmed_failures() const {
+  return storage::has_unconfirmed_failures(state_);
 }
 
+Task<Status> LayeredStore::confirm_failures() { return storage::confirm_failures(state_); }
+
 Quarantine LayeredStore::list_failures() const {
-  if (has_unconfirmed_failures(state_)) return state_.versions.get_unpublished_failures();
+  if (has_unconfirmed_failures()) return state_.versions.get_unpublished_failures();
   return copy_quarantine(state_.get_layers()->quarantine)
       .select_failures(state_.identity.range, state_.identity.stripe_size_pages);
 }

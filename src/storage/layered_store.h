@@ -43,10 +43,8 @@ class LayeredStore final : public ShardStore {
   }
   [[nodiscard]] Quarantine list_failures() const override;
   void add_failures(const Quarantine& failures) override { state_.add_failures(failures); }
-  [[nodiscard]] bool has_unpublished_failures() const override {
-    return state_.versions.has_unpublished_failures();
-  }
-  Task<Status> verify_keys(std::vector<PageKey> keys, Lsn lsn) override;
+  [[nodiscard]] bool has_unconfirmed_failures() const override;
+  Task<Status> confirm_failures() override;
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Status> find_missing_objects() override;
   Task<Result<Buffer>> read_cached_copy(ObjectPart part) override;

@@ -43,8 +43,6 @@ class ShardStoreHost {
   virtual void on_rewind() {}
   // ShardStore::list_failures can have grown. The host must not call the store before it suspends.
   virtual void on_failures_changed() {}
-  // Returns true if a sealed shard can ask for the store's failures.
-  [[nodiscard]] virtual bool has_predecessor() const { return false; }
 
   // Returns the first index that the log has not released, or a lower one.
   virtual Task<Result<uint64_t>> load_first_log_index() { co_return uint64_t{1}; }
@@ -56,7 +54,7 @@ class ShardStoreHost {
                                   PieceConsumer /*consume*/) {
     co_return make_error(ErrorCode::kLsnTooOld, "the host has no log: index={}", first_index);
   }
-  // Returns the findings of audits among those entries, for the keys of the shard.
+  // Returns the findings among those entries, for the keys of the shard.
   virtual Task<Result<storage::Quarantine>> read_findings(uint64_t /*first_index*/,
                                                           uint64_t /*last_index*/) {
     co_return storage::Quarantine();
@@ -152,15 +150,16 @@ class ShardStore {
   virtual void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn,
                               std::string cause) = 0;
 
-  // Returns the failed keys and ranges that the other replicas with those keys must know.
+  // Returns the failed keys and ranges that the log must have.
   [[nodiscard]] virtual storage::Quarantine list_failures() const = 0;
-  // As quarantine_key, for another store's list_failures. Ignores the keys of other shards, and the
+  // As quarantine_key, for the failures of a finding. Ignores the keys of other shards, and the
   // entries that this shard has released.
   virtual void add_failures(const storage::Quarantine& failures) = 0;
-  [[nodiscard]] virtual bool has_unpublished_failures() const = 0;
-  // Verifies the queued versions that can affect keys at lsn. Afterwards list_failures has all such
-  // failures, except those that an earlier shard has too.
-  virtual Task<Status> verify_keys(std::vector<PageKey> keys, Lsn lsn) = 0;
+  // Returns true while list_failures omits the entries of the manifest, because release 0.1.0 can
+  // have stored them for valid WAL.
+  [[nodiscard]] virtual bool has_unconfirmed_failures() const = 0;
+  // Ends that state if every entry fails its check again. Only a primary removes the others.
+  virtual Task<Status> confirm_failures() = 0;
 
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
   // the repair of what is damaged. Returns an error only if it has skipped data.

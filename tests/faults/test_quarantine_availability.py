@@ -12,10 +12,17 @@ from pagestore.retry import AttemptLimits
 
 from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.minio import CREDENTIALS
-from tests.faults.test_quarantine import create_database, get_shard, move_shards, source
+from tests.faults.test_quarantine import (
+    append_altered_prune,
+    create_database,
+    get_shard,
+    move_shards,
+    source,
+)
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
+from tests.support.open_bugs import check_promise
 from tests.support.postgres import parse_lsn
+from tests.support.read_leases import wait_for_lease_refusal
 from tests.support.wal_generator import make_key
 
 __all__ = ["create_database", "source"]
@@ -37,12 +44,8 @@ def append_pages(database, reader):
     return lsn, reader.get_page(make_key(0), lsn)
 
 
-@pytest.mark.parametrize(
-    "restarts_first",
-    [True, pytest.param(False, marks=open_bug("bug-idle-shard-needs-log-replica"))],
-    ids=["restart_before_outage", "restart_during_outage"],
-)
-def test_shard_with_short_tail_serves_pages_without_the_log(
+@pytest.mark.parametrize("restarts_first", [True, False], ids=["before_outage", "during_outage"])
+def test_restarted_shard_with_short_tail_needs_exactly_a_log_majority(
     start_cluster, create_client, restarts_first
 ):
     cluster = start_cluster(
@@ -53,17 +56,17 @@ def test_shard_with_short_tail_serves_pages_without_the_log(
     lsn, page = append_pages(database, reader)
     wait_until(lambda: cluster.sum_metric("pagestore_shard_closed_replicas"), "the shard closes")
     database.append_pages(1)
+    follower_names = {"log-1", "log-2", "log-3"} - {cluster.show_database("db")["log"]["leader"]}
     if restarts_first:
         cluster.restart_node("shard-1")
         cluster.run("node", "wait", "shard-1")
-        wait_until(
-            lambda: cluster.sum_metric("pagestore_storage_ingested_bytes_total"),
-            "the shard has ingested its tail",
-        )
-    cluster.kill_node("log-1", "log-2", "log-3")
+    cluster.pause_node(*follower_names)
     if not restarts_first:
         cluster.restart_node("shard-1")
+    wait_for_lease_refusal(lambda: reader.get_page(make_key(0), lsn))
+    cluster.resume_node(follower_names.pop())
     check_page_is_served(reader, lsn, page)
+    cluster.resume_node(*follower_names)
 
 
 def split_and_move_children(cluster, client):
@@ -94,67 +97,43 @@ def test_sealed_shard_serves_cached_pages_while_its_children_lack_their_manifest
     check_page_is_served(reader, lsn, page)
 
 
-@pytest.mark.parametrize(
-    "blocked_names",
-    [
-        ["shard-2"],
-        pytest.param(
-            ["shard-2", "log-1", "log-2", "log-3"],
-            marks=open_bug("bug-sealed-shard-needs-successors", is_race=True),
-        ),
-    ],
-    ids=["one_link", "all_paths"],
-)
+@pytest.mark.parametrize("fault", ["one_link", "one_link_and_log_follower", "no_path"])
 def test_sealed_shard_that_is_cut_off_from_its_children_serves_healthy_pages(
-    network, start_cluster, create_client, blocked_names
+    network, start_cluster, create_client, fault
 ):
     cluster = start_cluster(*SIZE_OPTIONS, "--shard-servers=2")
     network.tag_nodes(cluster, "shard-1")
     _, reader, lsn, page = split_and_move_children(cluster, create_client(cluster, 15))
-    for name in blocked_names:
-        network.block_connections(cluster, "shard-1", name)
-    deadline = time.monotonic() + 3  # No earlier response of a child may explain the success.
+    network.block_connections(cluster, "shard-1", "shard-2")
+    if fault == "one_link_and_log_follower":
+        cluster.kill_node(min({"log-1", "log-2"} - {cluster.show_database("db")["log"]["leader"]}))
+    if fault == "no_path":
+        cluster.kill_node("controller-1", "shard-2")  # So the children do not fail over.
+    deadline = time.monotonic() + 12  # No earlier read lease may explain the success.
     while time.monotonic() < deadline:
         check_page_is_served(reader, lsn, page)
 
 
-def test_sealed_shard_keeps_a_working_relay(network, start_cluster, create_client):
-    cluster = start_cluster(*SIZE_OPTIONS, "--shard-servers=2")
-    network.tag_nodes(cluster, "shard-1")
-    _, reader, lsn, page = split_and_move_children(cluster, create_client(cluster, 60))
-    network.block_connections(cluster, "shard-1", "shard-2")
-    cluster.kill_node(min({"log-1", "log-2"} - {cluster.show_database("db")["log"]["leader"]}))
-
-    def is_read_without_timeout():
-        start_time = time.monotonic()
-        assert reader.get_page(make_key(0), lsn) == page
-        return time.monotonic() - start_time < 1.5  # GetFailuresRequest::kTimeout.
-
-    wait_until(
-        lambda: all(is_read_without_timeout() for _ in range(40)), "reads avoid the broken link"
-    )
-
-
 @pytest.mark.parametrize(
-    "fault",
-    [
-        "isolation",
-        pytest.param("lag", marks=open_bug("bug-isolated-replica-misses-quarantine", is_race=True)),
-    ],
+    ("fault", "fork"),
+    [("isolation", Fork.MAIN), ("lag", Fork.MAIN), ("lag", Fork.FSM)],
+    ids=["isolation", "lag", "cached_fsm_leaf"],
 )
 def test_deposed_replica_refuses_a_page_that_its_replacement_has_failed(
-    network, create_database, create_client, fault
+    network, create_database, create_client, fault, fork
 ):
     database = create_database(server_count=2)
     cluster = database.cluster
     network.tag_nodes(cluster)
-    lsn = database.append_altered_record()
+    lsn = append_altered_prune(database) if fork == Fork.FSM else database.append_altered_record()
     route = create_client(cluster).open_database("db").get_route()
-    key = PageKey(Relation(*map(int, database.relation.split("/"))), Fork.MAIN, 0)
+    key = PageKey(
+        Relation(*map(int, database.relation.split("/"))), fork, 2 if fork == Fork.FSM else 0
+    )
     shard = route.map.find_owner(key, parse_lsn(lsn))
     target = ReadTarget(route.database_id, shard.id, shard.range, route.map.version, parse_lsn(lsn))
     node = cluster.get_node(get_shard(cluster, 1)["server"])
-    assert database.read_page_state(lsn) == "altered"
+    assert create_client(cluster).open_database("db").get_page(key, parse_lsn(lsn))
     minority_names = {node.name}
     if fault == "lag":  # The server still reaches a log follower, which is cut off with it.
         leader_name = cluster.show_database("db")["log"]["leader"]
@@ -176,10 +155,10 @@ def test_deposed_replica_refuses_a_page_that_its_replacement_has_failed(
             try:
                 (reply,) = pool.send_request(node.address, GetPages(target, [key]), limits)
             except PagestoreError as error:
-                return "is cut off" in str(error)
+                return "has no read lease" in str(error)
         return isinstance(reply, Error)
 
     try:
-        wait_for_promise(is_refused, "the deposed replica refuses the page", 5)
+        assert is_refused(), "the deposed replica serves the failed page"
     finally:
         network.remove_rules()

@@ -22,7 +22,9 @@ def check_pages_are_readable(database):
         check_promise(False, f"a read at a replayed LSN fails: {error}")
 
 
-def test_idle_shard_serves_pages_without_log_quorum(start_cluster, create_client):
+def test_idle_shard_serves_pages_without_log_leader_controller_and_etcd(
+    start_cluster, create_client
+):
     cluster = start_cluster(*CLUSTER_OPTIONS, "--shard-server-options=idle-timeout=1")
     database = GeneratedDatabase(cluster, create_client(cluster, 20), retention_seconds=3600)
     database.append_pages()
@@ -32,8 +34,7 @@ def test_idle_shard_serves_pages_without_log_quorum(start_cluster, create_client
     cluster.run("node", "wait", "shard-1")
     wait_until(lambda: cluster.sum_metric("pagestore_shard_closed_replicas"), "the shard attaches")
     leader_name = cluster.show_database("db")["log"]["leader"]
-    cluster.kill_node(*{"log-1", "log-2", "log-3"} - {leader_name})
-    cluster.restart_node(leader_name)
+    cluster.kill_node("controller-1", "etcd-1", leader_name)
     check_pages_are_readable(database)
 
 

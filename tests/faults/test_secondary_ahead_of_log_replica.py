@@ -1,8 +1,9 @@
-"""A warm replica serves replayed LSNs with one log replica and no primary."""
+"""A warm replica serves replayed LSNs with one log replica and no primary, for one read lease."""
 
 import time
 
 import pytest
+from pagestore import PagestoreError
 
 from tests.faults.generated_database import GeneratedDatabase
 from tests.support.cluster import wait_until
@@ -45,5 +46,8 @@ def test_secondary_serves_after_the_loss_of_two_machines(
     time.sleep(1)
     cluster.kill_node(*names)
     cluster.resume_node(surviving_name)
-    time.sleep(2)  # Above kMaxContactAge.
+    time.sleep(2)
     assert reader.get_page(make_key(0), lsn) == page
+    time.sleep(8)
+    with pytest.raises(PagestoreError):
+        reader.get_page(make_key(0), lsn)

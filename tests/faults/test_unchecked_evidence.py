@@ -4,8 +4,6 @@ import json
 import signal
 from pathlib import Path
 
-import pytest
-
 from tests.cluster.test_replay_verification import NO_DIGESTS, WORKLOAD, run_workload
 from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.test_quarantine import (
@@ -18,7 +16,6 @@ from tests.faults.test_quarantine import (
 )
 from tests.faults.test_undetected_replay_errors import defective_cluster, run_benchmark
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.wal_generator import WalGenerator, make_key
 
 __all__ = ["create_database", "defective_cluster", "run_workload", "source"]
@@ -109,17 +106,18 @@ def test_heap_page_that_fails_its_digest_quarantines_its_fsm_leaf(run_workload):
     wait_until(lambda: b":fsm:" in cluster.run(*command, check=False).stdout, "a leaf has failed")
 
 
-@pytest.mark.parametrize(
-    "is_cached",
-    [False, pytest.param(True, marks=open_bug("bug-fsm-slot-of-failed-version", is_race=True))],
-)
-def test_fsm_leaf_is_refused_while_the_evidence_against_a_slot_is_queued(
-    create_database, is_cached
-):
+def test_fsm_leaf_is_refused_while_the_evidence_against_a_slot_is_queued(create_database):
     database = create_database()
     database.log_hint_images(2500)
     append_altered_prune(database)
-    if is_cached:
-        assert read_fsm_leaf(database, database.append_wal()).returncode == 0
-    result = read_fsm_leaf(database, database.append_evidence())
-    check_promise(result.returncode == 1, "the FSM leaf is served")
+    assert read_fsm_leaf(database, database.append_evidence()).returncode == 1
+
+
+def test_cached_fsm_leaf_is_refused_once_its_heap_page_is(create_database):
+    database = create_database()
+    database.log_hint_images(2500)
+    failed_lsn = append_altered_prune(database)
+    assert read_fsm_leaf(database, database.append_wal()).returncode == 0
+    lsn = database.append_evidence()
+    assert database.read_page_state(failed_lsn) == "quarantined"
+    assert b"is quarantined" in read_fsm_leaf(database, lsn).stderr

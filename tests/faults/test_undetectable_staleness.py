@@ -3,12 +3,10 @@
 from tests.faults.test_quarantine import create_database, source
 from tests.faults.test_quarantine_outages import wait_for_idle_flush
 from tests.support.log_servers import wait_for_log_servers
-from tests.support.open_bugs import check_promise, open_bug
 
 __all__ = ["create_database", "source"]
 
 
-@open_bug("bug-rolled-back-leader-reports-empty-tail", is_race=True)
 def test_failure_survives_a_restart_with_only_a_lagging_log_replica(network, create_database):
     database = create_database(
         "--shard-server-options=copy-local-objects=true", "--shard-server-options=idle-timeout=1"
@@ -30,4 +28,7 @@ def test_failure_survives_a_restart_with_only_a_lagging_log_replica(network, cre
     cluster.kill_node("shard-1", *majority_names)
     moved_directory.rename(store_directory)
     cluster.start_node("shard-1")
-    check_promise(database.read_page_state(lsn) != "altered", "the failed page is served again")
+    assert database.read_page_state(lsn) != "altered", "the failed page is served again"
+    network.remove_rules()
+    cluster.start()
+    assert database.read_page_state(lsn) == "quarantined"

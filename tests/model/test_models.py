@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 SPEC_DIRECTORY = Path(__file__).resolve().parents[2] / "spec"
+MEMBERSHIP_BOUNDS = ["MAX_CHANGES=2", "LEASE_TICKS=0"]
 
 
 def list_switches(model_name):
@@ -49,8 +50,17 @@ def run_verifier(directory, model_name, definitions, optimization):
         ("inheritance.pml", []),
         ("merge.pml", []),
         ("read_lease.pml", []),
+        ("read_lease.pml", MEMBERSHIP_BOUNDS),
     ],
-    ids=["election", "recovery", "split", "inheritance", "merge", "read_lease"],
+    ids=[
+        "election",
+        "recovery",
+        "split",
+        "inheritance",
+        "merge",
+        "read_lease",
+        "read_lease_membership",
+    ],
 )
 def test_model_holds(tmp_path, model_name, definitions):
     output = run_verifier(tmp_path, model_name, definitions, "-O2")
@@ -70,6 +80,8 @@ def test_model_holds(tmp_path, model_name, definitions):
 def test_model_fails_without_rule(tmp_path, model_name, switch):
     # The counterexample of Raft's figure 8 needs four epochs, and no restart.
     bounds = ["MAX_EPOCH=4", "MAX_RESTARTS=0"] if switch == "NO_OWN_EPOCH" else []
+    if (model_name, switch) == ("read_lease.pml", "NO_BEST_LOG"):
+        bounds = [*MEMBERSHIP_BOUNDS, "MAX_RESTARTS=0"]
     output = run_verifier(tmp_path, model_name, [switch, *bounds], "-O0")
     assert "assertion violated" in output, output
     assert "invalid array index" not in output, output

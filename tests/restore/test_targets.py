@@ -103,7 +103,7 @@ def test_time_is_found_although_retention_advances(start_server, start_cluster, 
     assert process.returncode == 0, errors
 
 
-def test_restore_and_export_need_no_log_quorum(
+def test_restore_and_export_need_no_log_leader(
     start_server, create_database, cluster, scratch_directory
 ):
     server = start_server()
@@ -114,7 +114,8 @@ def test_restore_and_export_need_no_log_quorum(
     server.mark_lsn()
     database.append()
     database.export(database.get_commit_lsn(), scratch_directory / "replayed")
-    cluster.kill_node(*(node.name for node in cluster.list_nodes("log-server")[:2]))
+    leader_name = cluster.show_database(database.name)["log"]["leader"]
+    cluster.kill_node(*(node.name for node in cluster.list_nodes("controller")), leader_name)
 
     database.export(lsn, scratch_directory / "exported")
     for name, target in (("lsn", format_lsn(lsn)), ("time", target_time)):

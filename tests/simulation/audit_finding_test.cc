@@ -40,7 +40,7 @@ TEST_F(AuditFindingTest, SurvivesRestartsWithoutPublicationAndIsHiddenFromClient
   for (const LogEntry& entry : entries) EXPECT_FALSE(std::get_if<AuditFinding>(&entry.body));
 }
 
-TEST_F(AuditFindingTest, ClosedShardIngestsItsTailBeforeAReadUnlessTheLogIsSilent) {
+TEST_F(AuditFindingTest, ClosedShardServesNoPageBeforeItHasTheFindingsOfItsLog) {
   options.shard.idle_timeout = 5s;
   start_cluster();
   const auto database =
@@ -63,10 +63,13 @@ TEST_F(AuditFindingTest, ClosedShardIngestsItsTailBeforeAReadUnlessTheLogIsSilen
       endpoint->call(servers.back().get_address(),
                      FlushShardRequest{database->get_route().database_id, ShardId{1}}, 5s)));
   simulator.run_for(1min);
-  EXPECT_TRUE(read_with_log_delay(2s));
+  EXPECT_FALSE(read_with_log_delay(2s));
+  simulator.run_for(1min);
+  EXPECT_TRUE(read_with_log_delay(500ms));
   simulator.run_for(1min);
   ASSERT_TRUE(simulator.run_task(database->append_finding(make_finding({kKey, lsn, lsn}))));
-  const auto page = read_with_log_delay(500ms);
+  EXPECT_FALSE(read_with_log_delay(500ms));
+  const auto page = simulator.run_task(database->get_page(kKey, lsn));
   ASSERT_FALSE(page);
   EXPECT_EQ(page.error().code, ErrorCode::kCorruption);
 }

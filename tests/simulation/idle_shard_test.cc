@@ -89,10 +89,10 @@ TEST_F(IdleShardTest, LongTailOpensShardsWhichFlushBeforeTheyClose) {
   simulator.run_for(kClosingTime);
   EXPECT_EQ(count_open_replicas(), 0);
   EXPECT_EQ(count_pointers(), kShardCount);
-  for (SimulatedServer& server : servers) {
-    if (server.get_node().get_name().starts_with("log")) server.crash(CrashKind::kProcessKill);
-  }
+  const Counter& ingested_bytes = get_counter("storage_ingested_bytes_total", "");
+  const double previous_bytes = ingested_bytes.Value();
   expect_current_size();
+  EXPECT_EQ(ingested_bytes.Value(), previous_bytes);
 }
 
 TEST_F(IdleShardTest, QueuedFlushIsDroppedWhenDatabaseResumes) {

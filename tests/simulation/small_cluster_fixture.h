@@ -12,6 +12,9 @@ namespace pagestore::simulation {
 
 class SmallClusterFixture : public testing::Test {
  protected:
+  SmallClusterFixture() = default;
+  explicit SmallClusterFixture(uint64_t seed) : simulator(seed) {}
+
   SimulatedServer& add_server(const char* name, NodeRole role) {
     return servers.emplace_back(simulator, name, role, 1, options);
   }

@@ -84,10 +84,6 @@ Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, Manifest
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(context.runtime, files.size(), kMaxConcurrentUploadCount,
                                 [&](size_t index) { return upload_file(*files[index]); }));
-  if (!layers.quarantine && manifest.verified_lsn == pointer.position.lsn &&
-      state_.host.has_predecessor()) {
-    add_verified_mark(pointer);
-  }
   const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = std::move(manifest)] {
     return encode_versioned(kManifestFormat, manifest);
   });

@@ -1,5 +1,6 @@
 #include "storage/read/version_reader.h"
 
+#include "base/error_reason.h"
 #include "base/test_hook.h"
 #include "storage/verification/evidence.h"
 
@@ -464,6 +465,7 @@ Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& ke
   const bool was_right = piece->digests || version_lsn == value.history_start_lsn + 1;
   on_failed_version({key, value.history_start_lsn + 1, piece->lsn - 1, status.error().message},
                     was_right ? version_lsn + 1 : version_lsn);
+  status.error().reason = ErrorReason::kFailedVerification;
   return status;
 }
 

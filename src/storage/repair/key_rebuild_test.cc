@@ -65,7 +65,8 @@ TEST_F(KeyRebuildTest, StoredFailuresAreConfirmedWithoutAWriterTerm) {
   run_for(5s);
   cluster.pointer_faults.is_unavailable = true;
   restart(primary);
-  EXPECT_TRUE(cluster.simulator.run_task(primary.store->verify_keys({}, {})));
+  EXPECT_TRUE(cluster.simulator.run_task(primary.store->prefetch_layers()));
+  EXPECT_TRUE(cluster.simulator.run_task(primary.store->confirm_failures()));
   EXPECT_EQ(primary.store->list_failures().failed_keys.size(), 1);
 }
 

@@ -3,6 +3,7 @@
 
 #include "postgres/wal_test_support.h"
 #include "protocol/audit_messages.h"
+#include "shard/read_lease.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
@@ -10,7 +11,7 @@ namespace {
 
 constexpr PageKey kKey{postgres::test_support::kRelation, Fork::kMain, 0};
 
-class QuarantineExchangeTest : public SmallClusterFixture {
+class FindingLineageTest : public SmallClusterFixture {
  protected:
   void SetUp() override {
     shard_server_ = &start_cluster();
@@ -36,7 +37,7 @@ class QuarantineExchangeTest : public SmallClusterFixture {
   }
 
   void expect_refusals_before_and_after_restart() {
-    simulator.run_for(1s);
+    simulator.run_for(kReadLeaseDuration);
     for (const bool restarts : {false, true}) {
       if (restarts) {
         shard_server_->crash(CrashKind::kProcessKill);
@@ -59,12 +60,12 @@ class QuarantineExchangeTest : public SmallClusterFixture {
   std::unique_ptr<Database> database_;
 };
 
-TEST_F(QuarantineExchangeTest, FailureReachesEveryDescendant) {
+TEST_F(FindingLineageTest, FailureReachesEveryDescendant) {
   report_failure_to_owner(lsns.front());
   expect_refusals_before_and_after_restart();
 }
 
-TEST_F(QuarantineExchangeTest, FailureReachesEveryAncestor) {
+TEST_F(FindingLineageTest, FailureReachesEveryAncestor) {
   report_failure_to_owner(lsns.back());
   expect_refusals_before_and_after_restart();
 }

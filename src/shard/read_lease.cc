@@ -1,0 +1,110 @@
+#include "shard/read_lease.h"
+
+#include <algorithm>
+
+#include "base/error_reason.h"
+#include "base/metrics.h"
+#include "shard/lease_renewer.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kFetchTimeout = 2s;
+
+Counter& refusal_counter =
+    get_counter("shard_read_lease_refusals_total", "Reads refused for lack of a read lease");
+
+}  // namespace
+
+void ReadLease::start_renewals() { renewer_.add_lease(*this); }
+
+void ReadLease::stop_renewals() {
+  renewer_.remove_lease(*this);
+  fetch_task_.cancel_all();
+}
+
+Task<Status> ReadLease::wait_until_valid(TimePoint deadline) {
+  while (true) {
+    const TimePoint now = worker_.runtime.get_time();
+    if (is_valid(now)) co_return {};
+    if (now >= deadline) co_return make_refusal();
+    renewer_.request_grant(database_.get_id());
+    co_await waiters_.wait_until(now, std::min(deadline, now + LeaseRenewer::kMinRequestInterval));
+  }
+}
+
+Status ReadLease::check_reply(const Snapshot& start) const {
+  const Snapshot& lease = start.findings_version == state_.findings_version ? state_ : start;
+  if (worker_.runtime.get_time() >= lease.expiry_time) [[unlikely]]
+    return make_refusal();
+  return {};
+}
+
+Failure ReadLease::make_refusal() const {
+  refusal_counter.Increment();
+  std::string cause = "no majority of its log replicas is reachable and has caught up";
+  if (fetch_) {
+    cause = fetch_->status ? "it is reading the findings of its log"
+                           : fmt::format("it cannot read a finding: {}", fetch_->status.error());
+  }
+  return make_error(ErrorCode::kUnavailable, ErrorReason::kNoReadLease,
+                    "node={} has no read lease for database_id={}: {}", worker_.node.name,
+                    database_.get_id(), cause);
+}
+
+// An uncommitted finding up to the ingested index has been replaced, and its finder repeats it.
+bool ReadLease::has_applied_through(const LogPosition& finding) const {
+  return finding.index <= holder_.get_ingested_index() ||
+         std::ranges::count(last_findings_, finding) > 0;
+}
+
+void ReadLease::accept_grant(const LeaseGrant& grant) {
+  if (std::ranges::all_of(grant.last_findings,
+                          std::bind_front(&ReadLease::has_applied_through, this))) {
+    fetch_task_.cancel_all();
+    fetch_ = nullptr;
+    return activate_grant(grant);
+  }
+  if (!fetch_) fetch_ = std::make_unique<Fetch>();
+  fetch_->grant = grant;
+  if (fetch_task_.get_task_count() == 0) fetch_task_.spawn(fetch_findings());
+}
+
+void ReadLease::activate_grant(const LeaseGrant& grant) {
+  state_.expiry_time = grant.expiry_time;
+  state_.findings_version += grant.last_findings != last_findings_;
+  last_findings_ = grant.last_findings;
+  waiters_.notify_through(state_.expiry_time);
+}
+
+// After a failure, the next grant starts another attempt.
+Task<> ReadLease::fetch_findings() {
+  while (state_.expiry_time < fetch_->grant.expiry_time) {
+    const LeaseGrant grant = fetch_->grant;
+    for (const LogPosition& position : grant.last_findings) {
+      fetch_->status = co_await fetch_finding_list(position, grant.addresses);
+      if (!fetch_->status) co_return;
+    }
+    activate_grant(grant);
+  }
+  fetch_ = nullptr;
+}
+
+Task<Status> ReadLease::fetch_finding_list(LogPosition position,
+                                           const std::vector<Address>& addresses) {
+  for (auto address = addresses.begin(); !has_applied_through(position);) {
+    const std::pair key(position.epoch, position.index);
+    if (!fetch_->previous_positions.contains(key)) {
+      const auto response = co_await worker_.endpoint.call(
+          *address, ReadFindingRequest{database_.get_id(), position}, kFetchTimeout);
+      if (!response && ++address != addresses.end()) continue;
+      if (!response) co_return Failure(response.error());
+      holder_.apply_finding(response->entry.finding, response->is_committed);
+      fetch_->previous_positions[key] = response->entry.previous;
+    }
+    position = fetch_->previous_positions.at(key);
+  }
+  co_return {};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,86 @@
+// A replica returns pages only under a read lease. It then refuses the versions of every finding
+// that was committed before the lease was requested. spec/read_lease.pml is the model.
+#pragma once
+
+#include "runtime/position_waiters.h"
+#include "shard/hosted_database.h"
+
+namespace pagestore {
+
+class LeaseRenewer;
+
+// Not an option, because every server of a cluster must use the same value.
+constexpr Duration kReadLeaseDuration = 10s;
+// After this time on one clock, a lease has expired on any clock that is less than 10% slower.
+constexpr Duration kReadLeaseExpiryWait = kReadLeaseDuration * 9 / 8;
+
+struct LeaseGrant {
+  TimePoint expiry_time = TimePoint::min();
+  std::vector<LogPosition> last_findings;  // See LeaseQuorum.
+  std::vector<Address> addresses;          // Of the log workers that have replied.
+};
+
+// One replica's lease. A grant takes effect when the replica has applied its findings.
+class ReadLease {
+ public:
+  // The state of the lease when a read starts.
+  struct Snapshot {
+    TimePoint expiry_time = TimePoint::min();
+    uint64_t findings_version = 0;  // Changes with LeaseGrant::last_findings.
+  };
+  class Holder {
+   public:
+    virtual ~Holder() = default;
+    // The holder has applied every committed finding up to this index.
+    [[nodiscard]] virtual uint64_t get_ingested_index() const = 0;
+    virtual void apply_finding(const LogFinding& finding, bool is_committed) = 0;
+  };
+
+  ReadLease(const WorkerContext& worker, LeaseRenewer& renewer, const HostedDatabase& database,
+            Holder& holder)
+      : worker_(worker), renewer_(renewer), database_(database), holder_(holder) {}
+  ~ReadLease() { stop_renewals(); }
+
+  void start_renewals();
+  void stop_renewals();
+
+  [[nodiscard]] bool is_valid(TimePoint now) const { return now < state_.expiry_time; }
+  // Returns kUnavailable at deadline.
+  Task<Status> wait_until_valid(TimePoint deadline);
+  [[nodiscard]] Snapshot get_snapshot() const { return state_; }
+  // Returns kUnavailable unless a read that began with start may be answered now. A later grant
+  // covers it only if that has brought no finding, which the read could have missed.
+  Status check_reply(const Snapshot& start) const;
+
+  // For LeaseRenewer.
+  [[nodiscard]] const DatabaseRoute& get_route() const { return database_.get_route(); }
+  void accept_grant(const LeaseGrant& grant);
+
+ private:
+  [[nodiscard]] bool has_applied_through(const LogPosition& finding) const;
+  void activate_grant(const LeaseGrant& grant);
+  Task<> fetch_findings();
+  // Applies the finding at position and all earlier ones.
+  Task<Status> fetch_finding_list(LogPosition position, const std::vector<Address>& addresses);
+  [[nodiscard]] Failure make_refusal() const;
+
+  // Exists while a grant waits for its findings.
+  struct Fetch {
+    LeaseGrant grant;  // The latest.
+    // FindingEntry::previous of those that are applied, by epoch and index.
+    std::map<std::pair<uint64_t, uint64_t>, LogPosition> previous_positions;
+    Status status;  // Of the last attempt.
+  };
+
+  const WorkerContext& worker_;
+  LeaseRenewer& renewer_;
+  const HostedDatabase& database_;
+  Holder& holder_;
+  Snapshot state_;
+  std::vector<LogPosition> last_findings_;  // Of the grant that is in effect.
+  std::unique_ptr<Fetch> fetch_;
+  PositionWaiters<TimePoint> waiters_{worker_.runtime};
+  TaskGroup fetch_task_;
+};
+
+}  // namespace pagestore
