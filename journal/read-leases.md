@@ -44,6 +44,7 @@ My first model had five replicas and four changes of membership, and exhausted 4
 - I thought that failover needed no change. The controller moved a shard only if its server reached no log replica, so one that reached only the leader would have refused reads for good.
   It now moves if the server reaches no majority. In the simulator that takes under 6 s, and no read fails.
 - A read that contradicts the next record returned `corruption` directly, without the quarantine's reason, and so would have skipped the wait.
+- At first any pending range of failed keys deferred every key's `corruption`. With 8,400 failures, a final one stayed `unavailable` for as long as the verifier found others.
 - The relay through log servers stays, because FSM reads need it too.
 
 ## Costs
@@ -65,8 +66,6 @@ These are counts. The effect on latency was not measured.
 
 Until a finding is final, another replica can serve the version, and a cached FSM leaf is served until the verifier reaches the evidence. A sealed shard no longer
 makes its successors check their queued evidence, and a restarted replica serves old LSNs before it has replayed later evidence. The fault model states this.
-
-The cause of a failure is stored as text, from which the recheck and the choice of FSM leaves still read the kind of evidence. Earlier manifests have nothing else.
 
 ## Tests
 

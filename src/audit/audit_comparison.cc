@@ -50,10 +50,10 @@ class WindowComparison {
     const size_t offset = std::ranges::mismatch(actual, expected).in1 - actual.begin();
     std::string difference = fmt::format("offset={} byte={:#04x} expected={:#04x}", offset,
                                          actual[offset], expected[offset]);
-    if (key.fork == Fork::kMain && postgres::has_different_free_space(actual, expected)) {
-      difference += fmt::format(" {}", postgres::kWrongFreeSpaceText);
-    }
-    add_finding(key, difference);
+    const bool has_wrong_free_space =
+        key.fork == Fork::kMain && postgres::has_different_free_space(actual, expected);
+    if (has_wrong_free_space) difference += fmt::format(" {}", postgres::kWrongFreeSpaceText);
+    add_finding(key, difference, has_wrong_free_space);
   }
 
   void compare_fsm_slot(const PageKey& heap_key) {
@@ -107,12 +107,14 @@ class WindowComparison {
     return std::nullopt;
   }
 
-  void add_finding(const PageKey& key, const std::string& difference) {
+  void add_finding(const PageKey& key, const std::string& difference,
+                   bool has_wrong_free_space = false) {
     if (!report_.findings.empty() && report_.findings.back().key == key) return;
     report_.findings.push_back(
         {key, start_.lsn + 1, end_.lsn,
          fmt::format("evidence=audit: value differs from a replay of the log: key={} lsn={} {}",
-                     key, end_.lsn, difference)});
+                     key, end_.lsn, difference),
+         has_wrong_free_space});
   }
 
   const Snapshot& start_;

@@ -13,7 +13,11 @@ enum class ErrorReason : uint8_t {
   kOutsideTokenValidity = 3,  // kUnauthenticated: a token has expired or is not valid yet.
   kNoReadLease = 30,          // kUnavailable: a replica may lack a finding of its log.
   kPendingFinding = 31,  // kUnavailable: a key has failed verification, which is not final yet.
-  kNoSpace = 70,         // Any code: a disk, a quota or an object store is full.
+  // kCorruption: replay contradicts evidence. These three stand for the values of FailureTraits.
+  kUnconfirmedFreeSpace = 32,
+  kImageMismatch = 33,
+  kImageMismatchAndUnconfirmedFreeSpace = 34,
+  kNoSpace = 70,  // Any code: a disk, a quota or an object store is full.
   kS3Refusal =
       71,  // Any code: an S3 server's error other than NoSuchKey, NoSuchBucket and kNoSpace.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error_reason.h"
 #include "postgres/block_image.h"
 #include "postgres/redo/consistency_mask.h"
 #include "postgres/redo/heap_format.h"
@@ -83,21 +84,29 @@ bool contradicts_free_space(const BlockChange& change, Page page, Page& image) {
   return added_count != count_added_tuples(change);
 }
 
-// Returns the end of the message for a page that image contradicts. A missed record, such as
-// Heap2/VISIBLE, can have updated the FSM without a change of the free space.
-std::string describe_free_space(const BlockChange& change, const Page& page, Page& image,
-                                bool has_missed_record) {
-  if (contradicts_free_space(change, page, image)) return fmt::format(" {}", kWrongFreeSpaceText);
+// Returns the error for a page that image contradicts. A missed record, such as Heap2/VISIBLE, can
+// have updated the FSM without a change of the free space.
+Failure make_image_error(std::string_view cause, const BlockChange& change, const Page& page,
+                         Page& image, bool has_missed_record) {
+  if (contradicts_free_space(change, page, image)) {
+    return make_error(ErrorCode::kCorruption, ErrorReason::kUnconfirmedFreeSpace, "{} {}", cause,
+                      kWrongFreeSpaceText);
+  }
   // The image of a prune does not tell which items an earlier record has freed.
-  if (!has_missed_record && !is_prune_record(change)) return "";
-  return describe_unknown_free_space(change.block.key, page);
+  if (!has_missed_record && !is_prune_record(change)) {
+    return make_error(ErrorCode::kCorruption, "{}", cause);
+  }
+  return make_mismatch_error(cause, change.block.key, page);
 }
 
 }  // namespace
 
-std::string describe_unknown_free_space(const PageKey& key, const Page& page) {
-  if (key.fork != Fork::kMain || find_page_manager(page) != kHeapId) return "";
-  return fmt::format(" {}", kUnknownFreeSpaceText);
+Failure make_mismatch_error(std::string_view cause, const PageKey& key, const Page& page) {
+  if (key.fork != Fork::kMain || find_page_manager(page) != kHeapId) {
+    return make_error(ErrorCode::kCorruption, "{}", cause);
+  }
+  return make_error(ErrorCode::kCorruption, ErrorReason::kUnconfirmedFreeSpace,
+                    "{} has_unknown_free_space=true", cause);
 }
 
 bool has_different_free_space(const Page& page, const Page& expected_page) {
@@ -129,11 +138,11 @@ Status check_previous_lsn(const BlockChange& change, const Page& page, Lsn visib
   const Lsn previous_lsn = get_page_lsn(image);
   if (previous_lsn <= std::max(get_page_lsn(page), visible_lsn) || previous_lsn >= change.end_lsn)
     return {};
-  return make_error(ErrorCode::kCorruption,
-                    "replay has missed a record: key={} end_lsn={} page_lsn={} "
-                    "expected_page_lsn={}{}",
-                    change.block.key, change.end_lsn, get_page_lsn(page), previous_lsn,
-                    describe_free_space(change, page, image, /*has_missed_record=*/true));
+  return make_image_error(
+      fmt::format("replay has missed a record: key={} end_lsn={} page_lsn={} "
+                  "expected_page_lsn={}",
+                  change.block.key, change.end_lsn, get_page_lsn(page), previous_lsn),
+      change, page, image, /*has_missed_record=*/true);
 }
 
 Status check_hint_image(const BlockChange& change, const Page& page) {
@@ -166,10 +175,10 @@ Status check_tuple_image(const BlockChange& change, const Page& page) {
                            expected_tuple.subspan(kImmutableTupleOffset))) {
       continue;
     }
-    return make_error(ErrorCode::kCorruption,
-                      "tuple differs from the primary's image: key={} end_lsn={} item_number={}{}",
-                      change.block.key, change.end_lsn, number,
-                      describe_free_space(change, page, image, /*has_missed_record=*/false));
+    return make_image_error(
+        fmt::format("tuple differs from the primary's image: key={} end_lsn={} item_number={}",
+                    change.block.key, change.end_lsn, number),
+        change, page, image, /*has_missed_record=*/false);
   }
   return {};
 }

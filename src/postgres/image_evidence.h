@@ -13,11 +13,10 @@ namespace pagestore::postgres {
 // of the server that writes or replays it, so a promoted standby need not agree with its primary.
 [[nodiscard]] bool is_visible_record(const BlockChange& change);
 
-// In the cause of a failed heap page whose evidence neither confirms nor contradicts its FSM
-// updates.
-constexpr std::string_view kUnknownFreeSpaceText = "has_unknown_free_space=true";
-// Returns the end of such a cause, or an empty string if key and page are not those of a heap page.
-[[nodiscard]] std::string describe_unknown_free_space(const PageKey& key, const Page& page);
+// Returns the error for a page whose evidence neither confirms nor contradicts its FSM updates. For
+// a heap page, its reason is kUnconfirmedFreeSpace.
+[[nodiscard]] Failure make_mismatch_error(std::string_view cause, const PageKey& key,
+                                          const Page& page);
 
 // Returns true if both are heap pages, and their free space differs.
 [[nodiscard]] bool has_different_free_space(const Page& page, const Page& expected_page);

@@ -5,9 +5,29 @@
 #include <vector>
 
 #include "base/lsn.h"
+#include "base/since.h"
 #include "sharding/shard_map.h"
 
 namespace pagestore {
+
+struct FailureTraits {
+  bool contradicts_image = false;  // The evidence is a logged image, which can be checked again.
+  // The key is a heap page, and the evidence does not confirm its FSM updates.
+  bool has_unconfirmed_free_space = false;
+};
+
+// For data of release 0.2.1 or earlier, which has the traits only in the text of the cause.
+[[nodiscard]] inline FailureTraits parse_legacy_cause(std::string_view cause) {
+  const auto contains = [&](std::string_view text) {
+    return cause.find(text) != std::string_view::npos;
+  };
+  return {.contradicts_image = cause.starts_with("evidence=previous_lsn") ||
+                               cause.starts_with("evidence=hint_image") ||
+                               cause.starts_with("evidence=tuple_image") ||
+                               cause.starts_with("evidence=verification_image"),
+          .has_unconfirmed_free_space =
+              contains("has_wrong_free_space=true") || contains("has_unknown_free_space=true")};
+}
 
 // A key that became wrong at some LSN from first_lsn to last_lsn. It is quarantined from first_lsn
 // up to its first full-page image or barrier above last_lsn. A shard's own image does not end the
@@ -18,6 +38,7 @@ struct FailedKey {
   Lsn last_lsn;
   std::string cause;
   bool is_rebuild_attempted = false;
+  Since<6, FailureTraits> traits;
 };
 
 // Bit i stands for block first_block + i.

@@ -108,10 +108,13 @@ struct AuditFinding {
   Lsn first_lsn;
   Lsn last_lsn;
   std::string cause;
+  Since<6, bool> has_wrong_free_space;
 };
 
 [[nodiscard]] inline LogFinding make_finding(const AuditFinding& finding) {
-  return {.failed_keys = {{finding.key, finding.first_lsn, finding.last_lsn, finding.cause}}};
+  return {.failed_keys = {
+              {finding.key, finding.first_lsn, finding.last_lsn, finding.cause, false,
+               FailureTraits{.has_unconfirmed_free_space = *finding.has_wrong_free_space}}}};
 }
 
 // The findings of a log form a list, which a shard can read without the entries between them.
@@ -131,8 +134,10 @@ struct LogEntry {
   }
   // Requires has_finding.
   [[nodiscard]] LogFinding get_finding() const {
-    const auto* entry = std::get_if<FindingEntry>(&body);
-    return entry != nullptr ? entry->finding : make_finding(std::get<AuditFinding>(body));
+    if (const auto* entry = std::get_if<FindingEntry>(&body)) return entry->finding;
+    LogFinding finding = make_finding(std::get<AuditFinding>(body));
+    finding.failed_keys.front().traits = parse_legacy_cause(finding.failed_keys.front().cause);
+    return finding;
   }
 
   // Returns nullptr unless this is an AppendEntry with such content.

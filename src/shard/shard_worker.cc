@@ -229,8 +229,7 @@ class DefaultShardWorker : public ShardWorker {
     CO_ASSIGN_OR_RETURN(const auto replica,
                         replicas_.get_replica(request.database_id, request.shard_id));
     findings_counter.Increment();
-    auto& [key, first_lsn, last_lsn, cause] = request.finding;
-    replica->get_store()->quarantine_key(key, first_lsn, last_lsn, std::move(cause));
+    replica->get_store()->quarantine_key(make_finding(request.finding).failed_keys.front());
     co_return EmptyResponse{};
   }
 

@@ -38,9 +38,7 @@ class LayeredStore final : public ShardStore {
   }
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) override;
   Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) override;
-  void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn, std::string cause) override {
-    state_.quarantine_key({key, first_lsn, last_lsn, std::move(cause)});
-  }
+  void quarantine_key(FailedKey failure) override { state_.quarantine_key(std::move(failure)); }
   [[nodiscard]] Quarantine list_failures() const override;
   void add_failures(const Quarantine& failures) override { state_.add_failures(failures); }
   [[nodiscard]] bool has_unconfirmed_failures() const override;

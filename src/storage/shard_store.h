@@ -147,8 +147,11 @@ class ShardStore {
   // to last_lsn. Reads from first_lsn up to its first full-page image above last_lsn then fail with
   // kCorruption, until the key is rebuilt from the log. A primary publishes this in its manifest.
   // `pagestore scrub` lists it with cause. Repeating a report is harmless.
-  virtual void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn,
-                              std::string cause) = 0;
+  virtual void quarantine_key(FailedKey failure) = 0;
+  void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn, std::string cause,
+                      FailureTraits traits = {}) {
+    quarantine_key({key, first_lsn, last_lsn, std::move(cause), false, traits});
+  }
 
   // Returns the failed keys and ranges that the log must have.
   [[nodiscard]] virtual storage::Quarantine list_failures() const = 0;

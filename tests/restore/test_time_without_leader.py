@@ -1,4 +1,4 @@
-"""`restore --time` while the log has no leader, and the shards have not replayed its end."""
+"""`restore --time` while the log has no leader, and so cannot confirm its end."""
 
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
@@ -21,10 +21,13 @@ def test_replayed_lsn_is_not_reported_as_the_end_of_the_log(
     target_time = server.run_sql("INSERT INTO orders VALUES (1); SELECT clock_timestamp()")
     server.run_sql("INSERT INTO orders VALUES (2)")
     database.append()
-    cluster.kill_node(*(node.name for node in cluster.list_nodes("log-server")))
+    leader_name = cluster.show_database("db")["log"]["leader"]
+    cluster.kill_node("controller-1", leader_name)
 
-    options = [f"--time={target_time}", f"--output-directory={scratch_directory}/restored"]
-    errors = cluster.run("restore", "db", *options, check=False).stderr.decode()
+    # Only a leader can tell that no commit follows this time.
+    later_time = server.run_sql("SELECT clock_timestamp()")
+    command = ["restore", "db", f"--output-directory={scratch_directory}/restored"]
+    errors = cluster.run(*command, f"--time={later_time}", check=False).stderr.decode()
     assert "unavailable: the log has no leader" in errors and "the whole log" not in errors
     cluster.start()
-    cluster.run("restore", "db", *options)
+    cluster.run(*command, f"--time={target_time}")

@@ -39,9 +39,10 @@ class FailedPageFixture : public SmallClusterFixture {
   }
 
   // The log has no evidence, so no other replica can find this failure by itself.
-  Task<bool> report_failure(Address address, ShardId shard_id, std::string cause = "") {
-    const ReportAuditFindingRequest report{
-        database->get_route().database_id, shard_id, {kKey, lsn, lsn, std::move(cause)}};
+  Task<bool> report_failure(Address address, ShardId shard_id, bool has_wrong_free_space = false) {
+    const ReportAuditFindingRequest report{database->get_route().database_id,
+                                           shard_id,
+                                           {kKey, lsn, lsn, "planted", has_wrong_free_space}};
     co_return (co_await endpoint->call(address, report, 2s)).has_value();
   }
 

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "postgres/free_space_map.h"
-#include "postgres/image_evidence.h"
 #include "postgres/wal_test_support.h"
 #include "protocol/audit_messages.h"
 #include "storage/verification/evidence.h"
@@ -62,8 +61,8 @@ TEST_F(FsmQuarantineTest, RetentionWaitsOnceAndKeepsTheCauseOfEachSkippedKey) {
   };
   const Lsn failed_lsn =
       append_one_record(postgres::test_support::make_insert(0, 1, std::string(6497, 'a')));
-  ASSERT_TRUE(simulator.run_task(database->append_finding(make_finding(
-      {kHeapKey, failed_lsn, failed_lsn, std::string(postgres::kUnknownFreeSpaceText)}))));
+  ASSERT_TRUE(simulator.run_task(database->append_finding(
+      make_finding({kHeapKey, failed_lsn, failed_lsn, "planted", /*has_wrong_free_space=*/true}))));
   append_one_record(postgres::test_support::make_insert(1, 1, "row"));
   append_one_record(postgres::test_support::make_truncation(1));
   for (const Duration duration : {15min, 3min}) {

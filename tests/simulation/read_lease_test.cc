@@ -4,7 +4,6 @@
 
 #include "base/metrics.h"
 #include "postgres/free_space_map.h"
-#include "postgres/image_evidence.h"
 #include "tests/simulation/failed_page_fixture.h"
 
 namespace pagestore::simulation {
@@ -44,9 +43,9 @@ class ReadLeaseTest : public FailedPageFixture {
     }
   }
 
-  void fail_page_at(const std::string& name, std::string_view cause = "") {
+  void fail_page_at(const std::string& name, bool has_wrong_free_space = false) {
     ASSERT_TRUE(simulator.run_task(
-        report_failure(get_server(name).get_address(), ShardId{1}, std::string(cause))));
+        report_failure(get_server(name).get_address(), ShardId{1}, has_wrong_free_space)));
   }
 
   void wait_for_corruption(const std::string& name) {
@@ -102,7 +101,7 @@ TEST_F(ReadLeaseTest, CachedFsmLeafIsNotServedAfterCorruptionOfItsHeapPage) {
   const PageKey leaf_key{kKey.relation, Fork::kFsm, postgres::get_fsm_leaf_block(kKey.block)};
   ASSERT_EQ(read_server("shard1", leaf_key), "page");
   isolate_first_shard_server_with_log_follower();
-  fail_page_at("shard2", postgres::kUnknownFreeSpaceText);
+  fail_page_at("shard2", /*has_wrong_free_space=*/true);
   wait_for_corruption("shard2");
   EXPECT_EQ(read_server("shard1", leaf_key), "unavailable");
   simulator.run_for(1s);

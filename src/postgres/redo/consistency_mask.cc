@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error_reason.h"
 #include "postgres/block_image.h"
 #include "postgres/redo/heap_format.h"
 #include "postgres/wal_version.h"
@@ -163,9 +164,9 @@ void mask_primary_page(uint8_t resource_manager, const PageKey& key, Page& page)
 }
 
 Status compare_with_image(const BlockChange& change, uint8_t resource_manager, const Page& page) {
-  const auto make_failure = [&](std::string_view cause) {
+  const auto make_failure = [&](std::string_view cause, ErrorReason reason = ErrorReason::kNone) {
     return make_error(
-        ErrorCode::kCorruption, "{}: record_type={} end_lsn={} key={}", cause,
+        ErrorCode::kCorruption, reason, "{}: record_type={} end_lsn={} key={}", cause,
         get_record_type_name(change.major_version, change.resource_manager, change.info),
         change.end_lsn, change.block.key);
   };
@@ -189,11 +190,12 @@ Status compare_with_image(const BlockChange& change, uint8_t resource_manager, c
   mask_primary_page(resource_manager, change.block.key, actual);
   if (actual == expected) return {};
   const size_t offset = std::ranges::mismatch(actual, expected).in1 - actual.begin();
-  std::string cause =
+  const std::string cause =
       fmt::format("page differs from the primary's image: offset={} byte={:#04x} expected={:#04x}",
                   offset, actual[offset], expected[offset]);
-  if (has_wrong_free_space) cause += fmt::format(" {}", kWrongFreeSpaceText);
-  return make_failure(cause);
+  if (!has_wrong_free_space) return make_failure(cause);
+  return make_failure(fmt::format("{} {}", cause, kWrongFreeSpaceText),
+                      ErrorReason::kUnconfirmedFreeSpace);
 }
 
 Status check_verification_image(const BlockChange& change, const Page& page) {

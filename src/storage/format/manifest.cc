@@ -192,9 +192,7 @@ Manifest upgrade_manifest(ManifestV2 old) {
   return upgrade_manifest(std::move(manifest));
 }
 
-}  // namespace
-
-Result<Manifest> decode_manifest(const Buffer& bytes) {
+std::optional<Manifest> decode_legacy_manifest(const Buffer& bytes) {
   for (const uint32_t version : {1, 2}) {
     Result<ManifestV2> old = decode_versioned<ManifestV2>({kManifestFormat.magic, version}, bytes);
     if (old) return upgrade_manifest(std::move(*old));
@@ -207,6 +205,18 @@ Result<Manifest> decode_manifest(const Buffer& bytes) {
   }
   if (Result<ManifestV5> old = decode_versioned<ManifestV5>({kManifestFormat.magic, 5}, bytes)) {
     return upgrade_manifest(std::move(*old));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<Manifest> decode_manifest(const Buffer& bytes) {
+  if (std::optional<Manifest> manifest = decode_legacy_manifest(bytes)) {
+    for (FailedKey& failure : manifest->quarantine.failed_keys) {
+      failure.traits = parse_legacy_cause(failure.cause);
+    }
+    return std::move(*manifest);
   }
   return decode_versioned<Manifest>(kManifestFormat, bytes);
 }

@@ -41,13 +41,16 @@ TEST(ManifestFormatTest, Version4KeepsItsFields) {
 
 TEST(ManifestFormatTest, AllEvidenceOfVersion5IsUnverified) {
   const PageKey key{.block = 1};
-  const Manifest expected{.layers = {{.max_lsn = Lsn{9}}},
-                          .oldest_lsn = Lsn{2},
-                          .materialized_copies = {{Lsn{3}, Lsn{4}}},
-                          .quarantine = {.failed_keys = {{key, Lsn{5}, Lsn{6}, "cause"}}},
-                          .expired_copies = {{.lsn = Lsn{1}}},
-                          .released_failures = {.failed_keys = {{key, Lsn{1}, Lsn{2}}}},
-                          .damaged_files = {{"name", "cause", 7}}};
+  const Manifest expected{
+      .layers = {{.max_lsn = Lsn{9}}},
+      .oldest_lsn = Lsn{2},
+      .materialized_copies = {{Lsn{3}, Lsn{4}}},
+      .quarantine = {.failed_keys = {{key, Lsn{5}, Lsn{6},
+                                      "evidence=hint_image: has_wrong_free_space=true", false,
+                                      FailureTraits{true, true}}}},
+      .expired_copies = {{.lsn = Lsn{1}}},
+      .released_failures = {.failed_keys = {{key, Lsn{1}, Lsn{2}}}},
+      .damaged_files = {{"name", "cause", 7}}};
   Bytes content;
   const auto append_fields = [&](const auto&... fields) {
     (append_encoded(content, fields, 5), ...);

@@ -463,7 +463,8 @@ Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& ke
   if (status) return {};
   // A base, or a version that has matched its own digest, is right at its LSN.
   const bool was_right = piece->digests || version_lsn == value.history_start_lsn + 1;
-  on_failed_version({key, value.history_start_lsn + 1, piece->lsn - 1, status.error().message},
+  on_failed_version({key, value.history_start_lsn + 1, piece->lsn - 1, status.error().message,
+                     false, get_failure_traits(status.error())},
                     was_right ? version_lsn + 1 : version_lsn);
   status.error().reason = ErrorReason::kFailedVerification;
   return status;

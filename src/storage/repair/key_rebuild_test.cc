@@ -61,7 +61,7 @@ TEST_F(KeyRebuildTest, RebuildOfManyKeysBatchesItsEdits) {
 
 TEST_F(KeyRebuildTest, StoredFailuresAreConfirmedWithoutAWriterTerm) {
   const Lsn lsn = append({make_base(make_key(0), 1)}, 0);
-  primary.store->quarantine_key(make_key(0), lsn, lsn, "evidence=hint_image: planted");
+  primary.store->quarantine_key(make_key(0), lsn, lsn, "planted", {.contradicts_image = true});
   run_for(5s);
   cluster.pointer_faults.is_unavailable = true;
   restart(primary);

@@ -27,11 +27,11 @@ bool has_block_image(const Piece& piece) {
 Status check_digest(const Piece& piece, const Page& page, uint32_t expected_digest) {
   const uint32_t digest = postgres::compute_page_digest(piece.key.fork, page);
   if (digest == expected_digest) return {};
-  return make_error(ErrorCode::kCorruption,
-                    "replayed page differs from its writer's: key={} lsn={} digest={:08x} "
-                    "expected_digest={:08x}{}",
-                    piece.key, piece.lsn, digest, expected_digest,
-                    postgres::describe_unknown_free_space(piece.key, page));
+  return postgres::make_mismatch_error(
+      fmt::format("replayed page differs from its writer's: key={} lsn={} digest={:08x} "
+                  "expected_digest={:08x}",
+                  piece.key, piece.lsn, digest, expected_digest),
+      piece.key, page);
 }
 
 Status check_image(Evidence evidence, const Piece& piece, const Value& value) {
@@ -56,7 +56,13 @@ Status check_sources(std::span<const Evidence> sources, const Piece& piece, cons
     const Status status = check_evidence(evidence, piece, value);
     if (status) continue;
     kFailures.get_counter({{"evidence", to_string(evidence)}}).Increment();
-    return make_error(ErrorCode::kCorruption, "evidence={}: {}", to_string(evidence),
+    ErrorReason reason = status.error().reason;
+    if (evidence != Evidence::kBeforeDigest && evidence != Evidence::kAfterDigest) {
+      reason = reason == ErrorReason::kUnconfirmedFreeSpace
+                   ? ErrorReason::kImageMismatchAndUnconfirmedFreeSpace
+                   : ErrorReason::kImageMismatch;
+    }
+    return make_error(ErrorCode::kCorruption, reason, "evidence={}: {}", to_string(evidence),
                       status.error().message);
   }
   return {};
@@ -76,7 +82,8 @@ std::optional<VerificationFailure> locate_failure(const PageKey& key, const Chai
   if (!value) return std::nullopt;  // Damage in memory is no error of replay.
   Lsn good_lsn = get_initial_good_lsn(chain, *value);
   const auto make_failure = [&](Lsn last_lsn, const Status& status) {
-    return VerificationFailure{std::min(good_lsn + 1, last_lsn), last_lsn, status.error().message};
+    return VerificationFailure{std::min(good_lsn + 1, last_lsn), last_lsn, status.error().message,
+                               get_failure_traits(status.error())};
   };
   for (const Piece& piece : chain.pieces) {
     if (const Status status = check_before_evidence(piece, *value); !status) {
@@ -197,11 +204,11 @@ bool matches_all_evidence(const PageKey& key, const Chain& chain, const Piece* n
   return replay_chain(key, chain) && !locate_failure(key, chain, next_piece);
 }
 
-bool is_image_failure(std::string_view cause) {
-  return std::ranges::any_of(
-      std::array{Evidence::kPreviousLsn, Evidence::kHintImage, Evidence::kTupleImage,
-                 Evidence::kVerificationImage},
-      [&](Evidence evidence) { return cause.starts_with("evidence=" + to_string(evidence)); });
+FailureTraits get_failure_traits(const Error& error) {
+  const bool has_both = error.reason == ErrorReason::kImageMismatchAndUnconfirmedFreeSpace;
+  return {
+      .contradicts_image = has_both || error.reason == ErrorReason::kImageMismatch,
+      .has_unconfirmed_free_space = has_both || error.reason == ErrorReason::kUnconfirmedFreeSpace};
 }
 
 bool is_verification_failure(const Error& error) {
@@ -211,10 +218,7 @@ bool is_verification_failure(const Error& error) {
 Quarantine select_unconfirmed_free_space(const Quarantine& failures) {
   Quarantine selection;
   for (const FailedKey& failure : failures.failed_keys) {
-    if (failure.cause.find(postgres::kWrongFreeSpaceText) != std::string::npos ||
-        failure.cause.find(postgres::kUnknownFreeSpaceText) != std::string::npos) {
-      selection.failed_keys.push_back(failure);
-    }
+    if (failure.traits->has_unconfirmed_free_space) selection.failed_keys.push_back(failure);
   }
   for (const FailedRange& range : failures.failed_ranges) {
     if (range.first_key.fork == Fork::kMain && !range.first_key.is_size_key()) {

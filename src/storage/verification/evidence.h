@@ -56,6 +56,7 @@ struct VerificationFailure {
   Lsn first_lsn;
   Lsn last_lsn;
   std::string cause;
+  FailureTraits traits;
 };
 
 // Checks a finished chain as apply_pieces does, then the before evidence of next_piece if that is
@@ -69,8 +70,8 @@ struct VerificationFailure {
 [[nodiscard]] bool matches_all_evidence(const PageKey& key, const Chain& chain,
                                         const Piece* next_piece);
 
-// Returns true if cause, from a VerificationFailure, names an image as the evidence.
-[[nodiscard]] bool is_image_failure(std::string_view cause);
+// error is from check_before_evidence or check_after_evidence.
+[[nodiscard]] FailureTraits get_failure_traits(const Error& error);
 
 // Returns true if a read has failed because its key, or one that it derives from, is quarantined
 // after a failed verification. Returns false for damaged and lost data.

@@ -77,7 +77,7 @@ Task<Result<bool>> has_expired(StoreState& state, LayerSetPtr layers, FailedKey 
   if (!value) co_return false;
   // Only a page can contradict an image. If it is absent, a barrier has been dropped with it.
   const bool is_removed =
-      is_image_failure(failure.cause) && !value->page && value->history_start_lsn == Lsn{};
+      failure.traits->contradicts_image && !value->page && value->history_start_lsn == Lsn{};
   const Lsn end_lsn = is_removed ? lsn : value->history_start_lsn;
   co_return end_lsn >= failure.last_lsn && !layers->is_copy_source(key, failure.first_lsn, end_lsn);
 }
@@ -105,7 +105,7 @@ Task<Result<size_t>> remove_false_alarms(StoreState& state, uint64_t term) {
     const VersionEdit edit{.oldest_lsn = has_ended.value_or(false) ? cutoff_lsn : Lsn{},
                            .key_rebuilds = {{failure, true}}};
     if (has_ended && !*has_ended && !state.is_quarantine_rechecked &&
-        is_image_failure(failure.cause)) {
+        failure.traits->contradicts_image) {
       has_ended = co_await is_false_alarm(state, state.get_layers(), failure);
     }
     if (!has_ended && is_transient(has_ended.error().code)) co_return Failure(has_ended.error());
@@ -124,7 +124,7 @@ bool has_unconfirmed_failures(const StoreState& state) {
   const QuarantinePtr& quarantine = state.get_layers()->quarantine;
   return quarantine && !state.is_quarantine_rechecked && !state.are_failures_confirmed &&
          std::ranges::any_of(quarantine->failed_keys, [&](const FailedKey& failure) {
-           return is_image_failure(failure.cause) &&
+           return failure.traits->contradicts_image &&
                   !state.versions.get_unpublished_failures().includes(failure);
          });
 }
@@ -134,7 +134,7 @@ Task<Status> confirm_failures(StoreState& state) {
   const QuarantinePtr quarantine = state.get_layers()->quarantine;
   for (const FailedKey& failure : quarantine->failed_keys) {
     if (state.is_quarantine_rechecked || state.are_failures_confirmed) co_return {};
-    if (!is_image_failure(failure.cause)) continue;
+    if (!failure.traits->contradicts_image) continue;
     const Result<bool> is_false = co_await is_false_alarm(state, state.get_layers(), failure);
     if (!is_false && is_transient(is_false.error().code)) co_return Failure(is_false.error());
     if (is_false.value_or(false)) co_return {};

@@ -191,7 +191,8 @@ TEST_F(VerifierTest, NewPrimaryEndsOnlyTheQuarantinesThatTheEvidenceNoLongerSupp
   }
   run_for(1s);
   // Block 1 has really failed. The others are stored as by a release with other masks.
-  replica.store->quarantine_key(make_key(0), lsn, image_lsns[0] - 1, "evidence=hint_image: false");
+  replica.store->quarantine_key(make_key(0), lsn, image_lsns[0] - 1, "evidence=hint_image: false",
+                                {.contradicts_image = true});
   replica.store->quarantine_key(make_key(2), lsn, image_lsns[2] - 1, "evidence=audit: true");
   flush(replica);
   run_for(120s);

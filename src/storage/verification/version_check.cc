@@ -27,7 +27,8 @@ void quarantine_copy_sources(StoreState& state, const LayerSet& layers,
   if (!value || !value->page) return;
   for (const CopySource& source : layers.list_copy_sources(failure.key, *value)) {
     if (postgres::get_page_lsn(*value->page) > source.lsn) return;
-    state.quarantine_key({source.key, source.history_start_lsn + 1, source.lsn, failure.cause});
+    state.quarantine_key({source.key, source.history_start_lsn + 1, source.lsn, failure.cause,
+                          false, failure.traits});
   }
 }
 
@@ -38,8 +39,9 @@ std::vector<FailedVersion> find_failures(const std::vector<VersionCheck>& checks
     auto failure = verify_chain(check.key, check.chain, base ? &*base : nullptr);
     if (base && !failure) failure = verify_chain(check.key, check.next_chain, nullptr);
     if (!failure) continue;
-    failures.push_back({{check.key, failure->first_lsn, failure->last_lsn, failure->cause}});
-    if (base && failure->last_lsn == base->lsn - 1 && is_image_failure(failure->cause)) {
+    failures.push_back({{check.key, failure->first_lsn, failure->last_lsn, failure->cause, false,
+                         failure->traits}});
+    if (base && failure->last_lsn == base->lsn - 1 && failure->traits.contradicts_image) {
       failures.back().value = replay_chain(check.key, check.chain).value_or(nullptr);
     }
   }
