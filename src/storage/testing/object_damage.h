@@ -50,7 +50,11 @@ class ObjectDamage {
       if (damaged_names_.contains(shard.pointer.object_name)) name = shard.pointer.object_name;
       for (const LayerInfo& layer : list_layers(shard.pointer)) {
         layer.visit_files([&](const FileInfo& file) {
-          if (damaged_names_.contains(file.name)) name = file.name;
+          // A repair from a copy also restores the object, and its own manifest can be lost.
+          const auto object = objects_.find(file.name);
+          if (object == objects_.end() || compute_crc32c(object->second) != file.crc) {
+            name = file.name;
+          }
         });
       }
     }
