@@ -40,6 +40,33 @@ a delta has been compared with that delta's evidence. For the same reason the po
 [I had rejected a cursor](bug-split-child-misses-quarantine.md) because a read could not tell whether its key is affected. It can, for its own key: only a read below the last
 unscanned evidence looks up the key's next image, so a read at a recent LSN pays one comparison.
 
+## Cost
+
+CPU time of one shard server with one worker and no polling, on 4 cores of a VM with a load average of 80 to 135, in alternating runs. Wall times and
+latencies mean nothing there, so I did not measure the read p99. The layers were in the kernel's cache.
+
+pgbench at scale 20 with `wal_log_hints` and 8 checkpoints: 775 MB of WAL with 90,527 images that are evidence (`bench/image_verification_cost.py`).
+
+| Program | Checks | Event loop, s | Other threads, s | Verified after the append, s |
+|---|---|---|---|---|
+| Release 0.2.1 | 1,935 to 2,339 | 1.25, 1.18, 1.28 | 2.46, 2.22, 2.43 | Never |
+| The rate clears the backlog in 0.5 s | 90,527 | 2.93, 2.78, 2.86 | 3.00, 2.84, 2.88 | 2.3, 2.8, 3.1 |
+| In 0.1 s (chosen) | 90,527 | 2.59, 2.88, 2.53 | 3.10, 3.60, 3.08 | 0.3, 0.3, 1.1 |
+
+A check costs about 15 µs on the loop and 8 µs on the pool, which is 0.21 and 0.11 cores at 120 MB/s of such WAL. I expected the index to matter. In a profile, the largest
+parts of the loop's addition were instead `preadv2`, LZ4 and copies: a check is one cache miss for the previous version, and a second one if the image has been flushed. The shorter backlog probably
+gains by avoiding that second read. Replay and comparison run on the pool. The point reads can leave the loop only with those of the read path, since the index and disk caches
+belong to one worker. With data beyond the kernel's cache, each image also costs a device read; I did not measure that.
+
+`main.toml` has digests and no images. Scaled to a fifth, for 12 s, with the split: 0.596, 0.600 and 0.523 cores before, and 0.617, 0.595 and 0.653 after, with no wrong or failed read.
+The median ratio is 1.04, and three pairs on that machine cannot separate it from noise.
+
+## Tests
+
+`RandomEvidenceTest` plants wrong pages, never reads them, and requires each failure after random restarts, failovers, outages and retention. 400 seeds pass, and 25 are in the suite.
+With a publisher that stores the flushed position as the verified LSN, all 25 fail. `VerifiedLsnTest` covers splits, merges and damage, and
+`tests/faults/test_evidence_backlog.py` real WAL.
+
 ## What remains
 
 - Until a scan has passed, the images of a database copy and those behind an FSM slot are not checked before a read.

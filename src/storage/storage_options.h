@@ -74,7 +74,7 @@ struct StorageOptions {
   // The lowest rate of the background verifier; at least 1. It is raised to the rate that checks
   // the worker's backlog in verification_backlog_duration. See journal/verification-cursor.md.
   uint32_t verified_versions_per_second = 256;
-  Duration verification_backlog_duration = 500ms;
+  Duration verification_backlog_duration = 100ms;
   // Beyond this backlog, a scan of the stored layers replaces the index of their images in memory.
   size_t max_indexed_image_count = 65536;
 

@@ -19,6 +19,7 @@ from tests.support.postgres import (
 )
 
 SEGMENT_BYTES = 4 << 20
+VERIFIER_HOOK = "hold.storage.verification"
 
 
 @pytest.fixture
@@ -38,7 +39,7 @@ def create_database(source, start_cluster):
         sizes = ["--controllers=1", f"--shard-servers={server_count}", "--workers=1"]
         cluster = start_cluster(*sizes, "--memory-mib=512", *options, has_hooks=holds_verifier)
         if holds_verifier:
-            cluster.activate_hook("hold.storage.verification")
+            cluster.activate_hook(VERIFIER_HOOK)
         return AlteredDatabase(source, cluster, shard_count)
 
     return create
@@ -94,9 +95,8 @@ def assert_restore_fails(database, lsn, output_directory):
     assert result.returncode == 1 and b"is quarantined" in result.stderr
 
 
-def append_evidence_behind_backlog(database, image_count=2500):
-    """Publishes evidence that the background verifier reaches about 10 s later."""
-    database.log_hint_images(image_count)
+def publish_unchecked_evidence(database):
+    """Requires holds_verifier."""
     lsn = database.append_altered_record()
     database.append_evidence()
     split_first_shard(database)
@@ -107,8 +107,7 @@ def append_evidence_behind_backlog(database, image_count=2500):
 def test_child_refuses_a_page_whose_verification_was_pending_at_the_split(
     create_database, source, tmp_path
 ):
-    database = create_database()
-    database.log_hint_images(2500)
+    database = create_database(holds_verifier=True)
     source.run_sql(f"""
         CREATE TABLE account (note text PRIMARY KEY);
         INSERT INTO account VALUES ('first');
@@ -185,8 +184,10 @@ def test_sealed_shard_that_is_cut_off_stops_serving_at_once(network, create_data
 
 
 def test_warm_replica_refuses_a_page_that_its_primary_has_failed(create_database, create_client):
-    database = create_database("--controller-options=warm-replica-reads=1", server_count=2)
-    lsn = append_evidence_behind_backlog(database)
+    database = create_database(
+        "--controller-options=warm-replica-reads=1", server_count=2, holds_verifier=True
+    )
+    lsn = publish_unchecked_evidence(database)
     reader = create_client(database.cluster).open_database("db")
     other_keys = [PageKey(Relation(1663, 5, 1259), Fork.MAIN, block) for block in range(10)]
 
@@ -196,6 +197,7 @@ def test_warm_replica_refuses_a_page_that_its_primary_has_failed(create_database
         return len(get_shard(database.cluster, 1)["replicas"]) == 2
 
     wait_until(has_warm_replica, "shard 1 has a warm replica")
+    database.cluster.deactivate_hook(VERIFIER_HOOK)
     wait_for_stored_failure(database.cluster)
     assert {database.read_page_state(lsn) for _ in range(10)} == {"quarantined"}
 
@@ -258,9 +260,11 @@ def test_manifest_repair_keeps_the_quarantine(create_database, pattern):
 
 @pytest.mark.parametrize("service", ["object_store", "etcd"])
 def test_failure_during_an_outage_survives_a_restart(create_database, service):
-    database = create_database("--shard-server-options=copy-local-objects=true")
+    database = create_database(
+        "--shard-server-options=copy-local-objects=true", holds_verifier=True
+    )
     cluster = database.cluster
-    lsn = append_evidence_behind_backlog(database)
+    lsn = publish_unchecked_evidence(database)
     store_directory, moved_directory = cluster.directory / "objects", cluster.directory / "moved"
     if service == "etcd":
         cluster.kill_node("etcd-1")

@@ -18,9 +18,7 @@ __all__ = ["create_database", "source"]
 def test_version_that_fails_in_a_copy_is_refused_everywhere(
     create_database, source, evidence_state
 ):
-    database = create_database()
-    if evidence_state == "pending":
-        database.log_hint_images(2500)
+    database = create_database(holds_verifier=evidence_state == "pending")
     database.append_altered_record()
     source.run_sql("CREATE DATABASE clone TEMPLATE postgres STRATEGY FILE_COPY OID 50000")
     source.run_sql("CREATE DATABASE other TEMPLATE postgres STRATEGY FILE_COPY OID 50001")

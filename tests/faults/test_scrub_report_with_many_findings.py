@@ -31,9 +31,9 @@ def test_report_lists_more_than_1024_quarantines(create_database, source, shard_
     """)
     database.alter_logged_rows()
     database.append_evidence()
+    wait_until(lambda: cluster.sum_metric(GAUGE_NAME) > MAX_FINDING_COUNT, "many pages have failed")
     names = list_finding_names("--rate-mib=1000")
-    assert len(names) >= 0.98 * row_count > MAX_FINDING_COUNT
-    assert len(names) == cluster.sum_metric(GAUGE_NAME)
+    assert len(names) == cluster.sum_metric(GAUGE_NAME) >= 0.98 * row_count
     cluster.restart_node("shard-1")
     wait_until(lambda: cluster.sum_metric(GAUGE_NAME) == len(names), "the entries are loaded")
     assert list_finding_names("--report-only") == names

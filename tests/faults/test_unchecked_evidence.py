@@ -22,7 +22,9 @@ __all__ = ["create_database", "defective_cluster", "run_workload", "source"]
 
 
 def test_retention_does_not_discard_evidence_against_a_copied_version(create_database, source):
-    database = create_database(FAST_RETENTION_OPTION, "--shard-server-options=compaction-fanout=2")
+    database = create_database(
+        FAST_RETENTION_OPTION, "--shard-server-options=compaction-fanout=2", holds_verifier=True
+    )
     database.log_hint_images(4000)
     database.append_altered_record()
     source.run_sql("CREATE DATABASE clone TEMPLATE postgres STRATEGY FILE_COPY OID 50000")

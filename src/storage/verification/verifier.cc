@@ -9,6 +9,8 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kRoundSize = 64;
+// Of a worker. More samples would raise its rate, delay suspects and keep idle stores open.
+constexpr size_t kMaxQueuedSampleCount = 24;
 constexpr size_t kConcurrentLoadCount = 8;
 // The next store repeats fewer reads in less time than a manifest is worth.
 constexpr size_t kMinReadCountForNewManifest = 256;
@@ -50,11 +52,8 @@ Verifier::Verifier(StoreState& state)
 void Verifier::add_evidence(const Piece& piece) {
   if (!kVerifiesReplay || is_dependent(piece.key)) return;
   if (has_image_evidence(piece)) return index_.add_version(make_pending_version(piece));
-  // A longer queue verifies no more, but delays suspects and keeps idle stores open.
-  const size_t max_queued_count =
-      std::max<size_t>(state_.context.options.verified_versions_per_second / 2, kMaxSampleCount);
   if (piece.digests && state_.versions.is_primary() && charged_count_ < kMaxSampleCount &&
-      state_.context.queued_verification_count < max_queued_count) {
+      state_.context.queued_verification_count < kMaxQueuedSampleCount) {
     digest_samples_.push_back({piece.key, piece.lsn});
     update_task();
   }

@@ -426,7 +426,7 @@ TEST_F(DefaultOptionsVerifierTest, RateFollowsTheBacklog) {
   for (const BlockNumber image_count : {100, 20000}) {
     const CounterIncrease verified_versions(metrics.verified_versions);
     append_images(image_count);
-    run_for(100ms);
+    run_for(20ms);
     EXPECT_LE(verified_versions.get_value(), image_count / 3);
     run_for(5s);
     EXPECT_EQ(verified_versions.get_value(), image_count);
