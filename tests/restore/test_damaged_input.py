@@ -60,14 +60,15 @@ def test_reads_below_the_consistency_point_are_refused(
     assert any(database.get_page(PG_CLASS, "main", 0, consistent_lsn))
 
 
-def test_consistency_point_is_known_without_the_log(start_server, create_database, cluster):
+def test_consistency_point_is_known_without_a_log_leader(start_server, create_database, cluster):
     server = start_server()
     recording = Recording.start(server)
     database = create_database(recording, 2, 4)
     server.mark_lsn()
     database.append()
     database.run_command("audit")  # Waits for replay, and does not look the point up.
-    cluster.kill_node(*(node.name for node in cluster.list_nodes("log-server")))
+    leader_name = cluster.show_database(database.name)["log"]["leader"]
+    cluster.kill_node(*(node.name for node in cluster.list_nodes("controller")), leader_name)
     lsn = recording.get_consistent_lsn()
     with pytest.raises(RuntimeError, match="consistency point"):
         database.get_page(PG_CLASS, "main", 0, lsn - 8)
