@@ -1,4 +1,4 @@
-# The installed files, and two Debian packages of them: pagestore and libpagestore-dev.
+# The installed files, and their Debian packages: pagestore, libpagestore0 and libpagestore-dev.
 include(CMakePackageConfigHelpers)
 
 # Component `server`: the program, its units and configuration, and the manual.
@@ -19,7 +19,11 @@ install(DIRECTORY bench/workloads DESTINATION share/pagestore COMPONENT server)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/pagestore COMPONENT server)
 install(DIRECTORY docs DESTINATION share/doc/pagestore COMPONENT server)
 
-# Component `client`: the C++ library. Each archive precedes those that it depends on.
+# Component `library`: what programs in C and Python need at run time.
+install(TARGETS pagestore_shared LIBRARY DESTINATION lib COMPONENT library
+        NAMELINK_COMPONENT client)
+
+# Component `client`: the headers, and the C++ library. Each archive precedes its dependencies.
 set(client_components sdk client protocol net postgres sharding runtime security base)
 set(archive_directory lib/pagestore)
 foreach(component IN LISTS client_components)
@@ -50,8 +54,14 @@ install(FILES ${PROJECT_BINARY_DIR}/packaging/pagestore-config.cmake
         DESTINATION lib/cmake/pagestore COMPONENT client)
 install(DIRECTORY src/sdk/include/ DESTINATION include COMPONENT client)
 install(DIRECTORY examples/cpp/ DESTINATION share/doc/libpagestore-dev/example COMPONENT client)
+install(DIRECTORY examples/c/ DESTINATION share/doc/libpagestore-dev/c-example COMPONENT client)
+configure_file(cmake/pagestore.pc.in packaging/pagestore.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/packaging/pagestore.pc DESTINATION lib/pkgconfig
+        COMPONENT client)
 
-add_custom_target(installed_files DEPENDS pagestore pagestore_sdk)
+# The Python scripts that run the program also import the client.
+add_dependencies(pagestore pagestore_shared)
+add_custom_target(installed_files DEPENDS pagestore pagestore_sdk pagestore_shared)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
@@ -74,10 +84,16 @@ set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS "etcd-server, fuse3")
 set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS postgresql-15)
 file(GLOB CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/*)
 
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libpagestore0)
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The shared client library, for C and Python.")
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_SHLIBDEPS ON)
+
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libpagestore-dev)
 set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The static C++ client library and its CMake package.")
+set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C and C++ headers, and the static C++ client library.")
 set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS
-    "libabsl-dev, libcurl4-openssl-dev, libfmt-dev, libipsec-mb-dev, libisal-dev, liblz4-dev, \
+    "libpagestore0 (= ${PROJECT_VERSION}), \
+libabsl-dev, libcurl4-openssl-dev, libfmt-dev, libipsec-mb-dev, libisal-dev, liblz4-dev, \
 libspdlog-dev, libssl-dev, liburing-dev, libzstd-dev, prometheus-cpp-dev")
 include(CPack)

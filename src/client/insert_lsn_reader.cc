@@ -52,4 +52,12 @@ Task<Result<ForkSize>> InsertLsnReader::get_size(ForkId fork_id, Lsn lsn) {
   });
 }
 
+Task<Result<std::vector<ForkSize>>> InsertLsnReader::get_sizes(std::vector<ForkId> fork_ids,
+                                                               Lsn lsn) {
+  return read_at_equivalent_lsn<std::vector<ForkSize>>(
+      lsn, [this, fork_ids = std::move(fork_ids)](Lsn read_lsn, TimePoint deadline) {
+        return database_.get_sizes(fork_ids, read_lsn, {}, deadline);
+      });
+}
+
 }  // namespace pagestore

@@ -15,6 +15,7 @@ class InsertLsnReader {
 
   Task<Result<std::vector<PageData>>> get_pages(std::vector<PageKey> keys, Lsn lsn);
   Task<Result<ForkSize>> get_size(ForkId fork_id, Lsn lsn);
+  Task<Result<std::vector<ForkSize>>> get_sizes(std::vector<ForkId> fork_ids, Lsn lsn);
 
  private:
   template <typename T, typename Read>

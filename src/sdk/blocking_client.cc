@@ -1,9 +1,5 @@
 // Implements pagestore/client.h: each call runs the asynchronous client on a private event loop.
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <mutex>
 
 #include "base/log.h"
 #include "client/client.h"
@@ -11,6 +7,7 @@
 #include "net/cluster_binding.h"
 #include "net/system_runtime.h"
 #include "pagestore/client.h"
+#include "sdk/library_settings.h"
 #include "sdk/stream_appender.h"
 #include "sdk/writer_announcer.h"
 #include "security/local_registry.h"
@@ -29,13 +26,6 @@ ForkId convert_fork_id(const sdk::ForkId& id) {
   return {{{id.tablespace_oid, id.database_oid}, id.relation_number}, static_cast<Fork>(id.fork)};
 }
 
-// spdlog's initial logger, which has no name, would write into the program's standard output.
-void redirect_initial_logger() {
-  if (!spdlog::default_logger_raw()->name().empty()) return;
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
-      "pagestore", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
-}
-
 // The members are destroyed in the order that Client requires.
 struct Session {
   std::vector<Address> seed_addresses;
@@ -51,8 +41,7 @@ struct Session {
       return make_error(ErrorCode::kInvalidArgument, "retry_timeout={} ms is not positive",
                         options.retry_timeout.count());
     }
-    // A longer one would overflow a deadline.
-    const Duration timeout = std::min<std::chrono::milliseconds>(options.retry_timeout, 24h * 365);
+    const Duration timeout = std::min(options.retry_timeout, kMaxRetryTimeout);
     seed_addresses = options.seed_addresses;
     credential_sources =
         find_client_credentials(seed_addresses, {options.ca_file, options.token_file});
@@ -122,8 +111,7 @@ Result<Lsn> Writer::append_until(std::span<const uint8_t> wal_bytes, Lsn end_lsn
 
 Result<Database> Database::open(const Options& options, const std::string& name,
                                 uint64_t database_id) {
-  static std::once_flag logger_flag;
-  std::call_once(logger_flag, redirect_initial_logger);
+  redirect_initial_logger();
   auto state = std::make_shared<State>();
   const Status status = state->session.open(options, name, database_id);
   if (!status) return convert_error(status.error());

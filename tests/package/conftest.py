@@ -10,7 +10,7 @@ from tests.support.cluster import BUILD_DIRECTORY
 
 @pytest.fixture(scope="session")
 def package_root(tmp_path_factory):
-    """Has the files of both packages, and the control files of each in a directory of its name."""
+    """Has the files of all packages, and the control files of each in a directory of its name."""
     directory = tmp_path_factory.mktemp("package")
     subprocess.run(["cpack", "-B", directory], cwd=BUILD_DIRECTORY, check=True)
     root = directory / "root"

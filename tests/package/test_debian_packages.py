@@ -1,5 +1,6 @@
 """The packages work without the checkout."""
 
+import re
 import shutil
 import subprocess
 
@@ -50,9 +51,29 @@ def test_unit_starts_the_program_with_a_valid_configuration(package_root, tmp_pa
         assert name.encode() not in analysis
 
 
-def test_packaged_program_and_library_serve_a_database(package_root, tmp_path, wal_directory):
-    example_directory = package_root / "usr/share/doc/libpagestore-dev/example"
+def test_shared_library_exports_its_header_and_imposes_nothing(package_root):
+    path = package_root / "usr/lib/libpagestore.so"
+
+    def list_symbols(option):
+        output = run_command("nm", "--dynamic", "--format=just-symbols", option, path, text=True)
+        return {name.partition("@")[0] for name in output.split()}
+
+    header = (package_root / "usr/include/pagestore/pagestore.h").read_text()
+    assert list_symbols("--defined-only") == set(re.findall(r"(pagestore_\w+)\(", header))
+    assert not list_symbols("--undefined-only") & {"signal", "sigaction", "setrlimit", "mallopt"}
+    dependencies = run_command("ldd", "-r", path, text=True)
+    assert not re.search("jemalloc|undefined symbol|not found", dependencies)
+    assert "libssl3" in (package_root / "libpagestore0/control").read_text()
+    assert "libpagestore0 (= " in (package_root / "libpagestore-dev/control").read_text()
+
+
+@pytest.mark.parametrize("example_name", ["example", "c-example"])
+def test_packaged_program_and_library_serve_a_database(
+    package_root, tmp_path, wal_directory, monkeypatch, example_name
+):
+    example_directory = package_root / "usr/share/doc/libpagestore-dev" / example_name
     options = [f"-DCMAKE_PREFIX_PATH={package_root}/usr", "-DCMAKE_CXX_COMPILER=g++", "-GNinja"]
+    options.append("-DCMAKE_C_FLAGS=-std=c99 -pedantic -Wall -Wextra -Werror")
     run_command("cmake", "-S", example_directory, "-B", tmp_path / "example", *options)
     subprocess.run(["cmake", "--build", tmp_path / "example"], check=True)
 
@@ -69,6 +90,9 @@ def test_packaged_program_and_library_serve_a_database(package_root, tmp_path, w
         main_forks = [path for path in tmp_path.glob("export/base/*/*") if path.name.isdecimal()]
         path = max(main_forks, key=lambda path: path.stat().st_size)
 
+        if example_name == "c-example":
+            monkeypatch.setenv("PAGESTORE_CA_FILE", f"{cluster.directory}/credentials/ca.crt")
+            monkeypatch.setenv("PAGESTORE_TOKEN_FILE", f"{cluster.directory}/credentials/token")
         program = tmp_path / "example/append_and_read"
         address = cluster.list_nodes("controller")[0].address
         arguments = [address, "example", f"1663/{path.parent.name}/{path.name}"]

@@ -1,0 +1,77 @@
+// Implements the WAL cutter of pagestore/pagestore.h.
+#include "client/wal_content.h"
+#include "postgres/wal_files.h"
+#include "sdk/c_boundary.h"
+#include "sdk/stream_cutter.h"
+
+using namespace pagestore;
+
+struct PagestoreWalCutter {
+  StreamCutter stream_cutter;
+  StreamCutter::Batch batch;
+};
+
+namespace {
+
+constexpr uint16_t kMajorVersion = 15;
+
+// The caller does not state the cluster's identity, so it is taken from the first segment header in
+// bytes. The log compares it with its own.
+postgres::WalCursor complete_cursor(postgres::WalCursor cursor, ByteSpan bytes,
+                                    std::optional<Lsn> end_lsn) {
+  constexpr size_t kHeaderSize = sizeof(postgres::WalSegmentHeader);
+  cursor.major_version = kMajorVersion;
+  const size_t offset = (0 - cursor.end_lsn.value) % cursor.segment_size;
+  if (bytes.size() < offset + kHeaderSize) return cursor;
+  const auto header = load<postgres::WalSegmentHeader>(&bytes[offset]);
+  cursor.system_identifier = header.system_identifier;
+  // Only an unbound cursor accepts a segment that starts within a record.
+  const bool starts_segment = offset == 0 && Lsn{header.page.page_lsn} == cursor.end_lsn &&
+                              header.segment_size == cursor.segment_size &&
+                              (!end_lsn || (*end_lsn > cursor.end_lsn + kHeaderSize &&
+                                            header.page.timeline >= cursor.timeline));
+  return starts_segment ? postgres::WalCursor() : cursor;
+}
+
+}  // namespace
+
+PagestoreStatus pagestore_create_wal_cutter(const uint8_t* bytes, size_t byte_count,
+                                            uint64_t start_lsn, const uint64_t* end_lsn,
+                                            uint32_t segment_size, uint32_t timeline,
+                                            size_t chunk_byte_count, PagestoreWalCutter** cutter,
+                                            PagestoreContext* context) {
+  return run_c_function(context, [&]() -> Status {
+    if (!postgres::is_valid_segment_size(segment_size)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "segment_size={} is not a power of two from 1 MiB to 1 GiB", segment_size);
+    }
+    if (start_lsn == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "start_lsn is 0; for an empty log, pass the LSN of the first segment");
+    }
+    const ByteSpan input(bytes, byte_count);
+    const postgres::WalCursor cursor = complete_cursor(
+        {.end_lsn = {start_lsn}, .timeline = timeline, .segment_size = segment_size}, input,
+        convert_optional_lsn(end_lsn));
+    *cutter = new PagestoreWalCutter{{cursor, std::nullopt, chunk_byte_count}};
+    (*cutter)->stream_cutter.set_input(input, convert_optional_lsn(end_lsn));
+    return {};
+  });
+}
+
+void pagestore_free_wal_cutter(PagestoreWalCutter* cutter) { delete cutter; }
+
+PagestoreStatus pagestore_cut_wal_chunk(PagestoreWalCutter* cutter, uint64_t* start_lsn,
+                                        size_t* byte_count, PagestoreContext* context) {
+  return run_c_function(context, [&]() -> Status {
+    StreamCutter::Batch& batch = cutter->batch;
+    while (batch.chunks.empty() && !batch.final_status) batch = cutter->stream_cutter.cut_batch();
+    *byte_count = 0;
+    if (batch.chunks.empty()) return *batch.final_status;
+    const WalChunk chunk = make_append_content(batch.chunks.front());
+    batch.chunks.pop_front();
+    *start_lsn = chunk.start_lsn.value;
+    *byte_count = chunk.bytes.size();
+    return {};
+  });
+}
