@@ -53,8 +53,8 @@ Task<Result<bool>> has_live_writer(AdminSession session, Database& database) {
 }
 
 // Returns the committed split of the requested shard, if it is at the requested cut.
-std::optional<SplitShardRequest::Response> find_split(const DatabaseRoute& route,
-                                                      const SplitShardRequest& request) {
+std::optional<SplitShardRequest::Response> find_committed_change(const DatabaseRoute& route,
+                                                                 const SplitShardRequest& request) {
   const ShardInfo* left = route.map.find_left_child(request.shard_id);
   if (left == nullptr || left->state == ShardState::kStaged || route.map.is_merged(*left)) {
     return std::nullopt;
@@ -67,19 +67,37 @@ std::optional<SplitShardRequest::Response> find_split(const DatabaseRoute& route
   return {{left->start_lsn, left->id, right->id, route}};
 }
 
+// Returns the committed merge of the two requested shards.
+std::optional<MergeShardsRequest::Response> find_committed_change(
+    const DatabaseRoute& route, const MergeShardsRequest& request) {
+  for (const ShardInfo& shard : route.map.shards) {
+    const bool is_committed =
+        shard.state == ShardState::kActive || shard.state == ShardState::kSealed;
+    if (!is_committed || !route.map.is_merged(shard)) continue;
+    const ShardInfo* right = route.map.find_right_parent(shard);
+    if (right != nullptr && std::minmax(shard.parent_id, right->id) ==
+                                std::minmax(request.shard_id, request.adjacent_id)) {
+      return {{shard, route}};
+    }
+  }
+  return std::nullopt;
+}
+
 // A recovery of the metadata loses the token by which the controller recognizes a repeated request.
-// So after a conflict the map decides whether the split has happened during this call.
-Task<Result<SplitShardRequest::Response>> request_split(Client& client, SplitShardRequest request) {
+// So after a conflict the map decides whether the split or merge has happened during this call.
+template <typename Request>
+Task<Result<typename Request::Response>> request_map_change(Client& client, Request request,
+                                                            auto send_request) {
   GetRouteRequest route_request{request.name, request.database_id};
   CO_ASSIGN_OR_RETURN(const auto first_route, co_await client.call_controller(route_request));
   request.database_id = route_request.database_id = first_route.database_id;
   const ShardInfo* parent = first_route.map.find_shard(request.shard_id);
   const bool was_active = parent != nullptr && parent->state == ShardState::kActive;
-  auto split = co_await client.split_shard(request);
-  if (split || split.error().code != ErrorCode::kConflict || !was_active) co_return split;
+  auto response = co_await send_request(request);
+  if (response || response.error().code != ErrorCode::kConflict || !was_active) co_return response;
   CO_ASSIGN_OR_RETURN(const auto route, co_await client.call_controller(route_request));
-  if (auto committed_split = find_split(route, request)) co_return std::move(*committed_split);
-  co_return split;
+  if (auto change = find_committed_change(route, request)) co_return std::move(*change);
+  co_return response;
 }
 
 }  // namespace
@@ -207,7 +225,11 @@ Task<Result<Json>> lease_lsn(AdminSession session, LeaseLsnRequest request) {
 }
 
 Task<Result<Json>> split_shard(AdminSession session, SplitShardRequest request) {
-  CO_ASSIGN_OR_RETURN(const auto split, co_await request_split(session.client, request));
+  const auto send_request = [&](const auto& message) {
+    return session.client.split_shard(message);
+  };
+  CO_ASSIGN_OR_RETURN(const auto split,
+                      co_await request_map_change(session.client, request, send_request));
   Json children = Json::array();
   for (const ShardId child_id : {split.left_id, split.right_id}) {
     children.push_back(describe_shard(split.route, *split.route.map.find_shard(child_id)));
@@ -219,8 +241,11 @@ Task<Result<Json>> split_shard(AdminSession session, SplitShardRequest request) 
 
 Task<Result<Json>> merge_shards(AdminSession session, MergeShardsRequest request) {
   request.request_token = session.runtime.get_random();
+  const auto send_request = [&](const auto& message) {
+    return session.client.call_controller(message, kMaxShardOperationTime);
+  };
   CO_ASSIGN_OR_RETURN(const auto merge,
-                      co_await session.client.call_controller(request, kMaxShardOperationTime));
+                      co_await request_map_change(session.client, request, send_request));
   co_return Json{{"cutover_lsn", to_string(merge.shard.start_lsn)},
                  {"parent_ids", {request.shard_id, request.adjacent_id}},
                  {"shard", describe_shard(merge.route, merge.shard)}};
