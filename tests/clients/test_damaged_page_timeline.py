@@ -80,8 +80,8 @@ def append_with_library(
                 driver.run_command(f"open_writer {timeline}")
                 driver.append_bytes(content, end_lsn)
         else:
-            writer = create_client(cluster).open_database(name).open_writer()
-            options = {"timeline": timeline or writer.initial_cursor.timeline, "end_lsn": end_lsn}
+            writer = create_client(cluster).open_database(name).open_writer(timeline or 1)
+            options = {"timeline": writer.initial_cursor.timeline, "end_lsn": end_lsn}
             for chunk in cut_wal_chunks(content, get_start_lsn(content), SEGMENT_SIZE, **options):
                 writer.append(chunk)
     except PagestoreError as error:
@@ -167,3 +167,37 @@ def test_command_refuses_a_damaged_timeline_up_to_the_first_record(
     result = append_with_command(cluster, tmp_path, continued_segment)
     assert result.returncode == 0, result.stderr
     assert create_client(cluster).open_database("db").get_commit_lsn() == start_lsn + SEGMENT_SIZE
+
+
+@pytest.mark.parametrize("library", ["cpp", "python"])
+def test_zero_pages_do_not_prove_the_end_of_a_later_timeline(
+    cluster, create_client, segment, library
+):
+    content = set_page_timelines(segment, [3] * PAGE_WITH_RECORDS)
+    *_, chunk = cut_wal_chunks(content, get_start_lsn(content), SEGMENT_SIZE)
+    end_lsn = chunk.start_lsn + len(chunk.content)
+    assert end_lsn == find_end_lsn(content, 3)
+    cluster.run("database", "create", "db", "--shards=1")
+    assert append_with_library(cluster, create_client, library, content, 3) == ErrorCode.INVALID_WAL
+    assert append_with_library(cluster, create_client, library, content, 3, end_lsn) is None
+
+
+@pytest.mark.parametrize("library", ["cpp", "python"])
+def test_segment_of_an_older_timeline_is_refused(cluster, create_client, library):
+    with postgres.create_scratch_directory() as directory:
+        data_directory = directory / "data"
+        with postgres.PostgresServer.initialize(data_directory, {}, ["--wal-segsize=1"]) as server:
+            server.start()
+            segments = []
+            for _ in range(3):
+                server.run_sql("SELECT pg_logical_emit_message(true, 'test', 'x')")
+                name = server.run_sql("SELECT pg_walfile_name(pg_switch_wal())")
+                segments.append((server.wal_directory / name).read_bytes())
+    cluster.run("database", "create", "db", "--shards=1")
+    content = set_page_timelines(segments[1], [2])
+    assert append_with_library(cluster, create_client, library, content, 2) is None
+    assert (
+        append_with_library(cluster, create_client, library, segments[2]) == ErrorCode.INVALID_WAL
+    )
+    content = set_page_timelines(segments[2], [2])
+    assert append_with_library(cluster, create_client, library, content) is None

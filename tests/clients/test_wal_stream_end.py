@@ -136,8 +136,3 @@ def test_python_accepts_a_former_timeline_after_the_stated_end(segments, timelin
     content = bytes(PAGE_SIZE // 2) + segments[0][PAGE_SIZE:]
     lsn = get_start_lsn(segments[0]) + PAGE_SIZE // 2
     assert not list(cut_wal_chunks(content, lsn, SEGMENT_SIZE, timeline=timeline, end_lsn=lsn))
-
-
-def test_python_refuses_a_segment_of_an_older_timeline(segments):
-    with pytest.raises(PagestoreError, match="timeline=1"):
-        list(cut_wal_chunks(segments[0], get_start_lsn(segments[0]), SEGMENT_SIZE, timeline=2))

@@ -134,8 +134,8 @@ class Database:
         """The result is at or above every append that was acknowledged before the call."""
         return self.get_log_status().commit_position.lsn
 
-    def open_writer(self) -> Writer:
-        """Fences the previous writer."""
+    def open_writer(self, first_timeline: int = 1) -> Writer:
+        """Fences the previous writer. An empty log's first record must be on first_timeline."""
 
         def attempt(limits: AttemptLimits) -> OpenWriterReply:
             route, replaced_epoch = self.get_route(), 0
@@ -148,7 +148,7 @@ class Database:
 
         reply = self._routes.call_with_refresh(attempt)
         self._routes.update_map(reply.map)
-        writer = Writer(self._routes, reply)
+        writer = Writer(self._routes, reply, first_timeline)
         self._announcer.add_writer(writer, self.get_route())
         return writer
 

@@ -3,6 +3,7 @@
 import struct
 from collections import deque
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from .errors import ErrorCode, PagestoreError
 from .keys import PAGE_SIZE, format_lsn
@@ -12,6 +13,7 @@ from .wal_record import find_record_length
 _PAGE_HEADER = struct.Struct("<HHIQI")  # Magic, flags, timeline, LSN, remaining record bytes.
 _PAGE_MAGIC = 0xD110
 SHORT_HEADER_BYTES, LONG_HEADER_BYTES = 24, 40
+_SEGMENT_SIZE_BYTES = slice(32, 36)  # In a long header.
 _CONTINUATION_FLAG, _OVERWRITE_FLAG = 1, 8
 _RECORD_HEADER = struct.Struct("<I12xBB6x")  # Total length, info, resource manager.
 _SWITCH_RECORD = (0, 0x40)  # Resource manager and the high bits of info.
@@ -21,6 +23,13 @@ _END_LSN_SOURCES = (
     "end_lsn from the server that has written the bytes: pg_current_wal_flush_lsn() of a primary, "
     "or pg_last_wal_replay_lsn() of a standby"
 )
+
+
+@dataclass(frozen=True)
+class UnprovenWalChunk(WalChunk):
+    """Its last records can be those of an abandoned timeline, so Writer.append refuses it."""
+
+    error_message: str = ""
 
 
 class _EndOfContentError(Exception):
@@ -133,8 +142,7 @@ class _WalReader:
         if self._page_timeline != expected_timeline:
             message = (
                 f"unexpected timeline in a page header: the record at lsn={format_lsn(record_lsn)} "
-                f"is on timeline {self._page_timeline}, not on timeline={expected_timeline}; "
-                "for an empty log, the source's history file gives that argument"
+                f"is on timeline {self._page_timeline}, not on timeline={expected_timeline}"
             )
             raise PagestoreError(ErrorCode.INVALID_WAL, message)
         self.timeline, self.last_record_lsn = expected_timeline, record_lsn
@@ -176,10 +184,28 @@ class _WalReader:
                 return False
         return self._has_only_zeros(end_lsn, next_page_lsn - end_lsn)
 
+    def is_at_zero_pages(self) -> bool:
+        """Returns whether only zeros follow from the start of the page that was read last."""
+        page_lsn = (self.lsn - 1) // PAGE_SIZE * PAGE_SIZE
+        return self._has_only_zeros(page_lsn, len(self._content))
+
     def _has_only_zeros(self, start_lsn: int, byte_count: int) -> bool:
         offset = start_lsn - self._start_lsn
         fragment = self._content[offset : offset + byte_count]
         return fragment == bytes(len(fragment))
+
+
+def find_first_timeline(content: bytes, start_lsn: int) -> int | None:
+    """Returns the timeline after the first record, if any. content starts a segment."""
+    segment_size = int.from_bytes(content[_SEGMENT_SIZE_BYTES], "little")
+    if segment_size == 0:
+        return None
+    reader = _WalReader(content, start_lsn, segment_size, timeline=0)
+    try:
+        reader.read_record()
+    except (_EndOfContentError, _NotWalError, PagestoreError):
+        return None
+    return reader.timeline
 
 
 def _check_end_lsn(reader: _WalReader, log_end_lsn: int, end_lsn: int) -> None:
@@ -204,20 +230,21 @@ def cut_wal_chunks(
     """Yields the complete records of content, in chunks of about chunk_bytes.
 
     content is the WAL from start_lsn, which is the end of the log or, for an empty log, the start
-    of a segment. timeline is that of the log's cursor, or of an empty log's first record; at the
-    start of a segment, it defaults to 1.
+    of a segment. timeline is that of the log's cursor; 0 takes it from the first record. Without
+    end_lsn, a segment of an older timeline is cut too, and Writer.append refuses its chunks.
 
     end_lsn is the end of the WAL, as the server that has written content reports it. Later bytes
     are ignored. Without it, content may end anywhere, but all of it must be WAL; only on timeline 1
     may zeros follow a whole record to the end of its page, and then zeros or recycled pages.
-    Otherwise the error INVALID_WAL follows the proven chunks.
+    Otherwise the error INVALID_WAL follows the proven chunks. If only zero pages follow the WAL of
+    a later timeline, Writer.append raises that error at the first unproven chunk.
     """
     if end_lsn is not None:
         if end_lsn % segment_size == LONG_HEADER_BYTES or end_lsn % PAGE_SIZE == SHORT_HEADER_BYTES:
             end_lsn -= end_lsn % PAGE_SIZE  # The server need not have written that page header.
         content = content[: max(end_lsn - start_lsn, 0)]
-    if timeline == 0 and start_lsn % segment_size == 0:
-        timeline = 1
+    if end_lsn is None and start_lsn % segment_size == 0:
+        timeline = min(timeline, find_first_timeline(content, start_lsn) or timeline)
     reader = _WalReader(content, start_lsn, segment_size, timeline)
     chunk_lsn = log_end_lsn = start_lsn
     pending_chunks: deque[WalChunk] = deque()
@@ -254,8 +281,15 @@ def cut_wal_chunks(
         except _NotWalError as error:
             if end_lsn is not None:
                 raise PagestoreError(ErrorCode.INVALID_WAL, str(error)) from None
+            message = f"{error}; if the WAL ends there, pass {_END_LSN_SOURCES}"
+            has_records = bool(pending_chunks) or log_end_lsn > chunk_lsn
+            if reader.timeline > 1 and has_records and reader.is_at_zero_pages():
+                add_chunk()
+                yield from take_proven_chunks()
+                for chunk in pending_chunks:
+                    yield UnprovenWalChunk(chunk.start_lsn, chunk.content, error_message=message)
+                return
             if reader.timeline != 1 or not reader.is_unwritten_after(log_end_lsn):
-                message = f"{error}; if the WAL ends there, pass {_END_LSN_SOURCES}"
                 raise PagestoreError(ErrorCode.INVALID_WAL, message) from None
     except PagestoreError:
         add_chunk()

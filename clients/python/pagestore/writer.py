@@ -5,6 +5,7 @@ import time
 from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
 from .messages import Append, AppendPart, AppendReply, OpenWriterReply, WalChunk
 from .route_cache import RouteCache
+from .wal import UnprovenWalChunk, find_first_timeline
 
 _MAX_WHOLE_CHUNK_BYTES = 16 << 20
 _PART_BYTES = 1 << 20
@@ -14,11 +15,12 @@ _MAX_RESTART_COUNT = 16
 class Writer:
     """initial_cursor is the end of the log at the time at which the writer was opened."""
 
-    def __init__(self, routes: RouteCache, reply: OpenWriterReply) -> None:
+    def __init__(self, routes: RouteCache, reply: OpenWriterReply, first_timeline: int) -> None:
         self.initial_cursor = reply.cursor
         self.has_failed = False  # An append has raised a PagestoreError.
         self._routes = routes
         self._epoch = reply.writer_epoch
+        self._first_timeline = first_timeline
         self._sequence = 0
         self._failure: PagestoreError | None = None
 
@@ -34,6 +36,10 @@ class Writer:
         # Remains set if an exception such as KeyboardInterrupt ends the call.
         self._failure = PagestoreError(ErrorCode.TIMEOUT, "an earlier append was interrupted")
         try:
+            if isinstance(chunk, UnprovenWalChunk):
+                raise PagestoreError(ErrorCode.INVALID_WAL, chunk.error_message)
+            if self._sequence == 1 and self.initial_cursor.end_lsn == 0:
+                self._check_first_timeline(chunk)
             reply = self._send_chunk(chunk)
         except PagestoreError as error:
             self.has_failed = True
@@ -47,6 +53,16 @@ class Writer:
         self._failure = None
         self._routes.update_map(reply.map)
         return reply.end_lsn
+
+    def _check_first_timeline(self, chunk: WalChunk) -> None:
+        timeline = find_first_timeline(chunk.content, chunk.start_lsn)
+        if timeline not in (None, self._first_timeline):  # The log refuses an invalid chunk.
+            message = (
+                f"unexpected timeline in a page header: {timeline=} "
+                f"first_timeline={self._first_timeline}; the source's history file gives that "
+                "argument of open_writer"
+            )
+            raise PagestoreError(ErrorCode.INVALID_WAL, message)
 
     def _send_chunk(self, chunk: WalChunk) -> AppendReply:
         route = self._routes.route
