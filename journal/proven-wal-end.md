@@ -58,3 +58,28 @@ Callers must now state the end for running servers and archives, and in the libr
 ## Tests
 
 `src/wal_source/segment_reader_test.cc`, `tests/oracle/test_wal_end.py`, `tests/oracle/test_append_during_promotion.py`, and those of the linked bugs.
+
+## Independent test
+
+By a model, with stock servers and new inputs.
+
+| Find | Fix |
+|---|---|
+| A source that had diverged on the log's own timeline, and ended below the log's end, got exit status 0 although the log lacked its commits. A backup that is started without `recovery.signal` is such a source. Only timeline numbers were compared | The command compares the CRCs of the log's entry at the source's last nonzero byte. The stated end would not do, since it can be in the padding of a segment switch. Costs one binary search of the log, only when the source is behind it |
+| After a failover to timeline 2, a recovery to an earlier point archived `00000003.history` and no segment. `--complete-segments` ended at that point with exit status 0, without timeline 2 | Siblings were compared only up to the end, which the selected timeline itself had determined. Only `--until-lsn` now limits that comparison |
+| The advised `flush_lsn` is NULL for `pg_receivewal` with default options | `write_lsn`; the command syncs what it reads |
+| For a busy server's backup and for `pg_receivewal`, the first advice was `--complete-segments`, which then failed | The error has the backup's `End-LSN`, and omits that option after a `.partial` segment |
+| A history file with a byte order mark had an "invalid line" | It is read |
+| `cut_wal_chunks` without `timeline` failed above timeline 1, also for callers who only cut WAL | `Writer.append` makes those refusals: of an empty log's timeline, as in C++, and of unproven records before zero pages |
+
+Nothing broke for a copied data directory, a copied `pg_wal`, a cascading standby, `pg_receivewal` across a promotion, or backups of a busy primary and standby.
+Of 466 flipped bits, zeroed tails and truncations in a promoted server's last segment (clean shutdown, archive, `--until-lsn`), 18 got exit status 0, each with the whole WAL.
+A first version of that test proved nothing: after one harmless flip the log was complete, and every later run succeeded. Each success now gets a new database.
+
+These cases stay undecided:
+
+- A source behind the log, on its timeline, gets only a warning if that part of the log is released or the token lacks `read`. An error would fail every
+  periodic append of an archive beside a follower. Nothing is appended either way.
+- The archive of a test restore equals that of a real point-in-time recovery: timeline 1 continues after the switch. The command follows the newest, as stock recovery does.
+
+Not tried: power loss of a source, network file systems. Tests: `tests/oracle/test_append_behind_log.py`, `test_wal_end.py`, `tests/clients/test_damaged_page_timeline.py`.

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "client/database.h"
-#include "postgres/wal_files.h"
+#include "wal_source/proven_wal_reader.h"
 
 namespace pagestore {
 
-// Fails unless the log is on history up to end_lsn, which is at or below its end. The log stores no
-// history, so this reads the entry with end_lsn, and fails if that is released or may not be read.
-Task<Status> check_log_ancestry(Database& database, postgres::TimelineHistory history, Lsn end_lsn);
+// For a source that is_behind_cursor. Fails if the log's entry at the source's end has other
+// records or is on another timeline. If that entry is released or may not be read, a source on an
+// older timeline fails, and any other gets a warning.
+Task<Status> check_log_ancestry(Database& database, wal_source::ProvenWalReader& source);
 
 }  // namespace pagestore

@@ -58,8 +58,8 @@ class WalAppendCommand : public DatabaseCommand {
     CO_ASSIGN_OR_RETURN(auto opened_reader, co_await open_reader(database));
     const auto reader = std::make_shared<ProvenWalReader>(std::move(opened_reader));
     Status result = co_await append_new_records(context.runtime, database, reader);
-    if (result && reader->is_on_older_timeline()) {
-      result = co_await check_log_ancestry(database, reader->get_history(), reader->get_end_lsn());
+    if (result && reader->is_behind_cursor()) {
+      result = co_await check_log_ancestry(database, *reader);
     }
     if (result) result = co_await wait_for_validation(context.runtime, database);
     if (!result) {

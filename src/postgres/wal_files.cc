@@ -45,6 +45,8 @@ std::optional<Lsn> parse_end_marker_name(std::string_view name) {
 }
 
 Result<TimelineHistory> parse_listed_timelines(uint32_t timeline, std::string_view content) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
   TimelineHistory history;
   std::istringstream lines{std::string(content)};
   for (std::string line; std::getline(lines, line);) {

@@ -1,5 +1,6 @@
 #include "wal_source/proven_wal_reader.h"
 
+#include "postgres/backup_manifest.h"
 #include "postgres/wal_format.h"
 
 namespace pagestore::wal_source {
@@ -9,8 +10,8 @@ using OptionalChunk = std::optional<postgres::WalChunk>;
 
 constexpr std::string_view kUntilLsnSources =
     "the LSN from the server that writes this directory: pg_current_wal_flush_lsn() of a primary, "
-    "pg_last_wal_replay_lsn() of a standby, flush_lsn in pg_stat_replication for pg_receivewal, or "
-    "End-LSN in backup_manifest for a base backup";
+    "pg_last_wal_replay_lsn() of a standby (start it if it is stopped), write_lsn in "
+    "pg_stat_replication for pg_receivewal, or End-LSN in backup_manifest for a base backup";
 
 }  // namespace
 
@@ -23,9 +24,13 @@ Result<ProvenWalReader> ProvenWalReader::open(const std::filesystem::path& path,
                    SegmentDirectory::open(path, cursor, options.timeline));
   reader.history_ = directory.get_history();
   reader.select_end(directory);
+  ASSIGN_OR_RETURN(const Lsn content_end_lsn, directory.find_content_end());
+  reader.content_end_lsn_ = std::min(reader.end_lsn_, content_end_lsn);
+  reader.is_behind_cursor_ = postgres::find_last_crc_lsn(cursor) >= reader.content_end_lsn_;
   if (reader.history_.back().timeline < cursor.timeline &&
       (reader.end_lsn_ <= cursor.end_lsn || !reader.end_status_)) {
     reader.final_status_ = reader.end_status_;
+    reader.older_directory_ = std::move(directory);
     return reader;
   }
   RETURN_IF_ERROR(reader.check_timeline_is_unique(directory, cursor));
@@ -33,24 +38,43 @@ Result<ProvenWalReader> ProvenWalReader::open(const std::filesystem::path& path,
   return reader;
 }
 
+Status ProvenWalReader::check_last_record(const postgres::WalCursor& cursor) {
+  SegmentDirectory& directory = reader_ ? reader_->get_directory() : *older_directory_;
+  return directory.check_last_record(cursor, end_lsn_);
+}
+
 bool ProvenWalReader::is_server_on_timeline() const {
   return server_ && server_->get_timeline() == history_.back().timeline;
 }
 
-Failure ProvenWalReader::make_unproven_end_error(const Error& cause) const {
-  const bool is_unfinished =
-      (server_ && !server_->is_base_backup) || options_.has_complete_segments;
-  return make_error(
-      ErrorCode::kInvalidWal,
-      "the end of the WAL in {} is not proven: {}; pass {}--until-lsn with {}", path_.string(),
-      cause.message,
+// Returns the options that can state the end of this kind of directory.
+std::string ProvenWalReader::describe_end_options() const {
+  if (server_ && server_->is_base_backup) {
+    const auto manifest =
+        postgres::read_backup_manifest(server_->data_directory / "backup_manifest");
+    if (manifest && manifest->end_lsn > server_->control_file.checkpoint_lsn) {
+      return fmt::format(
+          "--until-lsn {} for the base backup alone, or --complete-segments if an archive was "
+          "copied into it",
+          manifest->end_lsn);
+    }
+  }
+  const bool is_unfinished = (server_ && !server_->is_base_backup) || is_last_segment_partial_;
+  return fmt::format(
+      "{}--until-lsn with {}",
       is_unfinished ? "" : "--complete-segments if all are whole, as in an archive, or ",
       kUntilLsnSources);
 }
 
+Failure ProvenWalReader::make_unproven_end_error(const Error& cause) const {
+  return make_error(ErrorCode::kInvalidWal, "the end of the WAL in {} is not proven: {}; pass {}",
+                    path_.string(), cause.message, describe_end_options());
+}
+
 void ProvenWalReader::select_end(SegmentDirectory& directory) {
   Result<Lsn> end_lsn = options_.until_lsn.value_or(directory.get_end_lsn());
-  if (options_.has_complete_segments && directory.get_last_segment_name().ends_with(".partial")) {
+  is_last_segment_partial_ = directory.get_last_segment_name().ends_with(".partial");
+  if (options_.has_complete_segments && is_last_segment_partial_) {
     end_lsn = make_error(ErrorCode::kInvalidWal,
                          "--complete-segments does not apply, since the last segment is {}",
                          directory.get_last_segment_name());
@@ -69,7 +93,9 @@ void ProvenWalReader::select_end(SegmentDirectory& directory) {
 Status ProvenWalReader::check_timeline_is_unique(const SegmentDirectory& directory,
                                                  const postgres::WalCursor& cursor) const {
   if (options_.timeline || is_server_on_timeline()) return {};
-  ASSIGN_OR_RETURN(const auto sibling_timeline, directory.find_sibling_timeline(cursor, end_lsn_));
+  // Every other end is that of the selected timeline, and a sibling can have WAL after it.
+  const Lsn end_lsn = options_.until_lsn.value_or(kMaxLsn);
+  ASSIGN_OR_RETURN(const auto sibling_timeline, directory.find_sibling_timeline(cursor, end_lsn));
   if (!sibling_timeline) return {};
   return make_error(
       ErrorCode::kInvalidWal,
@@ -108,8 +134,8 @@ Result<OptionalChunk> ProvenWalReader::read_chunk() {
     } else if (end_status_) {
       final_status_ = Failure(chunk.error());
     } else {
-      final_status_ = make_error(chunk.error().code, "{}; {}", chunk.error().message,
-                                 end_status_.error().message);
+      final_status_ =
+          wrap_error(chunk.error(), "{}; {}", chunk.error().message, end_status_.error().message);
     }
   }
   RETURN_IF_ERROR(Status(*final_status_));

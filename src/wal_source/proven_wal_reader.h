@@ -32,11 +32,19 @@ class ProvenWalReader {
   // chunk, and only the log can show whether it has branched off before that end.
   [[nodiscard]] bool is_on_older_timeline() const { return !reader_; }
 
+  // If true, the WAL ends before the last record of the cursor. There is no chunk, and only the
+  // log's records at get_content_end_lsn() can show whether it has that WAL.
+  [[nodiscard]] bool is_behind_cursor() const { return is_behind_cursor_ || !reader_; }
+  // Fails if the directory has another record than the last one of cursor.
+  Status check_last_record(const postgres::WalCursor& cursor);
+
   // These do not change after open().
   [[nodiscard]] const postgres::TimelineHistory& get_history() const { return history_; }
   [[nodiscard]] Lsn get_start_lsn() const { return reader_ ? reader_->get_start_lsn() : end_lsn_; }
   // Without a proven or stated end, returns the LSN up to which the records are proven.
   [[nodiscard]] Lsn get_end_lsn() const { return end_lsn_; }
+  // Like get_end_lsn, but without trailing zeros such as the padding of a segment switch.
+  [[nodiscard]] Lsn get_content_end_lsn() const { return content_end_lsn_; }
 
  private:
   ProvenWalReader(const std::filesystem::path& path, const Options& options)
@@ -50,6 +58,7 @@ class ProvenWalReader {
   std::string describe_valid_records();
   Status check_end() const;
   [[nodiscard]] bool is_server_on_timeline() const;
+  [[nodiscard]] std::string describe_end_options() const;
   [[nodiscard]] Failure make_unproven_end_error(const Error& cause) const;
 
   std::filesystem::path path_;
@@ -57,8 +66,12 @@ class ProvenWalReader {
   Result<AdjacentServer> server_;
   postgres::TimelineHistory history_;
   Lsn end_lsn_;
+  Lsn content_end_lsn_;
+  bool is_behind_cursor_ = false;
+  bool is_last_segment_partial_ = false;
   Status end_status_;  // The error if the end is neither proven nor stated.
   std::optional<SegmentReader> reader_;
+  std::optional<SegmentDirectory> older_directory_;  // Set if reader_ is not.
   bool withholds_last_page_ = false;    // reader_ stops before the page that contains end_lsn_.
   std::optional<Status> final_status_;  // Follows the last chunk.
 };

@@ -207,6 +207,25 @@ Status SegmentDirectory::find_last_page() {
   return {};
 }
 
+Result<Lsn> SegmentDirectory::find_content_end() {
+  Page bytes{};
+  ASSIGN_OR_RETURN(size_t byte_count, read_at(last_page_lsn_, bytes));
+  while (byte_count != 0 && bytes[byte_count - 1] == 0) --byte_count;
+  return last_page_lsn_ + byte_count;
+}
+
+Status SegmentDirectory::check_last_record(const postgres::WalCursor& cursor, Lsn end_lsn) {
+  const std::optional<Lsn> crc_lsn = postgres::find_last_crc_lsn(cursor);
+  if (!crc_lsn || *crc_lsn >= std::max(last_page_lsn_, end_lsn)) return {};
+  const size_t page_offset = crc_lsn->value % kWalPageSize;
+  Page bytes{};
+  RETURN_IF_ERROR(read_at(*crc_lsn, MutableByteSpan(bytes).first(kWalPageSize - page_offset)));
+  ASSIGN_OR_RETURN(const bool is_written, is_page_written(*crc_lsn - page_offset));
+  // An older copy of the segment has zeros for the rest of the page.
+  if (!is_written || postgres::is_all_zeros(bytes)) return {};
+  return postgres::check_last_record_crc(cursor, load<uint32_t>(bytes.data()));
+}
+
 std::string SegmentDirectory::describe_absence(Lsn lsn) const {
   const auto entry = files_.find(get_segment_start(lsn));
   const uint32_t timeline = postgres::find_timeline(history_, lsn);

@@ -38,6 +38,13 @@ class SegmentDirectory {
   // that page can have any content, including valid records of an abandoned timeline.
   [[nodiscard]] Lsn get_last_page_lsn() const { return last_page_lsn_; }
 
+  // Returns the end of the last written page without its trailing zeros.
+  Result<Lsn> find_content_end();
+
+  // Fails if the directory has other bytes at the CRC of the last record of cursor. Succeeds if it
+  // lacks them, or if they are in the last written page and at or above end_lsn.
+  Status check_last_record(const postgres::WalCursor& cursor, Lsn end_lsn);
+
   // Returns a timeline of the directory that the history file does not list, that can also continue
   // cursor, and has other WAL below end_lsn.
   [[nodiscard]] Result<std::optional<uint32_t>> find_sibling_timeline(

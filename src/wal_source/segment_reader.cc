@@ -29,9 +29,11 @@ Result<SegmentReader> SegmentReader::open(SegmentDirectory directory,
   if (cursor.end_lsn != Lsn{}) {
     RETURN_IF_ERROR(postgres::check_history_contains(directory.get_history(), cursor));
   }
+  // If the directory lacks these records, only the next record's link can be checked.
+  for (const auto& log_cursor : {cursor, replace_last_record(cursor, options.earlier_record)}) {
+    RETURN_IF_ERROR(directory.check_last_record(log_cursor, options.chunker.until_lsn));
+  }
   SegmentReader reader(std::move(directory), cursor, options);
-  RETURN_IF_ERROR(reader.check_last_record(cursor));
-  RETURN_IF_ERROR(reader.check_last_record(replace_last_record(cursor, options.earlier_record)));
   if (options.chunker.pending_backup) RETURN_IF_ERROR(reader.check_pending_backup());
   return reader;
 }
@@ -54,24 +56,6 @@ void SegmentReader::set_limits(Lsn until_lsn, size_t target_chunk_size) {
   options_.chunker.until_lsn = until_lsn;
   options_.chunker.target_chunk_size = target_chunk_size;
   restart_at(get_cursor(), chunker_->get_pending_backup());
-}
-
-// If the directory lacks the record, only the next record's link can be checked.
-Status SegmentReader::check_last_record(const postgres::WalCursor& cursor) {
-  const std::optional<Lsn> crc_lsn = postgres::find_last_crc_lsn(cursor);
-  // Bytes from both of these LSNs on need not be WAL.
-  if (!crc_lsn ||
-      *crc_lsn >= std::max(directory_.get_last_page_lsn(), options_.chunker.until_lsn)) {
-    return {};
-  }
-  std::array<uint8_t, sizeof(uint32_t)> bytes{};
-  RETURN_IF_ERROR(directory_.read_at(*crc_lsn, bytes));
-  ASSIGN_OR_RETURN(const bool is_written,
-                   directory_.is_page_written(*crc_lsn - crc_lsn->value % kWalPageSize));
-  // An older copy of the segment has zeros there.
-  const auto crc = load<uint32_t>(bytes.data());
-  if (!is_written || crc == 0) return {};
-  return postgres::check_last_record_crc(cursor, crc);
 }
 
 // Reads ahead, since only the checkpoint and the end of the backup show whose WAL precedes them,

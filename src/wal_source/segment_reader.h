@@ -57,6 +57,7 @@ class SegmentReader {
   Status check_unfinished_record() const;
 
   [[nodiscard]] const SegmentDirectory& get_directory() const { return directory_; }
+  [[nodiscard]] SegmentDirectory& get_directory() { return directory_; }
 
   // Returns the position at which reading started.
   [[nodiscard]] Lsn get_start_lsn() const { return start_lsn_; }
@@ -66,7 +67,6 @@ class SegmentReader {
                 const Options& options);
   void restart_at(const postgres::WalCursor& cursor,
                   const std::optional<postgres::PendingBackup>& pending_backup);
-  Status check_last_record(const postgres::WalCursor& cursor);
   Status check_pending_backup();
   Status check_first_chunk(const postgres::WalChunk& chunk);
   Status check_gap() const;

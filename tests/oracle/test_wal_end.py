@@ -1,5 +1,6 @@
 """`wal append` succeeds only with an end of the WAL that is proven or stated."""
 
+import re
 import shutil
 
 import pytest
@@ -7,10 +8,12 @@ import pytest
 from tests.oracle.sources import (
     archive_current_segment,
     insert_note,
+    make_recovery_target,
     promote_server,
     wait_for_replay,
     wait_for_result,
 )
+from tests.support.cluster import wait_until
 from tests.support.postgres import format_lsn, read_backup_end_lsn
 
 
@@ -87,8 +90,9 @@ def test_manifest_proves_the_end_unless_wal_was_added(sources, primary, wal_meth
     insert_note(primary, "later")
     archive_current_segment(primary)
     shutil.copytree(sources.archive_directory, directory / "pg_wal", dirs_exist_ok=True)
-    assert "after the end of the base backup" in read_refusal(sources, directory / "pg_wal")
+    message = read_refusal(sources, directory / "pg_wal")
     end_lsn = format_lsn(read_backup_end_lsn(directory))
+    assert "after the end of the base backup" in message and f"--until-lsn {end_lsn}" in message
     sources.append_wal(directory / "pg_wal", f"--until-lsn={end_lsn}")
     sources.append_wal(directory / "pg_wal", "--complete-segments")
     assert sources.query_restore() == "later"
@@ -113,16 +117,42 @@ def test_archive_with_two_promotions_needs_its_timeline(sources, primary, backup
     assert sources.query_restore() == "common,second"
 
 
-def test_output_of_pg_receivewal_is_appended_up_to_its_flush_lsn(sources):
+def test_sibling_with_only_a_history_file_makes_an_archive_ambiguous(
+    sources, primary, backup_directory
+):
+    archive = sources.archive_directory
+    settings = sources.restore_settings | {"recovery_target_timeline": "current"}
+    standby = sources.start_standby(backup_directory, primary, settings)
+    recovery_lsn = insert_note(primary, "first")
+    lsn = insert_note(primary, "second")
+    archive_current_segment(primary)
+    wait_for_replay(standby, lsn)
+    primary.stop()
+    promote_server(standby)
+    insert_note(standby, "third")
+    archive_current_segment(standby)
+    settings |= make_recovery_target(recovery_lsn) | {"recovery_target_action": "promote"}
+    sources.start_copy(backup_directory, "recovery.signal", settings)
+    wait_until((archive / "00000003.history").exists, "the history file is archived")
+    history_path = archive / "00000002.history"
+    history_path.write_text(history_path.read_text(), encoding="utf-8-sig", newline="\r\n")
+    assert "--timeline" in read_refusal(sources, archive, "--complete-segments")
+    sources.append_wal(archive, "--complete-segments", "--timeline=2")
+    assert sources.query_restore() == "first,second,third"
+
+
+@pytest.mark.parametrize("option", ["--synchronous", "--status-interval=1"])
+def test_output_of_pg_receivewal_is_appended_up_to_the_advised_lsn(sources, option):
     primary = sources.start_primary()
     directory = sources.create_directory()
-    sources.start_program("pg_receivewal", "-d", primary.conninfo, "-D", directory, "--synchronous")
+    sources.start_program("pg_receivewal", "-d", primary.conninfo, "-D", directory, option)
     wait_for_result(primary, "SELECT state FROM pg_stat_replication", "streaming")
     sources.import_backup(sources.take_backup(primary))
     lsn = insert_note(primary, "received")
-    wait_for_result(primary, f"SELECT flush_lsn >= '{lsn}' FROM pg_stat_replication", "t")
+    wait_for_result(primary, f"SELECT write_lsn >= '{lsn}' FROM pg_stat_replication", "t")
     message = read_refusal(sources, directory, "--complete-segments")
-    assert ".partial" in message and "pg_stat_replication" in message
-    flush_lsn = primary.run_sql("SELECT flush_lsn FROM pg_stat_replication")
-    sources.append_wal(directory, f"--until-lsn={flush_lsn}")
+    assert ".partial" in message
+    column_name = re.search(r"(\w+) in pg_stat_replication", message)[1]
+    end_lsn = primary.run_sql(f"SELECT {column_name} FROM pg_stat_replication")
+    sources.append_wal(directory, f"--until-lsn={end_lsn}")
     assert sources.query_restore() == "received"
