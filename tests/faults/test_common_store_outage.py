@@ -56,6 +56,8 @@ class ProbeRecordingProxy(UploadRefusingProxy):
     def forward_request(self, path, body, send):
         if body and "/upload-probe" in path:
             self.probe_paths.add(path)
+        if "--~" in path:  # A worker needs a listing, and so its receipt, before any upload.
+            return send(body)
         return super().forward_request(path, body, send)
 
 

@@ -204,7 +204,8 @@ def test_repair_keeps_fsm_images_of_retention(server, import_server):
     server.run_sql(insert_statement.format(99))
     lsn = database.append_all_wal()
     for lease in database.run_json_command("database", "retention")["leases"]:
-        database.release_lease(parse_lsn(lease["lsn"]))
+        if not lease["holder"]:  # Those of commands expire by themselves.
+            database.release_lease(parse_lsn(lease["lsn"]))
     database.wait_for_retention_lsn(lsn)
 
 
