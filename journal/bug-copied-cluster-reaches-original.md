@@ -29,7 +29,7 @@ generated WAL the controller won the race; it now also starts the shard servers 
 stopped node. A node now starts each connection with its cluster's UUID. The clients' request `BindCluster` could not serve as it was: a controller
 refuses with `kNotFound`, which a node could take for a deleted database, and its reply counts as a sign of life in the detection of silent
 connections. Nodes therefore send it as a notification, and a foreign node answers with a closing frame. It costs one frame of 65 bytes for each connection.
-The test is `NodeOfAnotherClusterIsUnavailableToNode`.
+The tests are `NodeOfAnotherClusterIsUnavailableToNode` and `tests/cluster/test_foreign_plaintext_node.py`, in which release 0.2.1 returns a page at an LSN that only the other cluster has.
 
 **Second attempt.** An independent test of this fix, by a model, started the copy first. It kept the ports, and the original's
 running `wal follow` appended a synchronous commit to it. `cluster.json` now identifies its directory, and a

@@ -28,3 +28,8 @@ That costs one more request for each split. Two concurrent commands for the same
 ## Test
 
 `tests/faults/test_split_across_recovery.py`. The control restarts all nodes and keeps etcd.
+
+## Independent test
+
+By a model. `shard merge` had the same false conflict, and now shares the fix. The backup has a merge's token, but the recovery drops it if the log has committed
+the merge. The first version of `tests/faults/test_merge_across_recovery.py` passed without the fix; it needs an append after the decision.

@@ -95,3 +95,9 @@ Two documented behaviors of S3 also broke the receipts, as proxies showed:
 **Tests.** `tests/faults/test_s3_receipts.py`, and `ReceiptTest` in `src/object_store/s3_receipt_test.cc`.
 
 **Cost.** A full or read-only store fails listings and reads of absent objects. Each pass of a deletion makes one more listing.
+
+## Independent test
+
+A model checked the argument about continuation tokens by reading the code, without a run. An unconfirmed empty page only starts the listing again from the last confirmed name,
+and `~` sorts after every valid name, so a foreign last page is always detected. The remainder covers the first page as well as the middle ones. It needs all of: a page that is cut
+before its first key, a balancer that mixes two stores, a truncated page under the same prefix in the foreign one, and a token that both accept. An empty foreign store returns no token.

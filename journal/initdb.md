@@ -16,3 +16,8 @@ The locale is `C.UTF-8` and not the environment's, which the machine of a later 
 
 **Failure.** The test of SIGTERM hung. The command sent SIGINT to its server between `fork` and `exec`, where the command's own handler consumed it.
 Signals are now blocked until the child has reset its handlers.
+
+## Independent test
+
+By a model. Nothing broke with `--no-locale`, LATIN1, ICU, 64 MB segments, peer authentication, a relative `--pwfile`, `--owner=nobody`, a retention of 0, or two concurrent
+commands for one name; each database passed `verify`. `--encoding=LATIN1` also needs `--locale`, as the error of `initdb` says. Faults during the import were not tried.
