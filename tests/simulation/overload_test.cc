@@ -57,7 +57,8 @@ class OverloadTest : public SmallClusterFixture {
     tasks.spawn(read_repeatedly());
     // Under this load the p99 of a new store rises for 15 s, from 0.8 to about 1.3 ms.
     measure_load(kNormalLoad, 16s);
-    normal = measure_load(kNormalLoad, 5s);
+    // The p99 of one second then varies from 0.5 to 2.3 ms, so the reference needs many of them.
+    normal = measure_load(kNormalLoad, 30s);
   }
 
   Task<> append_once(size_t byte_count) {
