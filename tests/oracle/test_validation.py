@@ -66,7 +66,8 @@ def test_drop_of_the_missing_tablespace_does_not_hide_the_loss(
     primary.run_sql(CREATE_DATABASE)
     if is_within_backup:  # Builds the files of a tar backup, whose pause would block the move.
         backup = sources.make_path()
-        copy_script = f"""\\! cp -R {primary.data_directory} {backup}
+        copy_script = f"""ALTER TABLESPACE embedded SET (seq_page_cost = 2); CHECKPOINT;
+            \\! cp -R {primary.data_directory} {backup}
             \\! rm -r {backup}/pg_tblspc/* {backup}/pg_wal
             {HIDE_TABLESPACE}"""
         take_manual_backup(primary, backup, copy_script)
