@@ -5,6 +5,7 @@ import os
 import pytest
 
 from tests.oracle.sources import insert_note
+from tests.oracle.test_import_input import read_validation_refusal
 from tests.support import postgres
 
 IDS_PER_OFFSET_SEGMENT = 65536
@@ -12,7 +13,7 @@ LAST_SEGMENT_NUMBER = 0xFFFF
 
 
 @pytest.mark.parametrize("segment_number", [0x10, LAST_SEGMENT_NUMBER])
-def test_import_refuses_the_loss_of_the_newest_segment(sources, segment_number):
+def test_validation_refuses_the_loss_of_the_newest_segment(sources, segment_number):
     server = sources.start_primary()
     insert_note(server, "first")
     server.stop()
@@ -28,7 +29,5 @@ def test_import_refuses_the_loss_of_the_newest_segment(sources, segment_number):
     newest_name = f"{(segment_number + 1) & LAST_SEGMENT_NUMBER:04X}"
     (directory / newest_name).unlink()
 
-    backup_option = f"--from-base-backup={sources.take_backup(server, '--wal-method=none')}"
-    result = sources.run_command("database create", "--shards=2", backup_option, check=False)
-    assert result.returncode == 1, f"the import accepts the loss of {newest_name}"
-    assert f"offsets/{newest_name} is missing" in result.stderr.decode()
+    backup = sources.take_backup(server, "--wal-method=none")
+    assert f"offsets/{newest_name} is missing" in read_validation_refusal(sources, backup, server)

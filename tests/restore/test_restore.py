@@ -294,7 +294,9 @@ def test_restored_server_shares_nothing_with_source(
         {"data_directory": server.data_directory, "synchronous_standby_names": "absent"}
     )
     (server.data_directory / "conf.d").mkdir()
-    (server.data_directory / "conf.d/large file").write_bytes(bytes(range(256)) * 10_000)
+    settings = "".join(f"work_mem = {size_kb}kB\n" for size_kb in range(64, 5000))
+    (server.data_directory / "conf.d/large file").write_text(settings)
+    server.add_settings({"include": "conf.d/large file"})
     mapping_option = f"--tablespace-mapping={locations[0]}={scratch_directory}/backup_space"
     recording = Recording.start(server, mapping_option, "--write-recovery-conf", "--no-manifest")
     database = create_database(recording, shard_count=2, stripe_size=8)
@@ -311,8 +313,7 @@ def test_restored_server_shares_nothing_with_source(
             "drwx------",
             "-rw-------",
         }
-        content = (restored.data_directory / "conf.d/large file").read_bytes()
-        assert content == bytes(range(256)) * 10_000
+        assert (restored.data_directory / "conf.d/large file").read_text() == settings
         restored.start()
         assert restored.run_sql("SHOW data_directory") == str(restored.data_directory)
         script = "INSERT INTO old_space TABLE new_space; SELECT count(*) FROM old_space"
