@@ -31,6 +31,9 @@ The erasure also read the former term, which protected a recovery from a store t
 It needs `--adopt ID=NAME`. Taking the name from the copy of the record was rejected: the unreadable backup can be that of an acknowledged
 deletion. The error prints that name. The unknown retention window was 7 days, which expired the history of a longer one; it is now the maximum.
 
+Simulated seeds 840 and 1,631 lost etcd between the start of a log and its first backup, and were refused. Dropping every log that never had a writer would avoid
+that, but an acknowledged empty database with a lost backup looks the same. So both need the operator, and the simulated one adopts them.
+
 ## Object names
 
 A rolled-back etcd can grant a writer term twice, and the second holder [overwrote the first one's layers](bug-recovery-adopts-overwritten-layers.md).

@@ -5,13 +5,17 @@
 
 namespace pagestore {
 
+inline void add_database_id_option(ArgumentList& arguments, std::optional<uint64_t>& database_id) {
+  arguments.add_option("--database-id", "ID", database_id,
+                       "The ID that NAME must have; opens it even while etcd is down");
+}
+
 class DatabaseCommand : public ClientCommand {
  public:
   void declare_arguments(ArgumentList& arguments) final {
     arguments.add_positional("NAME", name_, "The database");
     declare_options(arguments);
-    arguments.add_option("--database-id", "ID", database_id_,
-                         "The ID that NAME must have; opens it even while etcd is down");
+    add_database_id_option(arguments, database_id_);
   }
 
  protected:

@@ -50,7 +50,7 @@ class SupervisedFollower final : private ClientCommand {
   Task<Status> run_with_client(ClientContext& context) override {
     bind_to_cluster(context.endpoint, cluster_uuid_);
     WalFollower follower(
-        context.system_runtime, context.client, database_.name, database_.source,
+        context.system_runtime, context.client, database_.name, DatabaseId::kNone, database_.source,
         [this](const WalFollower::Progress& progress) {
           streaming_gauge_.Set(progress.is_streaming ? 1 : 0);
           lag_gauge_.Set(static_cast<double>(progress.lag_bytes));

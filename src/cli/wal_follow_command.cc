@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client_command.h"
+#include "cli/database_command.h"
 #include "cli/progress.h"
 #include "cli/stop_signal.h"
 #include "cli/wal_follower.h"
@@ -15,6 +16,7 @@ class WalFollowCommand : public ClientCommand {
  public:
   void declare_arguments(ArgumentList& arguments) override {
     arguments.add_positional("NAME", database_name_, "The database");
+    add_database_id_option(arguments, database_id_);
     arguments.add_required_option("--source", "CONNINFO", source_.conninfo,
                                   "The libpq connection string of a PostgreSQL server");
     arguments.add_option("--slot", "SLOT", slot_name_,
@@ -46,7 +48,8 @@ class WalFollowCommand : public ClientCommand {
     runtime.set_busy_poll_duration(kBusyPollDuration);
     install_stop_handlers();
     ProgressReporter reporter("Following", ProgressReporter::Unit::kBytes);
-    WalFollower follower(runtime, context.client, database_name_, source_,
+    WalFollower follower(runtime, context.client, database_name_,
+                         DatabaseId{database_id_.value_or(0)}, source_,
                          [&](const WalFollower::Progress& progress) {
                            if (progress.appended_bytes != 0)
                              reporter.add_completed(progress.appended_bytes);
@@ -60,6 +63,7 @@ class WalFollowCommand : public ClientCommand {
 
  private:
   std::string database_name_;
+  std::optional<uint64_t> database_id_;
   wal_source::WalReceiver::Options source_;
   std::optional<std::string> slot_name_;
   bool uses_no_slot_ = false;

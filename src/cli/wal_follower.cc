@@ -116,7 +116,7 @@ Task<Status> WalFollower::run_until_stop_or_deadline(Task<Status> task) {
 
 Task<Status> WalFollower::load_log_position() {
   if (database_ == nullptr) {
-    CO_ASSIGN_OR_RETURN(database_, co_await client_.open_database(database_name_));
+    CO_ASSIGN_OR_RETURN(database_, co_await client_.open_database(database_name_, database_id_));
     announcements_.spawn(announce_periodically());
     announcements_.spawn(log_failed_validation(runtime_, *database_));
   }

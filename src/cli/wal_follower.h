@@ -24,11 +24,12 @@ class WalFollower {
   };
 
   WalFollower(SystemRuntime& runtime, Client& client, std::string database_name,
-              wal_source::WalReceiver::Options source, ProgressHandler on_progress,
-              std::optional<Identity> identity = std::nullopt)
+              DatabaseId database_id, wal_source::WalReceiver::Options source,
+              ProgressHandler on_progress, std::optional<Identity> identity = std::nullopt)
       : runtime_(runtime),
         client_(client),
         database_name_(std::move(database_name)),
+        database_id_(database_id),
         source_(std::move(source)),
         on_progress_(std::move(on_progress)),
         identity_(identity.value_or(Identity{runtime.get_random(), runtime.get_time()})) {}
@@ -59,6 +60,7 @@ class WalFollower {
   SystemRuntime& runtime_;
   Client& client_;
   std::string database_name_;
+  DatabaseId database_id_;  // As for Client::open_database.
   wal_source::WalReceiver::Options source_;
   ProgressHandler on_progress_;
 

@@ -158,8 +158,8 @@ Result<std::optional<DatabaseRecord>> make_record_without_backup(DatabaseId data
     return make_error(ErrorCode::kCorruption, "it has no readable backup, and no copy of its log");
   }
   const StoredLog& log = sources.copies.front().log;
-  const bool was_dropped = !has_enough_copies(sources.copies);
-  if (!sources.has_objects && (log.writer_epoch == 0 || was_dropped)) return std::nullopt;
+  // A deletion keeps its backup until at most one copy is left.
+  if (!sources.has_objects && !has_enough_copies(sources.copies)) return std::nullopt;
   if (log.first_index > 1) {
     return make_error(ErrorCode::kCorruption,
                       "it has no readable backup, and its log is released up to first_index={}",

@@ -52,7 +52,7 @@ void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, 
 [[nodiscard]] bool has_known_members(const std::vector<LogCopy>& copies,
                                      const std::vector<LogMemberRecord>& absent_disks);
 
-// Returns nothing for a log that remains of a deleted database or of a failed creation. Every
+// Returns nothing for a log that remains of a deleted database. Every
 // counter of the result is at generation_base. Adds a lost server to servers for each unknown one
 // that the record names. A database without a backup or a copy of its record has an empty name.
 Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, DatabaseSources sources,

@@ -118,3 +118,13 @@ def test_database_without_a_backup_needs_a_valid_adoption(start_cluster):
     assert cluster.run_json("database", "retention", "first")["retention_seconds"] == 7200
     retention = cluster.run_json("database", "retention", "a,b=c")
     assert retention["retention_seconds"] == 100 * 365 * 86400
+
+
+def test_empty_database_without_a_backup_is_not_dropped(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.run("database", "create", "db", "--shards=1")
+    lose_etcd(cluster)
+    shutil.rmtree(cluster.directory / "objects/metadata/databases/1")
+    assert b"--adopt 1=" in cluster.run("metadata", "recover", check=False).stderr
+    cluster.run("metadata", "recover", "--adopt=1=db")
+    assert cluster.show_database("db")["commit_lsn"] == "0/0"

@@ -104,6 +104,21 @@ def test_synchronous_standby_survives_restarts_of_both_sides(server, database, s
     database.compare_with_recovery(lsn)
 
 
+def test_follower_with_the_database_id_starts_without_etcd(server, database, start_follower):
+    cluster = database.cluster
+    id_option = f"--database-id={cluster.show_database(database.name)['id']}"
+    cluster.kill_node("etcd-1")
+    try:
+        start_follower(server.conninfo, id_option)
+        make_synchronous(server)
+        script = f"BEGIN; {INSERTION} SELECT pg_current_wal_insert_lsn(); COMMIT"
+        lsn = postgres.parse_lsn(server.run_sql(script))
+        commit_lsn = cluster.show_database(database.name, id_option)["commit_lsn"]
+        assert postgres.parse_lsn(commit_lsn) > lsn
+    finally:
+        cluster.start_node("etcd-1")
+
+
 def test_slot_keeps_wal_while_the_follower_is_stopped(server, database, start_follower):
     def write_and_remove_segments():
         server.run_sql(f"{INSERTION} SELECT pg_switch_wal(); CHECKPOINT;" * 3)
