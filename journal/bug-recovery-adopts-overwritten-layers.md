@@ -38,3 +38,4 @@ A recovery makes one ranged read for each such file, eight at a time.
 A shard server that had accepted the rolled-back etcd could still overwrite an adopted layer after the recovery's check, or without a manifest that names it.
 Since 0.3.0 each name has a [random tag](recovery-without-erasure.md#object-names), so nothing is overwritten. The detection and its first test are replaced by
 `RecoveredPointerTest.RepeatedWriterTermOverwritesNoObject` and `SkipsCopyOfALostHistoryWhoseLayerMayBeCollected`.
+`tests/faults/test_repeated_writer_term.py` rolls back a real etcd.
