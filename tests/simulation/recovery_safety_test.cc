@@ -320,6 +320,16 @@ TEST_F(RecoverySafetyTest, ControllerFromBeforeARecoveryChangesNoMap) {
   EXPECT_TRUE(stage_split(kGenerationSpan + 1));
 }
 
+TEST_F(RecoverySafetyTest, DatabaseWhoseCreationHasStoredNoBackupCanBeAdopted) {
+  object_store.faults.is_unavailable = true;
+  ASSERT_FALSE(simulator.run_task(client->create_database({.name = "b", .shard_count = 1})));
+  get_server("controller").crash(CrashKind::kProcessKill);
+  object_store.faults.is_unavailable = false;
+  EXPECT_EQ(lose_and_recover_etcd().databases.size(), 2);
+  const auto adopted = simulator.run_task(client->open_database("recovered-2")).value();
+  EXPECT_TRUE(simulator.run_task(adopted->open_writer()));
+}
+
 class UnfinishedRecoveryTest : public RecoverySafetyTest {
  protected:
   UnfinishedRecoveryTest() {
