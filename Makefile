@@ -60,6 +60,7 @@ record-frames:
 	PYTHONPATH=clients/python $(PYTHON) -m tests.compatibility.recorded_frames $(BUILD_DIRECTORY)/pagestore
 
 demo:
+	@scripts/install-dependencies.sh demo
 	$(MAKE) build TARGET=pagestore
 	scripts/demo.sh $(BUILD_DIRECTORY)/pagestore
 

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Installs the missing packages on Debian 12.
-# Usage: install-dependencies.sh build|test|lint|bench
+# Usage: install-dependencies.sh build|demo|test|lint|bench
 #   build  compilers, libraries, packaging tools and etcd
-#   test   also PostgreSQL, a browser, promtool and, if micromamba is on PATH, MinIO and ruff
+#   demo   also PostgreSQL and FUSE
+#   test   also a browser, promtool and, if micromamba is on PATH, MinIO and ruff
 #   lint   the same, but fails without ruff
 #   bench  as lint, and also fio and, from conda-forge into .tools/, Valkey
 set -euo pipefail
@@ -15,12 +16,13 @@ packages=(
     libtomlplusplus-dev liburing-dev libxxhash-dev libzstd-dev mold ninja-build
     libipsec-mb-dev nlohmann-json3-dev pkg-config prometheus-cpp-dev dpkg-dev file
 )
-if [ "$1" != build ]; then
+[ "$1" = build ] || packages+=(fuse3 postgresql-15)
+if [[ $1 != build && $1 != demo ]]; then
     packages+=(
         bzip2 ca-certificates clang-format-19 clang-tidy-19 curl gcc git libclang-rt-19-dev llvm-19
-        mypy postgresql-15 procps python3-psycopg2 python3-pytest python3-pytest-xdist spin
+        mypy procps python3-psycopg2 python3-pytest python3-pytest-xdist spin
         chromium chromium-driver python3-jsonschema python3-selenium python3-yaml
-        g++ python3-pip python3-setuptools python3-typeshed python3-wheel zstd e2fsprogs fuse3
+        g++ python3-pip python3-setuptools python3-typeshed python3-wheel zstd e2fsprogs
         iproute2 nftables
     )
 fi
@@ -40,7 +42,9 @@ if [ ${#missing_packages[@]} -gt 0 ]; then
         apt-get install -y -qq --no-install-recommends "${missing_packages[@]}" >&2
 fi
 
-if [ "$1" != build ] && ! { [ -x .tools/bin/ruff ] && [ -x .tools/bin/minio ]; }; then
+[[ $1 != build && $1 != demo ]] || exit 0
+
+if ! { [ -x .tools/bin/ruff ] && [ -x .tools/bin/minio ]; }; then
     # conda-meta marks the directory as one that micromamba may replace.
     mkdir -p .tools/conda-meta
     if command -v micromamba >/dev/null; then
@@ -58,7 +62,7 @@ END
 fi
 
 # Installing Debian's package would also start a Prometheus server.
-if [ "$1" != build ] && ! [ -x .tools/bin/promtool ]; then
+if ! [ -x .tools/bin/promtool ]; then
     (
         cd .tools
         apt-get download -qq prometheus
