@@ -22,6 +22,13 @@ constexpr Lsn kBuildLsn{1};
 
 Lsn get_page_lsn(const Buffer& page) { return postgres::get_page_lsn(load<Page>(page.data())); }
 
+// The kernel can write back the second half of a later version before the first. The tuples that
+// this version has added are then in the free range of the old header, which no comparison
+// examines.
+bool can_hide_later_tuples(const Buffer& page) {
+  return load<uint16_t>(page.data() + postgres::kPageUpperOffset) > kPageSize / 2;
+}
+
 void drop_entry(CacheEntry& entry) {
   get_metrics().evicted_pages.Increment();
   entry.file.remove_entry(entry);
@@ -92,13 +99,12 @@ Task<bool> PageEvictor::compare_at_page_lsn(const EntrySnapshot& snapshot, Compa
   if (entry == nullptr) co_return false;
   if (pages) {
     Comparison older = compare_page(*entry, comparison.written_page, pages->front(), page_lsn);
-    if (!older.cause) {
-      // The halves in the kernel need no invalidation, because PostgreSQL overwrites them.
-      last_written_lsns_.raise_lsn(key, page_lsn);
-      drop_entry(*entry);
-      co_return true;
+    if (!older.cause && !can_hide_later_tuples(comparison.written_page)) {
+      comparison.cause = std::nullopt;
+    } else if (page_lsn >= context_.local_space.get_min_base_lsn()) {
+      older.cause = older.cause.value_or(ResidualCause::kStoreIsNewer);
+      comparison = std::move(older);
     }
-    if (page_lsn >= context_.local_space.get_min_base_lsn()) comparison = std::move(older);
   }
   apply_comparison(*entry, comparison);
   co_return true;

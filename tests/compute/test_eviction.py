@@ -1,5 +1,6 @@
 """Each state of a page that the WAL lacks must survive the page's eviction."""
 
+import ctypes
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -41,8 +42,12 @@ def evict_pages(compute, drops_kernel_cache=True):
     compute.run_sql("select pg_prewarm('filler') from generate_series(1, 3)")
     if drops_kernel_cache:
         compute.drop_kernel_cache()
-    content = filler_path.read_bytes()
-    with filler_path.open("r+b") as file:
+    rewrite_file(filler_path)
+
+
+def rewrite_file(path):
+    content = path.read_bytes()
+    with path.open("r+b") as file:
         file.write(content)
 
 
@@ -284,3 +289,24 @@ def test_half_of_a_page_in_the_kernel_cache(compute):
     )
     compute.drop_kernel_cache([path], offset=4096)
     assert compute.run_sql("select count(*) from t") == [(200,)]
+
+
+def test_second_half_of_a_page_is_written_back_before_the_first(compute):
+    """The kernel does that if PostgreSQL writes the page while the writeback is at its middle."""
+    compute.run_sql("create table t as select 0 id", "checkpoint")
+    # Any close of the file would write back both halves.
+    with compute.open_session() as session, get_file_path(compute, "t").open("rb") as file:
+        filler_path = get_file_path(compute, "filler")
+        session.run_sql(
+            "begin",
+            "insert into t values (1)",
+            "declare c cursor for select id from t",
+            "insert into t values (2)",
+            "select pg_prewarm('filler') from generate_series(1, 9)",
+        )
+        half_size, write_and_wait = ctypes.c_int64(4096), 7
+        libc = ctypes.CDLL(None)
+        assert libc.sync_file_range(file.fileno(), half_size, half_size, write_and_wait) == 0
+        rewrite_file(filler_path)
+        compute.drop_kernel_cache()
+        assert session.run_sql("fetch all c") == [(0,), (1,)]
