@@ -110,7 +110,8 @@ class CreateCommand final : public ClientCommand {
     if (backup_directory_) {
       CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_));
     }
-    const std::string next_step = has_import ? describe_next_step(backup) : "";
+    const std::string next_step =
+        has_import && !initdb_.is_selected() ? describe_next_step(backup) : "";
     auto creation = has_import ? context.client.create_database_for_import(request_)
                                : context.client.create_database(request_);
     CO_ASSIGN_OR_RETURN(const auto database, co_await creation);
