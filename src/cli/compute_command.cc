@@ -77,9 +77,9 @@ class ComputeCommand : public DatabaseCommand {
     arguments.require_range(1, kMaxSizeMib);
     arguments.add_required_option("--mount-point", "DIR", options_.mount_point,
                                   "A new or empty directory, which becomes the data directory");
-    arguments.add_option(
-        "--owner", "USER", owner_name_,
-        "The owner of the files, who runs PostgreSQL; needs root, and root needs it");
+    arguments.add_option("--owner", "USER", owner_name_,
+                         "The owner of the files, who runs PostgreSQL; needs root, for whom the "
+                         "default is postgres");
     arguments.add_option("--local-data-mib", "N", options_.local_data_mib,
                          "Quota of unlogged and temporary data, in addition to the cache");
     arguments.require_range(1, kMaxSizeMib);
@@ -98,6 +98,7 @@ class ComputeCommand : public DatabaseCommand {
   }
 
   Status check_usage(const GlobalOptions& options) override {
+    if (!owner_name_ && ::geteuid() == 0) owner_name_ = "postgres";
     ASSIGN_OR_RETURN(options_.owner, mount::FileOwner::find(owner_name_));
     if (options_.owner.user_id != 0) return ClientCommand::check_usage(options);
     return make_error(ErrorCode::kInvalidArgument,

@@ -375,12 +375,18 @@ Task<Result<typename Request::Response>> Database::call_leader(Request request) 
   co_return co_await LeaderCall(context_, runtime_.get_time() + timeout_).run(request);
 }
 
-Task<Result<std::unique_ptr<Writer>>> Database::open_writer() {
+Task<Result<std::unique_ptr<Writer>>> Database::open_writer(
+    std::optional<uint64_t> replaced_epoch) {
   const TimePoint deadline = runtime_.get_time() + timeout_;
   ReplaceWriterRequest::Response response;
   while (!response.is_opened) {
-    const ReplaceWriterRequest request{get_route().database_id, response.writer.writer_epoch};
+    const ReplaceWriterRequest request{get_route().database_id,
+                                       replaced_epoch.value_or(response.writer.writer_epoch)};
     CO_ASSIGN_OR_RETURN(response, co_await LeaderCall(context_, deadline).run(request));
+    if (replaced_epoch && !response.is_opened) {
+      co_return make_error(ErrorCode::kFenced, "the log has writer_epoch={}, not replaced_epoch={}",
+                           response.writer.writer_epoch, *replaced_epoch);
+    }
   }
   OpenWriterRequest::Response& opened = response.writer;
   routes_.update_map(std::move(opened.map));

@@ -74,8 +74,8 @@ class Database {
   // Sets ReadTarget::skips_range_check in all later reads.
   void skip_range_check() { skips_range_check_ = true; }
 
-  // Fences the previous writer.
-  Task<Result<std::unique_ptr<Writer>>> open_writer();
+  // Fences the previous writer. With replaced_epoch, returns kFenced if that one has another epoch.
+  Task<Result<std::unique_ptr<Writer>>> open_writer(std::optional<uint64_t> replaced_epoch = {});
   // See AnnounceWriterRequest.
   Task<Result<EmptyResponse>> announce_writer();
   // Returns AnnounceFollowerRequest::Response::has_successor.

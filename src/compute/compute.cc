@@ -14,6 +14,11 @@ namespace {
 // A server that fails sooner is replaced with a growing delay.
 constexpr Duration kStableDuration = 10s;
 
+// Includes a full cache disk, and a page of the store that awaits its repair.
+bool can_start_later(ErrorCode code) {
+  return is_transient(code) || code == ErrorCode::kIoError || code == ErrorCode::kCorruption;
+}
+
 Task<Status> run_instances(ComputeContext& context, const CacheDirectory& cache_directory) {
   ComputeOptions& options = context.options;
   Backoff backoff(context.runtime, 1ms, 2s);
@@ -29,7 +34,7 @@ Task<Status> run_instances(ComputeContext& context, const CacheDirectory& cache_
         make_postgres_command(program, options.mount_point, options.postgres_options));
     if (status || context.host.should_stop() || status.error().code == ErrorCode::kFenced ||
         !history.has_served ||
-        (!instance.has_started_server() && !is_transient(status.error().code))) {
+        (!instance.has_started_server() && !can_start_later(status.error().code))) {
       co_return status;
     }
     log_warning("server_replaced", {{"cause", status.error()}});

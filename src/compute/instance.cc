@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "compute/metrics.h"
+#include "compute/postgres_command.h"
 #include "postgres/redo/resource_manager.h"
 #include "runtime/concurrency.h"
 
@@ -32,7 +33,7 @@ Task<Status> Instance::start_and_supervise(const std::vector<std::string>& comma
   CO_ASSIGN_OR_RETURN(CacheFiles files, co_await cache_directory_.create_files(runtime_));
   std::optional<Status> open_status;
   TaskGroup open_task;
-  open_task.spawn(store_result(open_writer(), open_status, state_changed_));
+  open_task.spawn(store_result(open_writer(command), open_status, state_changed_));
   while (!open_status) {
     if (context_.host.should_stop()) co_return {};
     co_await state_changed_.wait_until(runtime_.get_time() + kPollInterval);
@@ -55,9 +56,12 @@ Task<Status> Instance::start_and_supervise(const std::vector<std::string>& comma
 }
 
 // The checks precede the fencing, so that a compute that cannot start leaves the writer running.
-Task<Status> Instance::open_writer() {
+Task<Status> Instance::open_writer(const std::vector<std::string>& command) {
   Database& database = context_.database;
   if (history_.writer_epoch == 0) {
+    const auto& owner = context_.options.owner;
+    CO_ASSIGN_OR_RETURN(const ChildProcess option_check,
+                        start_option_check(command, {owner.user_id, owner.group_id}));
     CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
     if (position.cursor.end_lsn == Lsn{} || position.pending_backup) {
       co_return make_error(ErrorCode::kInvalidArgument,
@@ -67,10 +71,15 @@ Task<Status> Instance::open_writer() {
                            database.get_route().name);
     }
     CO_RETURN_IF_ERROR(co_await context_.host.check_restorable(position.cursor.end_lsn));
+    if (const auto output = option_check.wait_for_output(); !output) {
+      co_return make_error(ErrorCode::kInvalidArgument, "PostgreSQL cannot start as user_id={}: {}",
+                           owner.user_id, output.error().message);
+    }
   }
-  CO_RETURN_IF_ERROR(co_await check_may_open_writer(database, history_.writer_epoch,
-                                                    context_.options.replaces_other_writer));
-  CO_ASSIGN_OR_RETURN(writer_, co_await database.open_writer());
+  CO_ASSIGN_OR_RETURN(
+      writer_, co_await (history_.writer_epoch == 0
+                             ? open_first_writer(database, context_.options.replaces_other_writer)
+                             : reopen_writer(runtime_, database, history_.writer_epoch)));
   history_.writer_epoch = writer_->get_epoch();
   // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
   startup_wal_ = postgres::WalWriter(writer_->get_initial_cursor());

@@ -30,7 +30,7 @@ class Instance {
 
  private:
   Task<Status> start_and_supervise(const std::vector<std::string>& command);
-  Task<Status> open_writer();
+  Task<Status> open_writer(const std::vector<std::string>& command);
   Task<Status> mount_directory(CacheFiles files);
   Task<Status> supervise_process();
   [[nodiscard]] TimePoint get_confirmation_time() const;

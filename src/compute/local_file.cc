@@ -14,7 +14,9 @@ void LocalFile::set_loader(uint64_t size, Loader load_content) {
 Task<Status> LocalFile::load_blocks() {
   const Semaphore::Permit permit = co_await load_mutex_.acquire();
   if (!load_content_) co_return {};
-  CO_ASSIGN_OR_RETURN(const Buffer content, co_await load_content_());
+  Result<Bytes> loaded = co_await load_content_();
+  if (!loaded && loaded.error().code == ErrorCode::kLsnTooOld) on_loss_(loaded.error());
+  CO_ASSIGN_OR_RETURN(const Buffer content, std::move(loaded));
   load_content_ = nullptr;
   for (BlockNumber block = 0;
        block < std::min<size_t>(loadable_block_count_, content.size() / kPageSize); ++block) {

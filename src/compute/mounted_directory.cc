@@ -158,6 +158,7 @@ Task<Status> MountedDirectory::request_lease(Lsn lsn, Duration duration) {
 Task<> MountedDirectory::release_free_space() {
   while (true) {
     co_await sleep_for(context_.runtime, kSpaceReleaseInterval);
+    appender_.release_pages(directory_.get_oldest_wal_lsn());
     for (BlockFile* blocks : {&local_blocks_, &state_blocks_})
       co_await blocks->release_free_space();
   }

@@ -297,6 +297,16 @@ TEST_F(PageCacheTest, DeferredFileKeepsEarlierWritesAndFailsBeyondItsContent) {
   EXPECT_TRUE(read_page(2).empty());
 }
 
+TEST_F(PageCacheTest, DeferredFileThatRetentionHasPassedIsALoss) {
+  create_file(0);
+  LocalFile local_file(runtime, local_blocks, cache->get_context().on_loss);
+  local_file.set_loader(kPageSize, []() -> Task<Result<Bytes>> {
+    co_return make_error(ErrorCode::kLsnTooOld, "retention has passed");
+  });
+  EXPECT_FALSE(simulator.run_task(local_file.load_blocks()));
+  EXPECT_TRUE(loss);
+}
+
 TEST(ReadAheadTest, FetchesEachBlockOfAScanOnceAndNothingForRandomReads) {
   ReadAhead read_ahead;
   BlockNumber planned_end = 48;

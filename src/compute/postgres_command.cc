@@ -2,8 +2,6 @@
 
 #include <array>
 
-#include "node/child_process.h"
-
 namespace pagestore::compute {
 namespace {
 
@@ -33,6 +31,14 @@ std::vector<std::string> make_postgres_command(const std::string& program,
   for (const char* setting : kRequiredSettings) command.insert(command.end(), {"-c", setting});
   command.insert(command.end(), {"-c", "data_directory=" + data_directory});
   return command;
+}
+
+Result<ChildProcess> start_option_check(std::vector<std::string> command,
+                                        ChildProcess::User owner) {
+  command.insert(command.end(), {"-c", "config_file=/dev/null", "-C", "port"});
+  // As for the server, which fails in a working directory that owner cannot enter.
+  command.insert(command.begin(), {"env", "--chdir=/", "--unset=PAGESTORE_TOKEN"});
+  return ChildProcess::start(command, {.user = owner});
 }
 
 }  // namespace pagestore::compute

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "base/result.h"
+#include "node/child_process.h"
 
 namespace pagestore::compute {
 
@@ -15,5 +15,9 @@ Result<std::string> find_postgres_program();
 [[nodiscard]] std::vector<std::string> make_postgres_command(
     const std::string& program, const std::string& data_directory,
     std::span<const std::string> user_options);
+
+// The process fails if command has an invalid option, or if owner cannot reach its data directory,
+// which may be empty.
+Result<ChildProcess> start_option_check(std::vector<std::string> command, ChildProcess::User owner);
 
 }  // namespace pagestore::compute

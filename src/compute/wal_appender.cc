@@ -9,6 +9,8 @@ using postgres::kWalPageSize;
 
 constexpr size_t kMaxUnacknowledgedBytes = 32 * kMiB;
 constexpr size_t kKeptAcknowledgedBytes = 4 * kMiB;
+// Well below the size from which a Writer sends a chunk in parts, which the log abridges.
+constexpr size_t kLargeChunkBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -17,6 +19,7 @@ WalAppender::WalAppender(Scheduler& scheduler, Writer& writer, const postgres::W
     : scheduler_(scheduler),
       writer_(writer),
       on_failure_(std::move(on_failure)),
+      segment_size_(cursor.segment_size),
       parser_(cursor, last_page, transactions_),
       sent_lsn_(cursor.end_lsn),
       acknowledged_lsn_(cursor.end_lsn),
@@ -29,7 +32,15 @@ WalAppender::WalAppender(Scheduler& scheduler, Writer& writer, const postgres::W
 Task<Status> WalAppender::write_pages(Lsn lsn, Buffer pages) {
   CO_RETURN_IF_ERROR(status_);
   if (Result<std::vector<ParsedChunk>> chunks = parser_.parse_write(lsn, pages)) {
-    for (ParsedChunk& chunk : *chunks) tasks_.spawn(append_chunk(std::move(chunk)));
+    for (ParsedChunk& chunk : *chunks) {
+      if (chunk.bytes.size() > kLargeChunkBytes) {
+        const Lsn last_lsn = chunk.start_lsn + (chunk.bytes.size() - 1);
+        for (const Lsn boundary_lsn :
+             {chunk.start_lsn, last_lsn - last_lsn.value % segment_size_, last_lsn})
+          boundary_pages_.try_emplace(boundary_lsn - boundary_lsn.value % kWalPageSize);
+      }
+      tasks_.spawn(append_chunk(std::move(chunk)));
+    }
     keep_pages(lsn, pages);
     co_await writer_.wait_for_capacity(kMaxUnacknowledgedBytes);
   } else {
@@ -52,7 +63,7 @@ Task<> WalAppender::append_chunk(ParsedChunk chunk) {
 }
 
 Task<Status> WalAppender::wait_for_acknowledgement() {
-  if (status_ && acknowledged_lsn_ < sent_lsn_) co_await waiters_.wait(sent_lsn_);
+  if (status_ && acknowledged_lsn_ < sent_lsn_ && !skips_wait_) co_await waiters_.wait(sent_lsn_);
   co_return status_;
 }
 
@@ -69,12 +80,22 @@ void WalAppender::keep_pages(Lsn lsn, const Buffer& pages) {
   }
   const Lsn first_kept_lsn =
       acknowledged_lsn_ - std::min(acknowledged_lsn_.value, kKeptAcknowledgedBytes);
-  recent_pages_.erase(recent_pages_.begin(), recent_pages_.lower_bound(first_kept_lsn));
+  while (!recent_pages_.empty() && recent_pages_.begin()->first < first_kept_lsn) {
+    const auto page = recent_pages_.extract(recent_pages_.begin());
+    if (const auto entry = boundary_pages_.find(page.key()); entry != boundary_pages_.end())
+      entry->second = Buffer::copy_from(page.mapped());
+  }
+}
+
+void WalAppender::release_pages(Lsn lsn) {
+  boundary_pages_.erase(boundary_pages_.begin(), boundary_pages_.lower_bound(lsn));
 }
 
 const Buffer* WalAppender::find_recent_page(Lsn page_lsn) const {
-  const auto entry = recent_pages_.find(page_lsn);
-  return entry != recent_pages_.end() ? &entry->second : nullptr;
+  for (const auto* pages : {&recent_pages_, &boundary_pages_}) {
+    if (const auto entry = pages->find(page_lsn); entry != pages->end()) return &entry->second;
+  }
+  return nullptr;
 }
 
 }  // namespace pagestore::compute

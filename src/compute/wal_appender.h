@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/test_hook.h"
 #include "client/writer.h"
 #include "compute/wal_parser.h"
 #include "runtime/position_waiters.h"
@@ -27,6 +28,8 @@ class WalAppender {
   [[nodiscard]] const TransactionTracker& get_transactions() const { return transactions_; }
   // Returns nullptr if the page has not been written, or is acknowledged and old.
   [[nodiscard]] const Buffer* find_recent_page(Lsn page_lsn) const;
+  // No page before lsn is read any more.
+  void release_pages(Lsn lsn);
 
  private:
   Task<> append_chunk(ParsedChunk chunk);
@@ -36,6 +39,8 @@ class WalAppender {
   Scheduler& scheduler_;
   Writer& writer_;
   const std::function<void(const Error&)> on_failure_;
+  const uint32_t segment_size_;
+  const bool skips_wait_ = is_test_hook_active("defect.compute.acknowledge_before_append");
   TransactionTracker transactions_;
   WalParser parser_;
   Status status_;
@@ -44,6 +49,10 @@ class WalAppender {
   TimePoint confirmation_time_;
   PositionWaiters<Lsn> waiters_;
   std::map<Lsn, Buffer> recent_pages_;
+  // The log cannot reproduce the pages of a chunk that it abridges. A reader of an adjacent record,
+  // such as a PREPARE, needs its first and last page, and the header of its last segment. A value
+  // is empty while its page is in recent_pages_.
+  std::map<Lsn, Buffer> boundary_pages_;
   TaskGroup tasks_;
 };
 

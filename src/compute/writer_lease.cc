@@ -1,23 +1,40 @@
 #include "compute/writer_lease.h"
 
+#include "base/test_hook.h"
+#include "client/writer.h"
+
 namespace pagestore::compute {
 
-Task<Status> check_may_open_writer(Database& database, uint64_t previous_epoch,
-                                   bool replaces_other_writer) {
+Task<Result<std::unique_ptr<Writer>>> open_first_writer(Database& database,
+                                                        bool replaces_other_writer) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await database.announce_compute(0));
-  // An epoch without an append may be from an attempt of this compute whose response was lost.
-  if (previous_epoch != 0 && response.active_writer_epoch > previous_epoch) {
-    co_return make_error(ErrorCode::kFenced, "writer_epoch={} has been replaced by writer_epoch={}",
-                         previous_epoch, response.active_writer_epoch);
-  }
-  if (previous_epoch == 0 && response.has_other_writer && !replaces_other_writer) {
+  if (response.has_other_writer && !replaces_other_writer) {
     co_return make_error(
         ErrorCode::kConflict,
         "a follower or another writer of database '{}' is running; stop the source and then that "
         "writer, or pass --replace-writer to fence it and discard the WAL that it has not appended",
         database.get_route().name);
   }
-  co_return {};
+  co_return co_await database.open_writer();
+}
+
+Task<Result<std::unique_ptr<Writer>>> reopen_writer(Scheduler& scheduler, Database& database,
+                                                    uint64_t previous_epoch) {
+  // A later epoch without an append may be from an attempt of this compute whose response was lost.
+  // A successor appends at once.
+  constexpr Duration kFirstAppendTimeout = 1s;
+  for (uint64_t replaced_epoch = previous_epoch;; ++replaced_epoch) {
+    CO_ASSIGN_OR_RETURN(const auto response, co_await database.announce_compute(0));
+    if (response.active_writer_epoch > previous_epoch) {
+      co_return make_error(ErrorCode::kFenced,
+                           "writer_epoch={} has been replaced by writer_epoch={}", previous_epoch,
+                           response.active_writer_epoch);
+    }
+    while (is_test_hook_active("hold.compute.before_reopen")) co_await sleep_for(scheduler, 10ms);
+    auto writer = co_await database.open_writer(replaced_epoch);
+    if (writer || writer.error().code != ErrorCode::kFenced) co_return writer;
+    co_await sleep_for(scheduler, kFirstAppendTimeout);
+  }
 }
 
 WriterLease::WriterLease(Scheduler& scheduler, Database& database, uint64_t epoch,

@@ -5,11 +5,12 @@
 
 namespace pagestore::compute {
 
-// Fails if opening a writer would fence one that should keep running: a successor of the compute
-// that had previous_epoch, or, unless replaces_other_writer, a writer that is not a compute.
-// previous_epoch is 0 at the first start.
-Task<Status> check_may_open_writer(Database& database, uint64_t previous_epoch,
-                                   bool replaces_other_writer);
+// Fences another compute. Fences a running writer of another kind only if replaces_other_writer.
+Task<Result<std::unique_ptr<Writer>>> open_first_writer(Database& database,
+                                                        bool replaces_other_writer);
+// For the compute that had previous_epoch. Fails with kFenced if it has a successor.
+Task<Result<std::unique_ptr<Writer>>> reopen_writer(Scheduler& scheduler, Database& database,
+                                                    uint64_t previous_epoch);
 
 // Announces the compute to the log's leader until it is destroyed.
 class WriterLease {

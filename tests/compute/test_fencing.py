@@ -8,6 +8,7 @@ import pytest
 
 from tests.support import postgres
 from tests.support.cluster import wait_until
+from tests.support.compute import Compute
 from tests.support.network import FIRST_GROUP_ID
 
 
@@ -65,6 +66,28 @@ def test_partitioned_compute_commits_nothing_and_stops_serving(
     assert new_compute.run_sql("insert into t values (3)", "table t") == [(1,), (3,)]
 
 
+def test_replacement_of_a_crashed_server_does_not_fence_a_successor(
+    start_cluster, scratch_directory
+):
+    cluster = start_cluster("--shard-servers=1", "--workers=1", has_hooks=True)
+    cluster.run("database", "create", "db", "--shards=1", "--initdb")
+    with (
+        Compute(cluster, "db", scratch_directory / "old") as old_compute,
+        Compute(cluster, "db", scratch_directory / "new") as new_compute,
+    ):
+        old_compute.start()
+        with cluster.hold_at_hook("hold.compute.before_reopen"):
+            os.kill(old_compute.get_postmaster_pid(), signal.SIGKILL)
+            cluster.wait_for_hook("hold.compute.before_reopen")
+            old_compute.send_signal(signal.SIGSTOP)
+            os.waitpid(old_compute.process.pid, os.WUNTRACED)
+        new_compute.start()
+        old_compute.send_signal(signal.SIGCONT)
+        wait_until(lambda: old_compute.is_running() != new_compute.is_running(), "one is fenced")
+        assert new_compute.run_sql("create table t as select 1", "table t") == [(1,)]
+        assert old_compute.wait_for_exit() == 1
+
+
 def test_compute_that_cannot_mount_fences_nobody(cluster, create_database, start_compute):
     create_database()
     compute = start_compute()
@@ -76,6 +99,14 @@ def test_compute_that_cannot_mount_fences_nobody(cluster, create_database, start
         paths = [f"--cache-directory={cache_directory}", f"--mount-point={mount_point}"]
         result = cluster.run("compute", "db", *options, *paths, check=False)
         assert result.returncode == 1 and message in result.stderr.decode()
+    assert compute.run_sql("create table t as select 1", "table t") == [(1,)]
+
+
+def test_compute_with_an_invalid_setting_fences_nobody(create_database, start_compute):
+    create_database()
+    compute = start_compute()
+    with pytest.raises(RuntimeError, match='invalid value for parameter "shared_buffers"'):
+        start_compute(shared_buffers="1G")
     assert compute.run_sql("create table t as select 1", "table t") == [(1,)]
 
 

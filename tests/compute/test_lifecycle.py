@@ -215,6 +215,18 @@ def test_old_wal_is_read_from_the_log(create_database, start_compute):
     ) == [(400,)]
 
 
+def test_prepared_transactions_beside_an_abridged_record_commit(create_database, start_compute):
+    create_database()
+    compute = start_compute(max_prepared_transactions=2)
+    prepare = "begin; insert into t values ({0}); prepare transaction '{0}'"
+    emit_message = "select pg_logical_emit_message(true, 'prefix', repeat('x', {} << 20))"
+    compute.run_sql("create table t(id int)")
+    compute.run_sql(
+        prepare.format(1), emit_message.format(70), prepare.format(2), *[emit_message.format(3)] * 4
+    )
+    assert compute.run_sql("commit prepared '1'", "commit prepared '2'", "table t") == [(1,), (2,)]
+
+
 def test_health_and_documented_metrics(create_database, start_compute):
     create_database()
     compute = start_compute()

@@ -68,7 +68,6 @@ class Compute:
         command = [str(self.cluster.program), "--json", "compute", self.database_name, *options]
         command += [f"--cache-directory={self.cache_directory}", f"--cache-mib={cache_mib}"]
         command += [f"--mount-point={self.mount_point}", "--http-port=0"]
-        command += [f"--owner={postgres.SERVER_USER}"] if postgres.SERVER_USER else []
         command += ["--", "-k", str(self.directory), "-p", "5432", "-c", "listen_addresses="]
         command += [f"--{name}={value}" for name, value in (settings or {}).items()]
         search_path = f"{postgres.BIN_DIRECTORY}:{os.environ['PATH']}"
@@ -85,6 +84,10 @@ class Compute:
         if not output or "error" in json.loads(output):
             raise RuntimeError(f"exit status {self.wait_for_exit()}: {self.read_log()}")
         self.http_url = f"http://127.0.0.1:{json.loads(output)['http_port']}"
+
+    def is_running(self) -> bool:
+        process = self.process
+        return process is not None and process.poll() is None
 
     def send_signal(self, signal_number: int) -> None:
         assert self.process
