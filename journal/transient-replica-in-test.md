@@ -24,3 +24,5 @@ My first guess was that load causes the failure. It hides it: the Python generat
 
 The test keeps reading until every count for 5 s has been the expected one. That exceeds the 4.5 s after which the reads have caused a
 warm replica. The former test compared two counts 3 s apart, so the new one is stricter, and its checks of the error and of the time are unchanged.
+
+A model that had not written the change reviewed it: the faults, the cases and the final assertion are the same, and only the precondition is stricter.

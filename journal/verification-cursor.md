@@ -73,3 +73,16 @@ With a publisher that stores the flushed position as the verified LSN, all 25 fa
 - A check whose previous version is lost or quarantined is impossible, and the cursor passes it. That version is not served.
 - Digests stay sampled. Every read checks those of the records that it replays, and merges check their links. The remaining case is a read between a dropped piece and a next record in
   another layer. Closing it takes one replay for each key of each layer; I did not build that, since stock WAL has no digests.
+
+## Independent test
+
+By a model that had not written the code, on real processes with altered stock WAL. Nothing was discarded, and there was no false finding.
+
+- Unchecked evidence was reported after a failover, a merge, a recovery of the metadata, the loss of all layers, the loss of all manifests, and a pause of the primary (`tests/faults/test_evidence_handover.py`).
+- So was evidence after 70,000 images, which exceed the index.
+- Release 0.2.1 ingested and published a wrong page whose evidence followed 20,000 images. After the upgrade, the first read refused it, and `scrub` listed it.
+- Healthy WAL with GIN, hash and BRIN indexes, truncations by vacuum, `VACUUM FULL`, a database copy and `wal_consistency_checking` passed 5,913 checks through a split, a merge, four kills and a window of 6 s. Retention reached the end.
+- Two FSM tests of `test_unchecked_evidence.py` relied on a backlog that no longer delays the verifier. They now hold it.
+
+By the code, two limits remain. `scrub` trusts that a live stream is at the log's end, so it can succeed without the entries that a silently broken stream has not delivered; they are checked on arrival.
+After an upgrade, the scan starts at `prepared_lsn`, although a lease can keep earlier LSNs readable.

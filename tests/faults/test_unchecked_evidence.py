@@ -109,15 +109,13 @@ def test_heap_page_that_fails_its_digest_quarantines_its_fsm_leaf(run_workload):
 
 
 def test_fsm_leaf_is_refused_while_the_evidence_against_a_slot_is_queued(create_database):
-    database = create_database()
-    database.log_hint_images(2500)
+    database = create_database(holds_verifier=True)
     append_altered_prune(database)
     assert read_fsm_leaf(database, database.append_evidence()).returncode == 1
 
 
 def test_cached_fsm_leaf_is_refused_once_its_heap_page_is(create_database):
-    database = create_database()
-    database.log_hint_images(2500)
+    database = create_database(holds_verifier=True)
     failed_lsn = append_altered_prune(database)
     assert read_fsm_leaf(database, database.append_wal()).returncode == 0
     lsn = database.append_evidence()
