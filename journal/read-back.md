@@ -8,6 +8,8 @@ for two special cases, [a shared layer](bug-repair-omits-sibling.md) and [a reco
 
 Three steps delete a last other source, and none checked what replaced it: the release of the log, the collection of a merge's inputs, and a journal's trim.
 
+The sections up to "What remains" describe the first design (commit 2ec79ae4). The [independent test](#independent-test) moved both read-backs closer to the deletion.
+
 ## Layers
 
 | Option | Reads of a layer | Result |
@@ -62,3 +64,43 @@ A directory store can answer from the kernel's cache.
 ## Tests
 
 `tests/faults/test_layer_read_back.py`, `test_archive_read_back.py`, `test_unnoticed_damage.py` and `test_recovery_scrub.py`; `ReadBackTest` and `ArchiveVerifierTest` in the simulator.
+
+## Independent test
+
+By a model that had not written the code.
+
+**The argument of "What remains" does not hold.** It compares with an earlier release of the source. The fault model promises more: an object is lost only if it is damaged
+after that release. The interval had no bound, and a sentence added to the fault model had defined it away.
+
+- Shard 1 of two read its layer back, shard 2 could not read its own, and one bit of the first layer flipped meanwhile. The log was then released, and a page was lost
+  (`test_damage_while_another_shard_delays_the_release_is_repaired`). My first attempt passed, because a compaction happened to find the damage before the release. By the code, a lease,
+  an outage of the controller and the remembered minute open the same interval.
+- By the code, a follower with a quiet journal trimmed on the strength of a read-back that the leader had made days before, although that follower was the last source. So did a leader after an early request of a follower.
+
+| Option for layers | Reads | Interval | Result |
+|---|---|---|---|
+| In the preparation | One | Unbounded | The first design |
+| Also before the release, unless the first is recent | One, or two after a delay | A round of 30 s, and the reads | Not built: two mechanisms, and a clock decides |
+| **Only before the release** | One, or more after a delay | The slowest shard's reads, a backup and one request | Chosen |
+
+The controller lists the archive to learn the log's next first index, polls each primary, and deletes as soon as the last one has finished. A read-back counts only for the attempt whose ID it has. An attempt in which
+failures lasted longer than the reads is repeated, which bounds the interval to twice the reads and one second. Repeating after every failure could starve a read of hours. The polling runs beside the retention rounds.
+This removed the remembered minute, the flag for settled stores and the preparation's request to the log. A layer is no longer read while its log stays, and a pending repair retains only the log, not the history of all shards.
+The preparation still reads the duplicates of its images, whose source is that history.
+
+The rest cannot be removed: the reads of one release take their bytes divided by 400 MiB/s for each worker, and an object store has no deletion that is conditional on another object's content.
+Smaller releases would shorten it for a busy database, down to one layer, at the price of a backup each. That was not built.
+
+Each journal now needs a read-back of the last 15 s when it begins to trim an object. Journals that trim together still share one GET; otherwise there are up to three. A read for each segment would cover an object whose trim
+takes minutes, but would read a log of 50 KB/s about 15 times, so the release of an object begins with its first entry. A follower whose own read has failed asks the leader for 5 minutes, so it recycles without the object store, as before.
+
+Cost, from the code: a release has one more listing and one request for each shard. A round that releases nothing lists on the controller instead of the leader. The table above was not measured again.
+
+The test of an accepted copy of the store failed 3 of 12 runs under load: exactly those in which the journals had trimmed, before the replacement, an object that the copy lacked. The fault model permits that loss,
+so the test now waits for each upload, and appends too little for a trim before the replacement.
+
+Outage of a directory store, with journals of 80 MiB that were recycling, one run each: appends of 1 MiB continued for 59 MiB, against 67 MiB with 0.2.1, then failed with "the log is full". They resumed 0.5 s after the outage, and
+`verify` passed. With small entries the capacity can halve, by the code. I kept that: the alternative trims the last source unchecked.
+
+Erasure: a database of real WAL, with a split, a merge and restarts, was deleted while a log server and a shard server were paused, and a second log server restarted during its pass. A row's text was
+in no file of the cluster after 116 s. Not tried: S3, a full disk, and etcd's own history.

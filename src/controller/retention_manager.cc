@@ -3,11 +3,11 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "controller/database_validator.h"
+#include "controller/log_release.h"
 #include "controller/manifest_repair.h"
 #include "controller/retention_rules.h"
 #include "integrity/finding_log.h"
 #include "log/archive_release.h"
-#include "protocol/log_release_messages.h"
 #include "storage/shard_store.h"
 
 namespace pagestore {
@@ -77,20 +77,6 @@ Task<Result<std::vector<ShardPointer>>> save_prepared_pointers(const TermContext
   advance_retention(next, pointers, context.runtime.get_unix_time_ms(), get_lease_expiry(context));
   if (next.retention.lsn == database->retention.lsn) co_return std::vector<ShardPointer>();
   co_return co_await backups.save_database(database_id);
-}
-
-// For a leader that does not reach the object store.
-Task<Result<uint64_t>> release_log_for_leader(const TermContext& context,
-                                              ReleaseLogRequest request) {
-  const auto commit_first_index = [&](uint64_t first_index) {
-    return context.call_log_leader(SetFirstLogIndexRequest{request.database_id, first_index},
-                                   context.runtime.get_time() + 2s);
-  };
-  CO_ASSIGN_OR_RETURN(const uint64_t first_index, co_await commit_first_index(1));
-  const LogOptions options;
-  Archive archive(context.runtime, context.object_store, options);
-  co_return co_await release_archive(archive, request, first_index, /*swept_index=*/0,
-                                     commit_first_index);
 }
 
 }  // namespace
@@ -254,7 +240,7 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
                                            bool has_failed) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) {
-    states_.erase(database_id);
+    if (!state.is_releasing) states_.erase(database_id);
     return;
   }
   const RetentionRecord& retention = database->retention;
@@ -265,7 +251,7 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
     delay = state.requested_delay;
   } else if (is_settled) {
     if (retention.samples.empty()) {
-      states_.erase(database_id);
+      if (!state.is_releasing) states_.erase(database_id);
       return;
     }
     uint64_t due_ms =
@@ -313,7 +299,7 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
     CO_RETURN_IF_ERROR(saved);
   }
   // Only the release needs the log's leader to reach the object store.
-  const Status release_status = co_await release_log(database_id, state, pointers);
+  const Status release_status = co_await release_log(database_id, state, pointers, log.first_index);
   CO_RETURN_IF_ERROR(co_await collect_garbage(database_id, state, pointers));
   co_return release_status;
 }
@@ -333,19 +319,56 @@ void RetentionManager::remove_elapsed_leases(DatabaseRecord& database, DatabaseS
 
 // A child that is placed after pointers was read starts from a later pointer of its parent.
 Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState& state,
-                                           const std::vector<ShardPointer>& pointers) {
+                                           const std::vector<ShardPointer>& pointers,
+                                           uint64_t first_index) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) co_return make_missing_database_error(database_id);
   const std::pair bound(find_min_published_index(*database, pointers), database->retention.lsn);
   if (bound.first == 0 || bound.second == Lsn{} || bound == state.released_bound) co_return {};
-  // Its pointers are at or after these, so the backup keeps the log that it needs.
-  CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
-  const ReleaseLogRequest request{database_id, bound.first, bound.second};
-  if (!co_await context_.call_log_leader(request, context_.runtime.get_time() + 2s)) {
-    CO_RETURN_IF_ERROR(co_await release_log_for_leader(context_, request));
+  if (state.is_releasing) {
+    state.has_deferred_release = true;
+    co_return {};
+  }
+  ReleaseLogRequest request{database_id, bound.first, bound.second};
+  const LogOptions options;
+  Archive archive(context_.runtime, context_.object_store, options);
+  // The leader must not release an object that is archived after this listing.
+  CO_ASSIGN_OR_RETURN(request.first_index,
+                      co_await find_release_end(archive, request, first_index));
+  if (request.first_index > first_index) {
+    // A backup that keeps failing would otherwise cost a read-back in each round.
+    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
+    state.released_bound = bound;
+    state.is_releasing = true;
+    tasks_.spawn(run_release(request, first_index, state));
+    co_return {};
+  }
+  // An interrupted release can have left objects below first_index.
+  if (state.released_bound.first == 0) {
+    CO_RETURN_IF_ERROR(co_await remove_log_entries(context_, backups_, request));
+  } else {
+    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
   }
   state.released_bound = bound;
   co_return {};
+}
+
+Task<> RetentionManager::run_release(ReleaseLogRequest request, uint64_t first_index,
+                                     DatabaseState& state) {
+  const DatabaseId database_id = request.database_id;
+  Status status =
+      co_await read_back_shards(context_, database_id, first_index, request.first_index);
+  if (status) status = co_await remove_log_entries(context_, backups_, request);
+  state.is_releasing = false;
+  const bool needs_round = std::exchange(state.has_deferred_release, false) || !status;
+  if (!status) state.released_bound = {};
+  if (const DatabaseRecord* database = context_.catalog.find_database(database_id)) {
+    if (needs_round) request_round(*database, get_round_interval(*database));
+    if (!status) {
+      log_warning("retention_failed", {{"database_id", database_id}, {"error", status.error()}});
+    }
+  }
+  if (!state.is_running && state.due_time == TimePoint::max()) states_.erase(database_id);
 }
 
 Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseState& state,

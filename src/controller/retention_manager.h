@@ -30,13 +30,15 @@ class RetentionManager {
     TimePoint due_time = TimePoint::max();
     TimePoint collection_time = TimePoint::min();
     bool is_running = false;
-    bool has_unsaved_members = false;  // Of the log.
+    bool is_releasing = false;          // run_release refers to this state.
+    bool has_deferred_release = false;  // A round has found a later bound meanwhile.
+    bool has_unsaved_members = false;   // Of the log.
     // The longest delay of the next round, if something has changed since the last one started.
     Duration requested_delay = Duration::max();
     Lsn commit_lsn;  // At the last round, or at the first activity.
     // The highest pointer revision and the placed shard count at the last collection.
     std::pair<uint64_t, size_t> collected_version;
-    std::pair<uint64_t, Lsn> released_bound;  // The last ReleaseLogRequest.
+    std::pair<uint64_t, Lsn> released_bound;  // Of the last release, unless that has failed.
     // When a round has first seen each LeaseRecord::grant_id, which is after that grant.
     std::map<uint64_t, TimePoint> grant_times;
   };
@@ -54,7 +56,9 @@ class RetentionManager {
   void remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state,
                              LeaseExpiry expiry) const;
   Task<Status> release_log(DatabaseId database_id, DatabaseState& state,
-                           const std::vector<ShardPointer>& pointers);
+                           const std::vector<ShardPointer>& pointers, uint64_t first_index);
+  // Runs beside the rounds, because a read-back or a repair can take hours.
+  Task<> run_release(ReleaseLogRequest request, uint64_t first_index, DatabaseState& state);
   Task<Status> collect_garbage(DatabaseId database_id, DatabaseState& state,
                                const std::vector<ShardPointer>& pointers);
 

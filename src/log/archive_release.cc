@@ -29,6 +29,14 @@ Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(Archive&
 
 }  // namespace
 
+Task<Result<uint64_t>> find_release_end(Archive& archive, ReleaseLogRequest request,
+                                        uint64_t first_index) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await list_releasable_objects(archive, request, first_index, first_index));
+  for (const auto& object : objects) first_index = std::max(first_index, object.last_index + 1);
+  co_return first_index;
+}
+
 Task<Result<uint64_t>> release_archive(Archive& archive, ReleaseLogRequest request,
                                        uint64_t first_index, uint64_t swept_index,
                                        FirstIndexCommitter commit_first_index) {

@@ -2,13 +2,18 @@
 
 #include "log/journal_cleaner.h"
 #include "metadata/worker_catalog.h"
-#include "protocol/archive_messages.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
 
 using ObjectRange = Archive::ObjectRange;
+
+// Replicas that trim an object within this time share one read-back. At 120 MB/s, every journal
+// trims an entry within 13 s of its write.
+constexpr Duration kReadBackValidity = 15s;
+// After a failure, a worker leaves all read-backs to the leaders for this long.
+constexpr Duration kDelegationDuration = 5min;
 
 // Returns the object with `index` that extends furthest, or null.
 const ObjectRange* find_covering_object(std::span<const ObjectRange> objects, uint64_t index) {
@@ -36,10 +41,19 @@ std::shared_ptr<ArchiveVerifier::LogProgress> ArchiveVerifier::get_progress(
 }
 
 Task<Status> ArchiveVerifier::verify_entries(ReplicaPtr replica, uint64_t last_index) {
+  const std::shared_ptr<LogProgress> progress = get_progress(replica->get_database_id());
   co_await request_read_back(*replica, last_index);
-  if (get_verified_index(*replica) >= last_index) co_return {};
-  CO_RETURN_IF_ERROR(co_await read_back_entries(std::move(replica), last_index));
-  co_return {};
+  while (true) {
+    const uint64_t index = std::max(progress->verified_index, get_verified_index(*replica));
+    if (index >= last_index) co_return {};
+    const ReadBackArchiveRequest request{replica->get_database_id(), index + 1, last_index};
+    const Result<uint64_t> new_index = co_await read_back_entries(replica, request);
+    if (!new_index) {
+      failure_time_ = environment_.runtime.get_time();
+      co_return Failure(new_index.error());
+    }
+    progress->verified_index = *new_index;
+  }
 }
 
 Task<> ArchiveVerifier::request_read_back(const Replica& replica, uint64_t last_index) {
@@ -52,7 +66,9 @@ Task<> ArchiveVerifier::request_read_back(const Replica& replica, uint64_t last_
   if (retry_times_.contains(address)) co_return;
   const std::shared_ptr<LogProgress> progress = get_progress(replica.get_database_id());
   const Result<uint64_t> index = co_await environment_.context.endpoint.call(
-      address, ReadBackArchiveRequest{replica.get_database_id(), last_index},
+      address,
+      ReadBackArchiveRequest{replica.get_database_id(), get_verified_index(replica) + 1, last_index,
+                             failure_time_ > now - kDelegationDuration},
       environment_.options.request_timeout);
   if (index) {
     progress->verified_index = std::max(progress->verified_index, *index);
@@ -62,25 +78,48 @@ Task<> ArchiveVerifier::request_read_back(const Replica& replica, uint64_t last_
   }
 }
 
-Task<Result<uint64_t>> ArchiveVerifier::read_back_entries(ReplicaPtr replica, uint64_t last_index) {
+Task<Result<uint64_t>> ArchiveVerifier::read_back_entries(ReplicaPtr replica,
+                                                          ReadBackArchiveRequest request) {
   const std::shared_ptr<LogProgress> progress = get_progress(replica->get_database_id());
-  while (get_verified_index(*replica) < last_index) {
+  const uint64_t last_index = request.last_index;
+  uint64_t next_index = request.first_index;
+  while (true) {
     const Semaphore::Permit permit = co_await progress->mutex.acquire();
-    if (last_index > replica->get_commit_index()) {
+    next_index = std::max(next_index, replica->get_committed_state().tail.first_index);
+    if (next_index > last_index) co_return next_index - 1;
+    std::vector<ReadBack>& read_backs = progress->recent_read_backs;
+    const TimePoint min_time = environment_.runtime.get_time() - kReadBackValidity;
+    std::erase_if(read_backs, [&](const ReadBack& read_back) { return read_back.time < min_time; });
+    const auto recent = std::ranges::find_if(read_backs, [&](const ReadBack& read_back) {
+      return read_back.first_index <= next_index && next_index <= read_back.last_index;
+    });
+    if (recent != read_backs.end()) {
+      next_index = recent->last_index + 1;
+    } else if (next_index <= replica->get_base_index() && !request.lacks_object_store) {
+      co_return next_index - 1;
+    } else if (last_index > replica->get_commit_index()) {
       co_return make_error(ErrorCode::kUnavailable, "last_index={} is above commit_index={}",
                            last_index, replica->get_commit_index());
+    } else {
+      CO_ASSIGN_OR_RETURN(const uint64_t index, co_await read_back_next_objects(
+                                                    replica, *progress, next_index, last_index));
+      next_index = index + 1;
     }
-    CO_RETURN_IF_ERROR(co_await read_back_next_objects(replica, *progress, last_index));
+    if (next_index > last_index) co_return next_index - 1;
   }
-  co_return get_verified_index(*replica);
 }
 
-Task<Status> ArchiveVerifier::read_back_next_objects(ReplicaPtr replica, LogProgress& progress,
-                                                     uint64_t last_index) {
+void ArchiveVerifier::record_read_back(LogProgress& progress, const ObjectRange& range) const {
+  progress.recent_read_backs.push_back(
+      {range.first_index, range.last_index, environment_.runtime.get_time()});
+}
+
+Task<Result<uint64_t>> ArchiveVerifier::read_back_next_objects(ReplicaPtr replica,
+                                                               LogProgress& progress,
+                                                               uint64_t first_index,
+                                                               uint64_t last_index) {
   Archive& archive = environment_.archive;
   const DatabaseId database_id = replica->get_database_id();
-  const uint64_t first_index = get_verified_index(*replica) + 1;
-  if (first_index > last_index) co_return {};
   std::vector<ObjectRange>& objects = progress.objects;
   if (find_covering_object(objects, first_index) == nullptr) {
     CO_ASSIGN_OR_RETURN(objects, co_await archive.list_unconfirmed(database_id, first_index));
@@ -103,19 +142,21 @@ Task<Status> ArchiveVerifier::read_back_next_objects(ReplicaPtr replica, LogProg
     uint64_t end_index = std::min(std::max(last_index, replica->get_archived_index()),
                                   archive.get_directory_end(first_index));
     if (!objects.empty()) end_index = std::min(end_index, objects.front().first_index - 1);
-    co_return co_await restore_entries(replica, progress, {"", first_index, end_index},
+    co_return co_await restore_entries(replica, progress, {"", first_index, end_index}, first_index,
                                        "no archive object holds them");
   }
   const std::vector<Status> statuses =
       co_await wait_for_all(environment_.runtime, std::move(reads));
   for (size_t index = 0; index < batch.size(); ++index) {
     if (const Status& status = statuses[index]; !status) {
-      if (!is_damage(status.error())) co_return status;
-      co_return co_await restore_entries(replica, progress, batch[index], status.error().message);
+      if (!is_damage(status.error())) co_return Failure(status.error());
+      const uint64_t needed_index = index == 0 ? first_index : batch[index - 1].last_index + 1;
+      co_return co_await restore_entries(replica, progress, batch[index], needed_index,
+                                         status.error().message);
     }
-    progress.verified_index = std::max(progress.verified_index, batch[index].last_index);
+    record_read_back(progress, batch[index]);
   }
-  co_return {};
+  co_return next_index - 1;
 }
 
 Task<Status> ArchiveVerifier::read_back_object(DatabaseId database_id, ObjectRange range) {
@@ -125,19 +166,23 @@ Task<Status> ArchiveVerifier::read_back_object(DatabaseId database_id, ObjectRan
 
 // If the journal has all entries of a damaged object, the upload replaces it. Otherwise the new
 // object overlaps it, and a scrub can still restore the rest from a peer.
-Task<Status> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogProgress& progress,
-                                              ObjectRange damaged, std::string cause) {
+Task<Result<uint64_t>> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogProgress& progress,
+                                                        ObjectRange damaged, uint64_t needed_index,
+                                                        std::string cause) {
   const DatabaseId database_id = replica->get_database_id();
   // A worker that has missed the deletion of the database must not store its entries again.
   if (const DatabaseRoute* route = replica->find_route()) {
     const auto current = co_await confirm_route(environment_.context.metadata_store, *route);
-    if (!current && current.error().code == ErrorCode::kNotFound) {
-      progress.verified_index = std::max(progress.verified_index, damaged.last_index);
-    }
+    if (!current && current.error().code == ErrorCode::kNotFound) co_return damaged.last_index;
   }
-  uint64_t last_index = std::min(damaged.last_index, replica->get_commit_index());
   // A release can have removed the object too.
-  if (last_index <= get_verified_index(*replica)) co_return {};
+  const uint64_t released_index = replica->get_committed_state().tail.first_index - 1;
+  if (needed_index <= released_index) co_return released_index;
+  uint64_t last_index = std::min(damaged.last_index, replica->get_commit_index());
+  if (needed_index <= replica->get_base_index() || needed_index > last_index) {
+    co_return make_error(ErrorCode::kUnavailable, "the journal no longer has index={}",
+                         needed_index);
+  }
   const uint64_t first_index = std::max(damaged.first_index, replica->get_base_index() + 1);
   if (damaged.name.empty()) {
     last_index =
@@ -150,12 +195,12 @@ Task<Status> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogProgress& p
       database_id, first_index, replica->get_state(last_index).tail.position);
   CO_RETURN_IF_ERROR(co_await upload_object(replica, first_index, last_index));
   CO_RETURN_IF_ERROR(co_await read_back_object(database_id, restored));
-  progress.verified_index = std::max(progress.verified_index, last_index);
+  record_read_back(progress, restored);
   if (first_index == damaged.first_index && last_index == damaged.last_index) {
     environment_.findings.report_repair(FindingTarget::kArchive, database_id, damaged.name,
                                         "journal");
   }
-  co_return {};
+  co_return last_index;
 }
 
 }  // namespace pagestore

@@ -3,6 +3,7 @@
 #include "log/testing/log_scenario.h"
 #include "log/traffic_counters.h"
 #include "metadata/records.h"
+#include "protocol/archive_messages.h"
 
 namespace pagestore::log_testing {
 namespace {
@@ -89,6 +90,29 @@ TEST_F(ArchiveVerifierTest, ObjectsOfADeletedDatabaseAreNotRestored) {
   recycle_journals();
   EXPECT_FALSE(has_first_entry_in_journal(0));
   EXPECT_GT(store.objects.begin()->first, deleted_objects.rbegin()->first);
+}
+
+TEST_F(ArchiveVerifierTest, LeaderReportsNoEarlierReadBackToAFollowerThatTrimsLater) {
+  recycle_journals();
+  ASSERT_FALSE(has_first_entry_in_journal(0));
+  EXPECT_EQ(log.call(ReadBackArchiveRequest{kDatabaseId, 1, 1}).value(), 0);
+}
+
+TEST_F(ArchiveVerifierTest, LeaderReadsTrimmedEntriesAgainForAFollowerWithoutObjectStore) {
+  recycle_journals();
+  const ReadBackArchiveRequest request{kDatabaseId, 1, 1, /*lacks_object_store=*/true};
+  EXPECT_GE(log.call(request).value(), 1);
+  log.simulator.run_for(20s);
+  flip_bits_of_all_objects();
+  EXPECT_FALSE(log.call(request));
+}
+
+TEST_F(ArchiveVerifierTest, ObjectsAreReadAgainIfAFollowerHasAskedLongBeforeTheTrim) {
+  ASSERT_GE(log.call(ReadBackArchiveRequest{kDatabaseId, 1, 1}).value(), 1);
+  log.simulator.run_for(20s);
+  flip_bits_of_all_objects();
+  recycle_journals();
+  for (const size_t index : {0, 1, 2}) expect_complete_archive(index);
 }
 
 TEST_F(ArchiveVerifierTest, FollowerReadsBackWhileTheLeaderIsDown) {

@@ -257,7 +257,7 @@ class LogWorkerImpl final : public LogWorker {
 
   Task<Result<uint64_t>> handle(ReadBackArchiveRequest request) {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
-    co_return co_await archive_verifier_.read_back_entries(replica, request.last_index);
+    co_return co_await archive_verifier_.read_back_entries(replica, request);
   }
 
   Task<Result<ShardMap>> handle(ChangeMapRequest request) {

@@ -124,7 +124,7 @@ AccessRules create_rules() {
             StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
       rules, {kNode});
-  add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest>(rules, {kNode});
+  add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest, ReadBackLayersRequest>(rules, {kNode});
   add_rules<RelayRequest, PaddedProbeRequest, ReadStoredLogRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});

@@ -13,4 +13,23 @@ struct SetFirstLogIndexRequest {
   uint64_t first_index = 0;
 };
 
+// Deletes the log entries from first_index, which is the log's first, up to before end_index.
+struct LogRelease {
+  uint64_t first_index = 0;
+  uint64_t end_index = 0;
+  uint64_t attempt_id = 0;  // Not 0. A read-back counts only for the attempt that requested it.
+};
+
+// From the controller to a primary. Reads back the layers that the log can reproduce before the
+// release, but not after it. Fails while one of them awaits its repair.
+struct ReadBackLayersRequest {
+  static constexpr uint16_t kType = 376;
+  static constexpr Duration kMaxWait = std::chrono::seconds(1);
+  using Response = bool;  // False if the reads continue after kMaxWait.
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  LogRelease release;
+};
+
 }  // namespace pagestore

@@ -507,11 +507,6 @@ Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const P
   return apply_fsm_pieces({database_->get_client(), options}, key, pieces, lsn, value);
 }
 
-Task<Result<uint64_t>> ShardReplica::load_first_log_index() {
-  CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database_->get_client().get_log_status());
-  co_return status.first_index;
-}
-
 Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,
                                       PieceConsumer consume) {
   return replay_raw_log(context_.worker.runtime, *database_, get_info().range, first_index,

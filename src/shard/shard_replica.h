@@ -118,7 +118,6 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   void on_rewind() override;
   void on_failures_changed() override { get_finding_reporter().on_failures_changed(); }
-  Task<Result<uint64_t>> load_first_log_index() override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<storage::Quarantine>> read_findings(uint64_t first_index,

@@ -15,6 +15,7 @@
 #include "shard/lease_renewer.h"
 #include "shard/merge_service.h"
 #include "shard/peer_endpoint.h"
+#include "shard/read_back_service.h"
 #include "shard/read_service.h"
 #include "shard/replica_peers.h"
 #include "shard/stop_flush.h"
@@ -437,6 +438,7 @@ class DefaultShardWorker : public ShardWorker {
   IdleShardManager idle_shards_;
   ReadService reads_;
   MergeService merges_{context_, *engine_};
+  ReadBackService read_backs_{context_, replicas_};
   audit::BackgroundAuditor auditor_;
   // The last pass in which this worker has scrubbed each shard as its primary.
   absl::btree_map<ShardReplicaTable::ReplicaKey, uint64_t> scrub_pass_numbers_;

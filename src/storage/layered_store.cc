@@ -5,6 +5,7 @@
 
 #include "storage/read/explain.h"
 #include "storage/read/key_enumeration.h"
+#include "storage/repair/read_back.h"
 #include "storage/repair/store_scrub.h"
 
 namespace pagestore::storage {
@@ -247,6 +248,10 @@ Task<Status> LayeredStore::scrub(ScrubPacer& pacer) {
 }
 
 Task<Status> LayeredStore::find_missing_objects() { return storage::find_missing_objects(state_); }
+
+Task<Status> LayeredStore::read_back_layers(const LogRelease& release) {
+  return read_back_expiring_layers(state_, release);
+}
 
 Task<Result<Buffer>> LayeredStore::read_cached_copy(ObjectPart part) {
   if (part.name != state_.get_pointer().object_name) {

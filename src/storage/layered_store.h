@@ -45,6 +45,7 @@ class LayeredStore final : public ShardStore {
   Task<Status> confirm_failures() override;
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Status> find_missing_objects() override;
+  Task<Status> read_back_layers(const LogRelease& release) override;
   Task<Result<Buffer>> read_cached_copy(ObjectPart part) override;
   void set_primary(bool is_primary) override;
   [[nodiscard]] bool is_tail_dropped() const override { return state_.is_tail_dropped(); }

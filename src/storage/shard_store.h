@@ -17,6 +17,7 @@
 
 namespace pagestore {
 
+struct LogRelease;
 struct MergePlan;
 
 // What the read of a dependent key passes on to its requests to other shards.
@@ -44,8 +45,6 @@ class ShardStoreHost {
   // ShardStore::list_failures can have grown. The host must not call the store before it suspends.
   virtual void on_failures_changed() {}
 
-  // Returns the first index that the log has not released, or a lower one.
-  virtual Task<Result<uint64_t>> load_first_log_index() { co_return uint64_t{1}; }
   // Receives the shard's pieces of the entries up to a position.
   using PieceConsumer = absl::AnyInvocable<Task<Status>(LogPosition, Buffer)>;
   // Routes the committed entries from first_index to last_index again. Returns kLsnTooOld if the
@@ -169,6 +168,8 @@ class ShardStore {
   virtual Task<Status> scrub(ScrubPacer& pacer) = 0;
   // Implements FindMissingObjectsRequest.
   virtual Task<Status> find_missing_objects() = 0;
+  // Implements ReadBackLayersRequest, without its time limit.
+  virtual Task<Status> read_back_layers(const LogRelease& release) = 0;
   // Implements ReadCachedObjectRequest. The result is not verified. A request for the manifest
   // implies that the object is damaged, so a primary replaces it.
   virtual Task<Result<Buffer>> read_cached_copy(ObjectPart part) = 0;

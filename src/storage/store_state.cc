@@ -321,7 +321,6 @@ void StoreState::on_layers_replaced(const LayerSet& previous, const std::string&
   release_replaced_files();
   if (layers.is_loaded) stored_bytes_ = estimate_stored_bytes(layers, identity.range);
   is_settled = false;
-  if (layers.is_loaded) is_log_released = false;
   update_buffered_bytes();
   if (!layers.layers.empty()) start_idle_timer();
   if (verifier_) {

@@ -103,8 +103,6 @@ class StoreState {
   Lsn target_lsn;
   // The manifest is not loaded, and has nothing that retention could still image or drop.
   bool is_settled = false;
-  bool is_log_released =
-      false;               // It is known that the log can reproduce none of the stored layers.
   bool is_sealed = false;  // See ShardStore::seal.
   bool is_recently_used = false;
   bool has_damage = false;

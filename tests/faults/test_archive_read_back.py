@@ -13,13 +13,19 @@ from tests.faults.test_unflushed_tails import (
     start_small_journals,
 )
 from tests.faults.test_unrecorded_store_marker import (
-    append_until_upload_or_refusal,
+    copy_store,
     has_refused_store,
     read_recorded_sequence,
-    stop_in_etcd_outage_and_replace_store,
+    replace_store,
 )
 from tests.support.cluster import wait_until
 from tests.support.stored_objects import run_scrub
+
+
+def append_archive_object(cluster, database):
+    object_count = len(list_archive_objects(cluster))
+    database.append_pages(256)
+    wait_until(lambda: len(list_archive_objects(cluster)) > object_count, "the entry is archived")
 
 
 def recycle_journals(database):
@@ -52,9 +58,15 @@ def test_journals_restore_the_uploads_that_an_accepted_copy_of_the_store_lacks(
     client = open_client(cluster)
     request.addfinalizer(client.close)
     database = GeneratedDatabase(cluster, client, retention_seconds=3600)
-    append_until_upload_or_refusal(cluster, database)
+    append_archive_object(cluster, database)
     wait_until(lambda: read_recorded_sequence(cluster), "etcd has a marker")
-    stop_in_etcd_outage_and_replace_store(cluster, database)
+    cluster.kill_node("etcd-1")
+    append_archive_object(cluster, database)
+    copy_directory = copy_store(cluster)
+    for _ in range(3):  # Too few for a trim, after which an object would have no other source.
+        append_archive_object(cluster, database)
+    cluster.kill_all_nodes()
+    replace_store(cluster, copy_directory)
     current_paths = list(cluster.directory.glob("current/databases/1/log/*/0*"))
     assert len(list_archive_objects(cluster)) < len(current_paths)
     # As with the loss of the uploaders' disks, but the log keeps its quorum.

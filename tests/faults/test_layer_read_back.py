@@ -18,6 +18,7 @@ from tests.support.stored_objects import flip_bit, list_objects, parse_object_id
 
 database = test_unnoticed_damage.database
 
+READ_BACK_METRIC = "pagestore_storage_read_back_bytes_total"
 RELEASE_SECONDS = 5  # Ten retention rounds.
 
 
@@ -113,6 +114,27 @@ def test_log_is_retained_while_a_layer_cannot_be_read(database):
         release_recovery_lease(database.cluster)
         assert_log_is_retained(database, first_index)
     assert_release_loses_no_page(database, first_index, database.wal.pages)
+
+
+def test_damage_while_another_shard_delays_the_release_is_repaired(start_cluster):
+    def find_first_layer(shard_id):
+        paths = [p for p in list_objects(cluster, "layer") if parse_object_id(p)[0] == shard_id]
+        return min(paths, key=parse_object_id, default=None)
+
+    cluster = test_unnoticed_damage.start_small_archive_cluster(start_cluster, has_hooks=True)
+    cluster.activate_hook("hold.storage.compaction")  # It would find the damage.
+    database = test_unnoticed_damage.LoggedDatabase(cluster, "--shards=2", "--retention=86400")
+    database.append_new_pages(6)
+    for shard_id in (1, 2):  # A migration flushes.
+        server_name = cluster.show_database("db")["shards"][shard_id - 1]["server"]
+        (target_name,) = {"shard-1", "shard-2"} - {server_name}
+        cluster.run("shard", "migrate", "db", f"--shard={shard_id}", f"--to={target_name}")
+    wait_until(lambda: find_first_layer(1) and find_first_layer(2), "both shards have a layer")
+    with inject_open_error(cluster, find_first_layer(2)):
+        assert_log_is_retained(database, 0)
+        wait_until(lambda: cluster.sum_metric(READ_BACK_METRIC) > 0, "shard 1 has read back")
+        flip_bit(find_first_layer(1), 100_000)
+    assert_release_loses_no_page(database, 1, database.wal.pages)
 
 
 def test_second_damage_of_a_shared_layer_is_repaired_for_both_children(database):

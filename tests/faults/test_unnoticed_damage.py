@@ -68,9 +68,10 @@ class LayeredDatabase(LoggedDatabase):
         self.young_layer = max(list_objects(cluster, "layer"), key=parse_object_id)
 
 
-def start_small_archive_cluster(start_cluster):
+def start_small_archive_cluster(start_cluster, has_hooks=False):
     """Its archive objects have 1 MiB."""
-    return start_cluster(*SMALL_CLUSTER, "--memory-mib=256", "--log-server-options=memory-mib=128")
+    options = ["--memory-mib=256", "--log-server-options=memory-mib=128"]
+    return start_cluster(*SMALL_CLUSTER, *options, has_hooks=has_hooks)
 
 
 @pytest.fixture

@@ -35,12 +35,6 @@ struct FileDamage {
   std::string cause;
 };
 
-// A successful check of a whole stored object, for the advance of retention to target_lsn.
-struct ReadBack {
-  Lsn target_lsn;
-  TimePoint time;
-};
-
 // The unverified content of one chunk of a local file. It is short if the file is.
 struct CachedChunk {
   uint64_t offset = 0;
@@ -68,10 +62,10 @@ class LayerFile {
   [[nodiscard]] bool has_completed_fetch() const { return has_completed_fetch_; }
   // Returns null unless a read of the stored object has failed for good.
   [[nodiscard]] const FileDamage* get_damage() const { return damage_.get(); }
-  [[nodiscard]] const std::optional<ReadBack>& get_last_read_back() const {
-    return last_read_back_;
-  }
-  void set_last_read_back(ReadBack read_back) { last_read_back_ = read_back; }
+  // Returns the LogRelease::attempt_id of the last successful check of the whole stored object, or
+  // 0 if that check had another purpose.
+  [[nodiscard]] std::optional<uint64_t> get_read_back_id() const { return read_back_id_; }
+  void set_read_back_id(uint64_t id) { read_back_id_ = id; }
 
  private:
   friend class DiskCache;
@@ -90,7 +84,7 @@ class LayerFile {
   bool has_completed_fetch_ = false;
   TimePoint first_fetch_time_ = TimePoint::max();
   std::unique_ptr<FileDamage> damage_;
-  std::optional<ReadBack> last_read_back_;
+  std::optional<uint64_t> read_back_id_;
 
   TimePoint check_time_;               // Of the last scrub of the local copy, or write to it.
   bool is_from_previous_run_ = false;  // Any chunk may be present.

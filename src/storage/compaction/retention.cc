@@ -58,7 +58,7 @@ class Preparation {
       CO_RETURN_IF_ERROR(co_await image_copied_keys(copies));
     }
     if (needs_flush_) CO_RETURN_IF_ERROR(co_await flush_memory_layers());
-    CO_RETURN_IF_ERROR(co_await read_back_expiring_layers(state_, writer_term_, target_lsn_));
+    CO_RETURN_IF_ERROR(co_await read_back_duplicates(state_, target_lsn_));
     CO_RETURN_IF_ERROR(check_role());
     VersionEdit edit{.prepared_lsn = target_lsn_};
     for (const Lsn copy_lsn : copy_lsns) {
@@ -263,10 +263,7 @@ Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn targ
   if (Verifier* const verifier = state.find_verifier()) {
     CO_RETURN_IF_ERROR(co_await verifier->verify_through(target_lsn));
   }
-  // The log of an expired layer stays until the rest of its archive object has expired too.
-  if (state.is_settled && state.is_log_released) {
-    co_return state.apply_edit(writer_term, {.prepared_lsn = target_lsn});
-  }
+  if (state.is_settled) co_return state.apply_edit(writer_term, {.prepared_lsn = target_lsn});
   Preparation preparation(state, writer_term, target_lsn, skips_corrupt_keys);
   co_return co_await preparation.run();
 }

@@ -7,7 +7,7 @@ namespace pagestore::storage {
 
 // Images, at target_lsn, the dependent keys that have pieces above
 // state.versions.get_prepared_lsn() and the keys that inherit through a copy barrier, flushes the
-// images, reads back the layers whose log expires, and advances state.versions.get_prepared_lsn().
+// images, reads back their duplicates, and advances state.versions.get_prepared_lsn().
 // The shard has reached target_lsn. Returns kNotLeader once it is not the writer of writer_term.
 //
 // A key whose replay fails keeps its chain. If it inherits, the source's history is kept too.

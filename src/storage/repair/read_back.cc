@@ -1,95 +1,130 @@
 #include "storage/repair/read_back.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/concurrency.h"
 #include "storage/repair/file_check.h"
 
 namespace pagestore::storage {
 namespace {
 
-// The log is released in whole archive objects, so a layer can be about to expire at several
-// targets in a row. A read-back also counts for the further targets within this time.
-constexpr Duration kReadBackValidity = 1min;
-
 struct StoredFile {
   LayerPtr layer;
   LayerFile* file = nullptr;
   const FileInfo* info = nullptr;
-  // False for a duplicate of images, which is read only once.
-  bool replaces_log = false;
 };
 
-// Appends the files of layer that have no other source once retention has reached target_lsn.
-void append_required_files(std::vector<StoredFile>& files, const LayerPtr& layer, Lsn target_lsn) {
+void append_all_files(std::vector<StoredFile>& files, const LayerPtr& layer) {
+  size_t index = 0;
+  layer->info.visit_files(
+      [&](const FileInfo& info) { files.push_back({layer, layer->files[index++].get(), &info}); });
+}
+
+// Appends the duplicates of layer's images, if one of those can be in (after_lsn, last_lsn].
+void append_duplicates(std::vector<StoredFile>& files, const LayerPtr& layer, Lsn after_lsn,
+                       Lsn last_lsn) {
   const LayerInfo& info = layer->info;
-  const bool replaces_log = info.start_lsn < target_lsn;
-  size_t index = replaces_log ? 0 : info.files.size();
-  const auto append_file = [&](const FileInfo& file) {
-    files.push_back({layer, layer->files[index++].get(), &file, replaces_log});
-  };
-  if (replaces_log) {
-    info.visit_files(append_file);
-  } else if (info.duplicate_files && info.min_lsn <= target_lsn && target_lsn != Lsn{}) {
-    std::ranges::for_each(*info.duplicate_files, append_file);
+  if (!info.duplicate_files || info.max_lsn <= after_lsn || info.min_lsn > last_lsn) return;
+  for (size_t index = info.files.size(); const FileInfo& duplicate : *info.duplicate_files) {
+    files.push_back({layer, layer->files[index++].get(), &duplicate});
   }
 }
 
-bool is_read_back(const StoredFile& stored, Lsn target_lsn, TimePoint start_time) {
-  const std::optional<ReadBack>& last = stored.file->get_last_read_back();
-  return last && (!stored.replaces_log || last->target_lsn >= target_lsn ||
-                  last->time + kReadBackValidity > start_time);
+// Any earlier read-back satisfies attempt_id=0.
+bool is_read_back(const StoredFile& stored, uint64_t attempt_id) {
+  const std::optional<uint64_t> id = stored.file->get_read_back_id();
+  return id && (attempt_id == 0 || id == attempt_id);
 }
 
-Task<Status> read_back_file(StorageContext& context, StoredFile stored, Lsn target_lsn) {
+Task<Status> read_back_file(StorageContext& context, StoredFile stored, uint64_t attempt_id) {
   CO_RETURN_IF_ERROR(co_await verify_stored_file(context, *stored.file, *stored.info,
                                                  context.read_back_pacer, FileCheck::kReadBack));
   context.metrics.read_back_bytes.Increment(static_cast<double>(stored.info->byte_count));
-  stored.file->set_last_read_back({target_lsn, context.runtime.get_time()});
+  stored.file->set_read_back_id(attempt_id);
   co_return {};
 }
 
-Task<Status> read_back_or_start_repair(StoreState& state, uint64_t writer_term, StoredFile stored,
-                                       Lsn target_lsn) {
-  CO_RETURN_IF_ERROR(state.versions.check_writer(writer_term));
-  if (!has_layer(state, stored.layer) || stored.layer->is_damaged()) co_return {};
-  const Status status = co_await read_back_file(state.context, stored, target_lsn);
+Task<Status> read_back_or_start_repair(StoreState& state, StoredFile stored, uint64_t attempt_id) {
+  // Another shard of the worker can have read a shared file meanwhile.
+  if (!has_layer(state, stored.layer) || is_read_back(stored, attempt_id)) co_return {};
+  const Status status = co_await read_back_file(state.context, stored, attempt_id);
   if (status) co_return {};
   co_return co_await start_file_repair(state, stored.layer, *stored.file, status.error());
 }
 
-}  // namespace
-
-Task<Status> read_back_expiring_layers(StoreState& state, uint64_t writer_term, Lsn target_lsn) {
-  Runtime& runtime = state.context.runtime;
-  const TimePoint start_time = runtime.get_time();
-  if (state.get_layers()->layers.empty()) co_return {};
-  CO_ASSIGN_OR_RETURN(const uint64_t first_log_index, co_await state.host.load_first_log_index());
+// Reads back the files that append_files selects. A success describes the layers that the store
+// has at the return.
+Task<Status> read_back_files(
+    StoreState& state, uint64_t attempt_id,
+    std::function<void(std::vector<StoredFile>&, const LayerPtr&)> append_files) {
   while (true) {
-    CO_RETURN_IF_ERROR(state.versions.check_writer(writer_term));
+    CO_RETURN_IF_ERROR(co_await state.load_layers());
+    if (!state.versions.is_primary()) {
+      co_return make_error(ErrorCode::kNotLeader, "only the primary of shard_id={} reads back",
+                           state.identity.shard_id);
+    }
     std::vector<StoredFile> files;
-    state.is_log_released = true;
     for (const StoredLayerEntry& entry : state.get_layers()->layers) {
-      if (entry.layer->info.start_index + 1 < first_log_index) continue;
-      state.is_log_released = false;
-      append_required_files(files, entry.layer, target_lsn);
+      append_files(files, entry.layer);
     }
     std::erase_if(files, [&](const StoredFile& stored) {
-      return !stored.layer->is_damaged() && is_read_back(stored, target_lsn, start_time);
+      return stored.file->get_damage() == nullptr && is_read_back(stored, attempt_id);
     });
     if (files.empty()) co_return {};
-    std::erase_if(files, [](const StoredFile& stored) {
-      return stored.layer->is_damaged() || !stored.file->is_uploaded();
-    });
-    if (files.empty()) {
+    const auto is_damaged = [](const StoredFile& stored) {
+      return stored.file->get_damage() != nullptr;
+    };
+    if (std::ranges::all_of(files, is_damaged)) {
       state.check_damage();  // Another shard of the worker can have marked a shared file.
-      // For the same reason, an upload can finish without a notification.
-      co_await state.changed.wait_until(runtime.get_time() + 1s);
-      continue;
+      co_return make_error(ErrorCode::kUnavailable, "object={} awaits its repair",
+                           files.front().info->name);
     }
+    std::erase_if(files, [&](const StoredFile& stored) {
+      return is_damaged(stored) || !stored.file->is_uploaded();
+    });
+    Runtime& runtime = state.context.runtime;
+    // The upload of a shared file can finish without a notification.
+    if (files.empty()) co_await state.changed.wait_until(runtime.get_time() + 1s);
     CO_RETURN_IF_ERROR(co_await run_concurrently(
-        runtime, files.size(), StorageContext::kConcurrentReadBackCount, [&](size_t index) {
-          return read_back_or_start_repair(state, writer_term, files[index], target_lsn);
-        }));
+        runtime, files.size(), StorageContext::kConcurrentReadBackCount,
+        [&](size_t index) { return read_back_or_start_repair(state, files[index], attempt_id); }));
   }
+}
+
+// Until then, the next primary would use the damaged layer that a repair has replaced.
+Task<Status> wait_for_publication(StoreState& state) {
+  const TimePoint deadline = state.context.runtime.get_time() + state.context.options.flush_timeout;
+  const uint64_t edit_count = state.versions.get_edit_count();
+  while (state.versions.is_primary()) {
+    if (state.versions.is_published(edit_count)) co_return {};
+    if (!co_await state.changed.wait_until(deadline)) break;
+  }
+  co_return make_error(ErrorCode::kUnavailable, "shard_id={} has not published its layers",
+                       state.identity.shard_id);
+}
+
+}  // namespace
+
+Task<Status> read_back_expiring_layers(StoreState& state, LogRelease release) {
+  ++state.running_job_count;
+  const absl::Cleanup end_job = [&state] { --state.running_job_count; };
+  // A primary without a term can have missed the last manifest of its predecessor.
+  if (state.versions.get_writer_term() == 0) CO_RETURN_IF_ERROR(co_await state.refresh_pointer());
+  const auto append_files = [&](std::vector<StoredFile>& files, const LayerPtr& layer) {
+    const uint64_t first_index = layer->info.start_index + 1;
+    if (first_index < release.first_index || first_index >= release.end_index) return;
+    append_all_files(files, layer);
+  };
+  CO_RETURN_IF_ERROR(co_await read_back_files(state, release.attempt_id, append_files));
+  CO_RETURN_IF_ERROR(co_await wait_for_publication(state));
+  // A rewind also ends that wait, and restores the replaced layers.
+  co_return co_await read_back_files(state, release.attempt_id, append_files);
+}
+
+Task<Status> read_back_duplicates(StoreState& state, Lsn target_lsn) {
+  return read_back_files(state, 0, [&state, target_lsn](auto& files, const LayerPtr& layer) {
+    append_duplicates(files, layer, state.versions.get_prepared_lsn(), target_lsn);
+  });
 }
 
 Task<Status> read_back_output(StoreState& state, LayerPtr output) {
@@ -98,14 +133,16 @@ Task<Status> read_back_output(StoreState& state, LayerPtr output) {
     const Lsn prepared_lsn = std::max(
         {state.versions.get_prepared_lsn(), state.get_pointer().prepared_lsn, state.retention_lsn});
     std::vector<StoredFile> files;
-    append_required_files(files, output, prepared_lsn);
-    std::erase_if(files, [](const StoredFile& stored) {
-      return stored.file->get_last_read_back().has_value();
-    });
+    if (output->info.start_lsn < prepared_lsn) {
+      append_all_files(files, output);
+    } else if (prepared_lsn != Lsn{}) {
+      append_duplicates(files, output, {}, prepared_lsn);
+    }
+    std::erase_if(files, [](const StoredFile& stored) { return is_read_back(stored, 0); });
     if (files.empty()) co_return {};
     CO_RETURN_IF_ERROR(co_await run_concurrently(
         context.runtime, files.size(), StorageContext::kConcurrentReadBackCount,
-        [&](size_t index) { return read_back_file(context, files[index], prepared_lsn); }));
+        [&](size_t index) { return read_back_file(context, files[index], 0); }));
   }
 }
 

@@ -2,14 +2,19 @@
 // the inputs of a merge, or the history from which an image was computed.
 #pragma once
 
+#include "protocol/log_release_messages.h"
 #include "storage/store_state.h"
 
 namespace pagestore::storage {
 
-// Reads back the layers that the log can still reproduce, but not after retention has reached
-// target_lsn, and waits for the repair of the damaged ones. A success describes the layers that the
-// store has at the return. Returns kNotLeader once the store is not the writer of writer_term.
-Task<Status> read_back_expiring_layers(StoreState& state, uint64_t writer_term, Lsn target_lsn);
+// Reads back the layers that the log can reproduce before release, but not after it. A success
+// describes the layers of a published manifest. Starts the repair of a damaged layer, and returns
+// kUnavailable until that has ended.
+Task<Status> read_back_expiring_layers(StoreState& state, LogRelease release);
+
+// Reads back the duplicates of the images that replace history once retention has reached
+// target_lsn. Treats damage likewise.
+Task<Status> read_back_duplicates(StoreState& state, Lsn target_lsn);
 
 // Reads back the uploaded output of a merge, unless a later read_back_expiring_layers precedes the
 // release of its log. Returns kCorruption or kNotFound if an object is damaged. After any other

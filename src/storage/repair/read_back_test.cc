@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/log_release_messages.h"
 #include "storage/format/manifest.h"
 #include "storage/testing/store_fixture.h"
 
@@ -28,6 +29,15 @@ class ReadBackTest : public StoreFixture {
       return shard.second.pointer.prepared_lsn == lsn;
     });
   }
+  // Repeats one attempt to release the log below end_index, as the controller does.
+  bool read_back(TestReplica& replica, uint64_t end_index = UINT64_MAX, Duration timeout = 10s) {
+    const LogRelease release{cluster.first_log_index, end_index, ++attempt_id};
+    for (Duration elapsed{}; elapsed <= timeout; elapsed += 1s) {
+      if (cluster.simulator.run_task(replica.store->read_back_layers(release))) return true;
+      run_for(1s);
+    }
+    return false;
+  }
   void expect_values_without_log(TestReplica& replica) {
     cluster.first_log_index = UINT64_MAX;
     collect();
@@ -46,41 +56,43 @@ class ReadBackTest : public StoreFixture {
   }
 
   TestReplica& primary = cluster.add_primary();
+  uint64_t attempt_id = 0;
 };
 
-TEST_F(ReadBackTest, LayerIsReadOnceWhenItsLogBeginsToExpire) {
+TEST_F(ReadBackTest, LayerIsReadOnceBeforeTheReleaseOfItsFirstEntry) {
   const CounterIncrease read_bytes(metrics.read_back_bytes);
   const FileInfo file = write_layer();
   write_layer();
+  ASSERT_TRUE(prepare_target(cluster.log.get_entry(2).position.lsn));
   EXPECT_EQ(read_bytes.get_value(), 0);
-  ASSERT_TRUE(prepare_target(cluster.log.get_entry(1).position.lsn));
+  ASSERT_TRUE(read_back(primary, 2));
   EXPECT_EQ(read_bytes.get_value(), file.byte_count);
   cluster.first_log_index = 2;
   restart(primary);
-  ASSERT_TRUE(prepare_target(cluster.log.get_entry(2).position.lsn));
+  ASSERT_TRUE(read_back(primary, 3));
   EXPECT_EQ(read_bytes.get_value(), file.byte_count);
 }
 
-TEST_F(ReadBackTest, UnreadDamageIsRepairedBeforeThePreparationEnds) {
+TEST_F(ReadBackTest, RepairOfUnreadDamageIsPublishedBeforeTheReadBackEnds) {
   get_objects().erase(write_layer().name);
   restart(primary);
-  ASSERT_TRUE(prepare_target(get_last_lsn()));
+  ASSERT_TRUE(read_back(primary));
   expect_values_without_log(primary);
 }
 
-TEST_F(ReadBackTest, PreparationWaitsForARepairThatFailsTransientlyAlsoAfterARestart) {
+TEST_F(ReadBackTest, ReadBackWaitsForARepairThatFailsTransientlyAlsoAfterARestart) {
   get_objects().erase(write_layer().name);
   cluster.fails_log_reads = true;
   for (int round = 0; round < 2; ++round) {
     restart(primary);
-    EXPECT_FALSE(prepare_target(get_last_lsn(), 3 * cluster.options.repair_timeout));
+    EXPECT_FALSE(read_back(primary, UINT64_MAX, 3 * cluster.options.repair_timeout));
   }
   cluster.fails_log_reads = false;
-  ASSERT_TRUE(prepare_target(get_last_lsn()));
+  ASSERT_TRUE(read_back(primary));
   expect_values_without_log(primary);
 }
 
-TEST_F(ReadBackTest, DamageThatTheLogCannotRepairDelaysNoPreparation) {
+TEST_F(ReadBackTest, DamageThatTheLogCannotRepairDelaysNoPreparationOrRelease) {
   const FileInfo file = write_layer();
   ASSERT_TRUE(prepare_target(get_last_lsn()));
   cluster.first_log_index = 3;
@@ -88,6 +100,23 @@ TEST_F(ReadBackTest, DamageThatTheLogCannotRepairDelaysNoPreparation) {
   restart(primary);
   ASSERT_FALSE(try_read(primary, make_key(0), get_last_lsn()));
   EXPECT_TRUE(prepare_target(append({make_base(make_key(kPageCount), 1)}), 3s));
+  EXPECT_TRUE(read_back(primary, UINT64_MAX, 0s));
+}
+
+TEST_F(ReadBackTest, LayerWhoseLogIsLostTooDelaysTheReleaseUntilTheRepairTimeout) {
+  get_objects().erase(write_layer().name);
+  cluster.first_log_index = 3;
+  restart(primary);
+  const LogRelease release{1, UINT64_MAX, 1};
+  EXPECT_FALSE(cluster.simulator.run_task(primary.store->read_back_layers(release)));
+  run_for(2 * cluster.options.repair_timeout);
+  EXPECT_TRUE(cluster.simulator.run_task(primary.store->read_back_layers(release)));
+}
+
+TEST_F(ReadBackTest, SecondaryConfirmsNoRelease) {
+  TestReplica& secondary = cluster.add_replica();
+  write_layer();
+  EXPECT_FALSE(read_back(secondary));
 }
 
 TEST_F(ReadBackTest, EachShardRepairsItsPartOfASharedLayer) {
@@ -97,16 +126,24 @@ TEST_F(ReadBackTest, EachShardRepairsItsPartOfASharedLayer) {
   get_objects().erase(file.name);
   restart(primary);
   expect_values(left, kPageCount);
-  ASSERT_TRUE(prepare_target(get_last_lsn()));
+  for (TestReplica* replica : {&primary, &left, &right}) ASSERT_TRUE(read_back(*replica));
   for (TestReplica* replica : {&primary, &left, &right}) expect_values_without_log(*replica);
 }
 
-TEST_F(ReadBackTest, SettledStoreReadsALayerAgainWhileTheLogStillHasIt) {
+TEST_F(ReadBackTest, SettledStoreReadsALayerThatTheLogStillHas) {
   write_layer();
   advance_retention(get_last_lsn());
   run_for(2min);
   get_objects().erase(list_layers().at(0).files.at(0).name);
-  ASSERT_TRUE(prepare_target(append({})));
+  ASSERT_TRUE(read_back(primary));
+  expect_values_without_log(primary);
+}
+
+TEST_F(ReadBackTest, EachAttemptReadsALayerAgain) {
+  const FileInfo file = write_layer();
+  ASSERT_TRUE(read_back(primary));
+  get_objects().erase(file.name);
+  ASSERT_TRUE(read_back(primary));
   expect_values_without_log(primary);
 }
 
@@ -120,7 +157,7 @@ TEST_F(ReadBackTest, LayerOfAPromotedSecondaryNeedsNoEntryOfTheAdoptedManifest) 
   cluster.first_log_index = 3;
   get_objects().erase(list_layers().at(1).files.at(0).name);
   restart(secondary);
-  ASSERT_TRUE(prepare_target(get_last_lsn()));
+  ASSERT_TRUE(read_back(secondary));
   expect_values_without_log(secondary);
 }
 

@@ -64,7 +64,6 @@ class TestReplica final : public ShardStoreHost {
                                       ReadOptions options, Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
-  Task<Result<uint64_t>> load_first_log_index() override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<SavedManifest>> load_saved_manifest() override;
@@ -274,10 +273,6 @@ inline Status TestReplica::ingest_log(uint64_t last_index) {
     RETURN_IF_ERROR(store->ingest(cluster_.log.get_entry(index).position, route_entry(index)));
   }
   return {};
-}
-
-inline Task<Result<uint64_t>> TestReplica::load_first_log_index() {
-  co_return cluster_.first_log_index;
 }
 
 inline Task<Status> TestReplica::replay_log(uint64_t first_index, uint64_t last_index,

@@ -1,0 +1,90 @@
+#include "controller/log_release.h"
+
+#include "base/log.h"
+#include "log/archive_release.h"
+#include "metadata/worker_catalog.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kCallTimeout = ReadBackLayersRequest::kMaxWait + 2s;
+// Failures that last less than this, such as those of a migration, repeat no read.
+constexpr Duration kMinStallDuration = 1s;
+constexpr Duration kWarningInterval = 1min;
+
+// Polls the shards until all have finished. Returns the duration of the rounds with a failure.
+Task<Result<Duration>> run_attempt(const TermContext& context, DatabaseId database_id,
+                                   LogRelease release) {
+  std::set<ShardId> finished_ids;
+  Duration stall_duration{};
+  Backoff backoff(context.runtime, 20ms, 2s);
+  for (Duration next_warning_duration = kMinStallDuration;;) {
+    const TimePoint start_time = context.runtime.get_time();
+    const DatabaseRecord* const database = context.catalog.find_database(database_id);
+    if (database == nullptr) co_return make_missing_database_error(database_id);
+    std::vector<std::pair<ShardId, Future<Result<bool>>>> calls;
+    Status status;
+    for (const ShardRecord& shard : database->shards) {
+      if (finished_ids.contains(shard.shard_id)) continue;
+      if (shard.replicas.empty()) {
+        status = make_error(ErrorCode::kUnavailable, "shard_id={} has no replica", shard.shard_id);
+        continue;
+      }
+      const ReadBackLayersRequest request{database_id, shard.shard_id, release};
+      calls.emplace_back(shard.shard_id,
+                         context.call_worker(shard.replicas.front(), request, kCallTimeout));
+    }
+    if (calls.empty() && status) co_return stall_duration;
+    for (auto& [shard_id, call] : calls) {
+      const Result<bool> is_finished = co_await std::move(call);
+      if (!is_finished) status = Failure(is_finished.error());
+      if (is_finished && *is_finished) finished_ids.insert(shard_id);
+    }
+    if (status) continue;
+    co_await backoff.sleep();
+    stall_duration += context.runtime.get_time() - start_time;
+    if (stall_duration < next_warning_duration) continue;
+    next_warning_duration += kWarningInterval;
+    log_warning("log_release_delayed", {{"database_id", database_id}, {"error", status.error()}});
+  }
+}
+
+// For a leader that does not reach the object store.
+Task<Result<uint64_t>> release_log_for_leader(const TermContext& context,
+                                              ReleaseLogRequest request) {
+  const auto commit_first_index = [&](uint64_t first_index) {
+    return context.call_log_leader(SetFirstLogIndexRequest{request.database_id, first_index},
+                                   context.runtime.get_time() + 2s);
+  };
+  CO_ASSIGN_OR_RETURN(const uint64_t first_index, co_await commit_first_index(1));
+  const LogOptions options;
+  Archive archive(context.runtime, context.object_store, options);
+  co_return co_await release_archive(archive, request, first_index, /*swept_index=*/0,
+                                     commit_first_index);
+}
+
+}  // namespace
+
+Task<Status> read_back_shards(const TermContext& context, DatabaseId database_id,
+                              uint64_t first_index, uint64_t end_index) {
+  while (true) {
+    const TimePoint start_time = context.runtime.get_time();
+    const LogRelease release{first_index, end_index, context.runtime.get_random() | 1};
+    CO_ASSIGN_OR_RETURN(const Duration stall_duration,
+                        co_await run_attempt(context, database_id, release));
+    const Duration read_duration = context.runtime.get_time() - start_time - stall_duration;
+    if (stall_duration <= read_duration + kMinStallDuration) co_return {};
+  }
+}
+
+Task<Status> remove_log_entries(const TermContext& context, BackupWriter& backups,
+                                ReleaseLogRequest request) {
+  // The backup then needs none of these entries, and names the repaired layers.
+  CO_RETURN_IF_ERROR(co_await backups.save_database(request.database_id));
+  if (!co_await context.call_log_leader(request, context.runtime.get_time() + 2s)) {
+    CO_RETURN_IF_ERROR(co_await release_log_for_leader(context, request));
+  }
+  co_return {};
+}
+
+}  // namespace pagestore
