@@ -9,11 +9,14 @@ from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.test_shard_server_without_large_packets import drop_replies
 from tests.support.cluster import wait_until
 from tests.support.network import get_port_range
+from tests.support.read_leases import check_reads_until_lease_ends
 from tests.support.wal_generator import make_key
 
 
 @pytest.mark.parametrize("replica_count", [1, 2])
-def test_replayed_lsn_stays_readable(network, start_cluster, create_client, replica_count):
+def test_replayed_lsn_stays_readable_for_one_lease(
+    network, start_cluster, create_client, replica_count
+):
     sizes = ["--controllers=1", "--shard-servers=3", "--workers=1", "--memory-mib=256"]
     cluster = start_cluster(*sizes, f"--controller-options=warm-replica-reads={replica_count - 1}")
     server_names = actions.list_node_names(cluster, "shard-server")
@@ -31,12 +34,15 @@ def test_replayed_lsn_stays_readable(network, start_cluster, create_client, repl
 
     wait_until(has_all_replicas, f"the shard has {replica_count=}")
     time.sleep(1)
+    fault_time = time.monotonic()
     for ports in map(get_port_range, cluster.list_nodes("log-server")):
         for name in server_names:
             drop_replies(network, cluster.group_ids[name], ports, 0)
     database.append_pages()
 
-    end_time = time.monotonic() + 12
-    while time.monotonic() < end_time:
+    def check_page():
         assert reader.get_page(make_key(0), lsn) == expected_page
-        time.sleep(0.5)
+
+    check_reads_until_lease_ends(check_page, fault_time)
+    network.remove_rules()
+    check_page()

@@ -121,3 +121,15 @@ def test_cached_fsm_leaf_is_refused_once_its_heap_page_is(create_database):
     lsn = database.append_evidence()
     assert database.read_page_state(failed_lsn) == "quarantined"
     assert b"is quarantined" in read_fsm_leaf(database, lsn).stderr
+
+
+def test_scrub_brings_the_evidence_in_an_idle_tail_to_a_sealed_shard(create_database):
+    database = create_database("--shard-server-options=idle-timeout=1")
+    cluster = database.cluster
+    lsn = database.append_altered_record()
+    cluster.run("shard", "split", "db", "--shard=1")
+    database.append_wal()
+    wait_until(lambda: cluster.sum_metric("pagestore_shard_closed_replicas") == 3, "shards close")
+    database.append_evidence()
+    assert cluster.run("scrub", check=False).returncode == 1
+    database.wait_for_quarantine(lsn)
