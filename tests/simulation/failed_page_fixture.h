@@ -15,17 +15,22 @@ class FailedPageFixture : public SmallClusterFixture {
   static constexpr PageKey kHealthyKey{postgres::test_support::kRelation, Fork::kMain, 1};
 
   // Creates database "a" with one shard, and inserts a row into kKey at `lsn`.
-  void create_database() {
-    database = simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
+  void create_database(CreateDatabaseRequest request = {}) {
+    request.name = "a";
+    request.shard_count = 1;
+    database = simulator.run_task(client->create_database(request)).value();
     lsn = insert_row();
   }
 
   Lsn insert_row() {
     const auto writer = simulator.run_task(database->open_writer()).value();
+    return simulator.run_task(writer->append(make_row_chunk())).value();
+  }
+
+  WalChunk make_row_chunk() {
     const Lsn start_lsn = wal_writer_.get_cursor().end_lsn;
     append_record(wal_writer_, postgres::test_support::make_insert(0, ++row_count_, "row"));
-    return simulator.run_task(writer->append(WalChunk{start_lsn, wal_writer_.take_chunk()}))
-        .value();
+    return {start_lsn, wal_writer_.take_chunk()};
   }
 
   const DatabaseRoute& refresh_route() {
@@ -49,9 +54,10 @@ class FailedPageFixture : public SmallClusterFixture {
   // Sends one request to one worker, whatever the route says. Returns "page", or the error's name.
   Task<std::string> read_replica(Address address, PageKey key, Lsn read_lsn) {
     const DatabaseRoute& route = database->get_route();
-    const ShardInfo& shard = *route.map.find_owner(key, read_lsn);
+    const ShardInfo* const shard = route.map.find_owner(key, read_lsn);
+    if (shard == nullptr) co_return "retired shard";
     const GetPagesRequest request{
-        {route.database_id, shard.id, shard.range, route.map.version, read_lsn}, {key}};
+        {route.database_id, shard->id, shard->range, route.map.version, read_lsn}, {key}};
     const auto response = co_await endpoint->call(address, request, 6s);
     if (!response) co_return std::string(get_error_name(response.error().code));
     const auto* const results = std::get_if<std::vector<KeyResult<PageReply>>>(&*response);
