@@ -1,0 +1,177 @@
+"""Compares a compute with stock PostgreSQL, alone and with `ANY 1` of two synchronous standbys.
+
+Usage: python3 -m bench.compute_speed [--directory DIR] [--scale 67] [--seconds 10] [--runs 3]
+The cluster or the standbys have one half of the CPUs, and the primary and pgbench the other.
+A scale of 67 is a database of 1 GB. Everything syncs to DIR's disk.
+"""
+
+import argparse
+import json
+import os
+import re
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, redirect_stdout
+from pathlib import Path
+from typing import Any
+
+from bench.compute_failover import BULK_TABLE_DEFINITION, format_bulk_insert, read_transactions
+from bench.mount_speed import SERVER_OPTIONS, evict_cached_files
+from bench.synchronous_standby import create_directory
+from tests.support import postgres
+from tests.support.cluster import Cluster, wait_until
+from tests.support.compute import Compute, Session
+from tests.support.postgres import PostgresServer
+
+Figures = dict[str, float]
+
+CPUS = sorted(os.sched_getaffinity(0))
+PRIMARY_CPUS, STORAGE_CPUS = CPUS[: len(CPUS) // 2], CPUS[len(CPUS) // 2 :]
+STOCK_OPTIONS = [*SERVER_OPTIONS, "--autovacuum=on"]
+MIB_PER_SCALE = 15
+PGBENCH_CASES = (("select-only", 8), ("tpcb-like", 1), ("tpcb-like", 32))
+
+
+@contextmanager
+def use_storage_cpus() -> Iterator[None]:
+    """Processes that start in this context inherit STORAGE_CPUS."""
+    os.sched_setaffinity(0, STORAGE_CPUS)
+    yield
+    os.sched_setaffinity(0, PRIMARY_CPUS)
+
+
+def query_value(conninfo: str, *statements: str) -> Any:
+    session = Session(conninfo)
+    with closing(session.connection):
+        return session.run_sql(*statements)[0][0]
+
+
+def load_tables(conninfo: str, options: argparse.Namespace) -> None:
+    postgres.run_program("pgbench", "-i", "-IdtGvp", f"--scale={options.scale}", conninfo)
+    tables = [f"create table extra_{index} as select 1" for index in range(options.extra_tables)]
+    statements = [*tables, BULK_TABLE_DEFINITION, "create extension pg_prewarm", "checkpoint"]
+    query_value(conninfo, *statements, "select 1")
+
+
+def measure_cold_scan(conninfo: str, scale: int) -> Figures:
+    start_time = time.monotonic()
+    row_count = query_value(conninfo, "select count(filler) from pgbench_accounts")
+    seconds = time.monotonic() - start_time
+    assert row_count == scale * 100_000
+    byte_count = query_value(conninfo, "select pg_relation_size('pgbench_accounts')")
+    return {"cold_scan_mb_per_s": round(byte_count / seconds / 1e6)}
+
+
+def measure_pgbench(conninfo: str, directory: Path, seconds: int) -> Figures:
+    for relation in ("pgbench_accounts", "pgbench_accounts_pkey"):
+        query_value(conninfo, f"select pg_prewarm('{relation}', 'read')")
+    figures: Figures = {}
+    for script, client_count in PGBENCH_CASES:
+        with create_directory(directory) as log_directory:
+            arguments = ["--no-vacuum", "--protocol=prepared", f"--builtin={script}"]
+            arguments += [f"--client={client_count}", "--jobs=4", f"--time={seconds}"]
+            arguments += ["--log", f"--log-prefix={log_directory}/transactions"]
+            output = postgres.run_program("pgbench", *arguments, conninfo)[0]
+            latencies = sorted(entry.latency_ms for entry in read_transactions(log_directory))
+        figures[f"{script}_{client_count}_tps"] = int(re.findall(r"tps = (\d+)", output)[0])
+        figures[f"{script}_{client_count}_p99_ms"] = latencies[len(latencies) * 99 // 100]
+    assert query_value(
+        conninfo,
+        "select sum(abalance) = (select sum(delta) from pgbench_history) from pgbench_accounts",
+    )
+    return figures
+
+
+def measure_bulk_load(conninfo: str, scale: int) -> Figures:
+    """Loads about the size of the pgbench tables in one transaction."""
+    row_count = scale * MIB_PER_SCALE * 1024
+    get_lsn = "select pg_current_wal_lsn() - '0/0'"
+    start_lsn, start_time = query_value(conninfo, get_lsn), time.monotonic()
+    byte_count = int(query_value(conninfo, format_bulk_insert(0, row_count), get_lsn) - start_lsn)
+    seconds = time.monotonic() - start_time
+    assert query_value(conninfo, "select count(*) from bulk") == row_count
+    return {"bulk_wal_mb_per_s": round(byte_count / seconds / 1e6)}
+
+
+def measure_compute(directory: Path, options: argparse.Namespace) -> Figures:
+    database_mib = options.scale * MIB_PER_SCALE
+    with ExitStack() as stack:
+        cluster = stack.enter_context(Cluster(directory / "cluster"))
+        with use_storage_cpus():
+            cluster.start()
+        cluster.run("database", "create", "db", "--shards=8", "--initdb", "--", "--auth=trust")
+
+        def start_compute(name: str, cache_mib: int) -> Compute:
+            compute = stack.enter_context(Compute(cluster, "db", directory / name))
+            compute.start(cache_mib=cache_mib)
+            return compute
+
+        compute = start_compute("loader", 2 * database_mib)
+        load_tables(compute.conninfo, options)
+        os.sync()
+        kill_time = time.monotonic()
+        compute.kill()
+        compute = start_compute("large_cache", 2 * database_mib)
+        assert compute.run_sql("select bid from pgbench_accounts where aid = 77777") == [(1,)]
+        figures = {"first_query_seconds": round(time.monotonic() - kill_time, 2)}
+        figures |= measure_cold_scan(compute.conninfo, options.scale)
+        os.sync()
+        figures |= measure_pgbench(compute.conninfo, directory, options.seconds)
+        compute.stop()
+        compute = start_compute("small_cache", database_mib // 8)
+        figures |= measure_bulk_load(compute.conninfo, options.scale)
+    return figures
+
+
+def measure_stock(directory: Path, options: argparse.Namespace, standby_count: int) -> Figures:
+    with ExitStack() as stack:
+        primary = stack.enter_context(PostgresServer.initialize(directory / "primary", {}))
+        primary.start(*STOCK_OPTIONS)
+        load_tables(primary.conninfo, options)
+        for name in (f"standby_{index}" for index in range(standby_count)):
+            slot_options = ["--wal-method=stream", "--create-slot", f"--slot={name}"]
+            backup = primary.take_base_backup(directory / name, "-R", *slot_options)
+            with use_storage_cpus():
+                standby = stack.enter_context(PostgresServer(backup))
+                standby.start(*STOCK_OPTIONS, ready_message="started streaming WAL")
+        if standby_count:
+            primary.run_sql("alter system set synchronous_standby_names = 'ANY 1 (*)'")
+            primary.run_sql("select pg_reload_conf()")
+        query = "select count(*) from pg_stat_replication where sync_state = 'quorum'"
+        wait_until(lambda: int(primary.run_sql(query)) == standby_count, "the quorum is complete")
+        os.sync()
+        evict_cached_files(primary.data_directory)
+        figures = measure_cold_scan(primary.conninfo, options.scale)
+        figures |= measure_pgbench(primary.conninfo, directory, options.seconds)
+        figures |= measure_bulk_load(primary.conninfo, options.scale)
+    return figures
+
+
+SYSTEMS: dict[str, Callable[[Path, argparse.Namespace], Figures]] = {
+    "local": lambda directory, options: measure_stock(directory, options, standby_count=0),
+    "quorum": lambda directory, options: measure_stock(directory, options, standby_count=2),
+    "compute": measure_compute,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, help="Parent of the temporary files")
+    parser.add_argument("--scale", type=int, default=67, help="Scale factor of pgbench")
+    parser.add_argument("--extra-tables", type=int, default=0, help="Further tables of one row")
+    parser.add_argument("--seconds", type=int, default=10, help="Duration of each pgbench run")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
+    options = parser.parse_args()
+    os.sched_setaffinity(0, PRIMARY_CPUS)
+    report: dict[str, dict[str, list[float]]] = {}
+    for system in options.systems * options.runs:
+        with create_directory(options.directory) as directory, redirect_stdout(sys.stderr):
+            for name, value in SYSTEMS[system](directory, options).items():
+                report.setdefault(name, {}).setdefault(system, []).append(value)
+    print(json.dumps(report))
+
+
+if __name__ == "__main__":
+    main()
