@@ -23,9 +23,9 @@ def wait_for_lease_refusal(read: Callable[[], object]) -> None:
 
 
 def check_reads_until_lease_ends(read: Callable[[], object], fault_time: float) -> None:
-    """Repeats read until it fails, which only the end of the last lease before fault_time may cause.
+    """Repeats read until it fails, which only the end of the lease may cause.
 
-    A replica that lacks the LSN reports that instead of its lease. fault_time is from time.monotonic.
+    A replica that lacks the LSN reports that instead. fault_time is from time.monotonic.
     """
     last_start_time = fault_time
 
