@@ -5,6 +5,7 @@
 #include "compute/page_comparison.h"
 #include "compute/relation_file.h"
 #include "postgres/page.h"
+#include "postgres/redo/heap_format.h"
 
 namespace pagestore::compute {
 namespace {
@@ -22,11 +23,19 @@ constexpr Lsn kBuildLsn{1};
 
 Lsn get_page_lsn(const Buffer& page) { return postgres::get_page_lsn(load<Page>(page.data())); }
 
-// The kernel can write back the second half of a later version before the first. The tuples that
-// this version has added are then in the free range of the old header, which no comparison
-// examines.
-bool can_hide_later_tuples(const Buffer& page) {
-  return load<uint16_t>(page.data() + postgres::kPageUpperOffset) > kPageSize / 2;
+// The kernel can write back the second half of a later version before the first. Returns true if
+// the old first half can make a comparison mask state of that version: tuples in the free range, or
+// a command ID whose xmax is in the first half.
+bool can_mask_later_version(const Buffer& bytes) {
+  constexpr size_t kHalfSize = kPageSize / 2;
+  constexpr size_t kTupleOffset = kHalfSize - offsetof(postgres::heap::TupleHeader, command_id);
+  auto content = load<Page>(bytes.data());
+  postgres::PageView page(content);
+  if (page.get_upper() > kHalfSize) return true;
+  for (postgres::ItemNumber number = 1; number <= page.get_item_count(); ++number) {
+    if (page.get_line_pointer(number).offset == kTupleOffset) return true;
+  }
+  return false;
 }
 
 void drop_entry(CacheEntry& entry) {
@@ -99,7 +108,7 @@ Task<bool> PageEvictor::compare_at_page_lsn(const EntrySnapshot& snapshot, Compa
   if (entry == nullptr) co_return false;
   if (pages) {
     Comparison older = compare_page(*entry, comparison.written_page, pages->front(), page_lsn);
-    if (!older.cause && !can_hide_later_tuples(comparison.written_page)) {
+    if (!older.cause && !can_mask_later_version(comparison.written_page)) {
       comparison.cause = std::nullopt;
     } else if (page_lsn >= context_.local_space.get_min_base_lsn()) {
       older.cause = older.cause.value_or(ResidualCause::kStoreIsNewer);

@@ -291,22 +291,35 @@ def test_half_of_a_page_in_the_kernel_cache(compute):
     assert compute.run_sql("select count(*) from t") == [(200,)]
 
 
-def test_second_half_of_a_page_is_written_back_before_the_first(compute):
-    """The kernel does that if PostgreSQL writes the page while the writeback is at its middle."""
-    compute.run_sql("create table t as select 0 id", "checkpoint")
+def write_back_second_half_first(compute, session, *statements):
+    """The kernel does that if PostgreSQL writes a page while the writeback is at its middle."""
+    filler_path = get_file_path(compute, "filler")
+    session.run_sql("checkpoint")
     # Any close of the file would write back both halves.
-    with compute.open_session() as session, get_file_path(compute, "t").open("rb") as file:
-        filler_path = get_file_path(compute, "filler")
-        session.run_sql(
-            "begin",
-            "insert into t values (1)",
-            "declare c cursor for select id from t",
-            "insert into t values (2)",
-            "select pg_prewarm('filler') from generate_series(1, 9)",
-        )
+    with get_file_path(compute, "t").open("rb") as file:
+        session.run_sql(*statements, "select pg_prewarm('filler') from generate_series(1, 9)")
         half_size, write_and_wait = ctypes.c_int64(4096), 7
         libc = ctypes.CDLL(None)
         assert libc.sync_file_range(file.fileno(), half_size, half_size, write_and_wait) == 0
         rewrite_file(filler_path)
-        compute.drop_kernel_cache()
+    compute.drop_kernel_cache()
+
+
+def test_second_half_has_tuples_that_the_first_lacks(compute):
+    with compute.open_session() as session:
+        session.run_sql("create table t as select 0 id")
+        statements = ["begin", "insert into t values (1)", "declare c cursor for table t"]
+        write_back_second_half_first(compute, session, *statements, "insert into t values (2)")
         assert session.run_sql("fetch all c") == [(0,), (1,)]
+
+
+def test_second_half_has_a_command_id_whose_xmax_the_first_lacks(compute):
+    with compute.open_session() as session:
+        # The tuples have 56 bytes, except for one of 72, so one starts 8 bytes before the middle.
+        padding = "repeat('x', case id when 1 then 43 else 27 end)"
+        session.run_sql(f"create table t as select id, {padding} from generate_series(1, 100) id")
+        delete = "delete from t where id = 73"
+        session.run_sql("begin", delete, "rollback")
+        statements = ["begin", "create table u()", "declare c cursor for select count(*) from t"]
+        write_back_second_half_first(compute, session, *statements, delete)
+        assert session.run_sql("fetch c") == [(100,)]
