@@ -42,8 +42,8 @@ void print_report(const GlobalOptions& options, const recovery::RecoveryReport& 
           format_table(databases, {"name", "id", "shard_count", "log_copy_count", "warning"})));
 }
 
-// Returns the generation after the highest one that a log worker of layout has used. A log server
-// with an unreadable position refuses to start.
+// Returns the generation after the highest one that a log worker of layout has used. If a
+// position is unreadable, the other voters of each log have its generation.
 Task<uint64_t> find_unused_generation(Disk& disk, ClusterLayout layout) {
   uint64_t term = 0;
   for (const LocalNode& node : layout.nodes) {

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "metadata/backup.h"
 #include "metadata/position_file.h"
+#include "metadata/recovery_records.h"
 #include "metadata/store_identity.h"
 #include "runtime/retry.h"
 
@@ -12,6 +13,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kPollInterval = 3s;
+// A position file whose read errors last this long counts as damaged.
+constexpr Duration kPositionReadTimeout = 2s;
 // The controller normally has a registration in its backup within 1 s.
 constexpr Duration kRegistrationBackupTimeout = 10s;
 
@@ -38,6 +41,7 @@ HistoryGuard::HistoryGuard(Runtime& runtime, MetadataStore& store, ObjectStore& 
     : runtime_(runtime),
       store_(store),
       options_(std::move(options)),
+      unguarded_object_store_(object_store),
       object_store_(runtime, *this, object_store,
                     {options_.node.cluster_uuid, options_.node.store_identity_name,
                      [this] { return authorize_upload(); }, options_.data_directory}) {
@@ -111,20 +115,53 @@ Task<Status> HistoryGuard::verify_cluster_uuid() {
            cluster.record.uuid, options_.node.cluster_uuid)});
 }
 
-// The file can be the only evidence of a rollback, so etcd is not used without it.
+// An unreadable file is the fault of one log disk, like an empty or rolled-back one: the other
+// voters of each log still have their positions. The cluster's backup replaces it, which follows
+// every acknowledged creation and precedes every deletion. etcd is not used without either.
 Task<Result<std::optional<HistoryPosition>>> HistoryGuard::load_saved_position() {
-  const auto saved = co_await load_position_file(runtime_.get_disk(), options_.data_directory);
+  const auto is_read_error = [](ErrorCode code) {
+    return code != ErrorCode::kCorruption && code != ErrorCode::kUnsupportedFormat;
+  };
+  Disk& disk = runtime_.get_disk();
+  const auto saved = co_await retry(
+      runtime_, {20ms, 200ms, runtime_.get_time() + kPositionReadTimeout, is_read_error},
+      [&] { return load_position_file(disk, options_.data_directory); });
   if (saved) co_return saved;
-  Error error = saved.error();
-  if (error.code == ErrorCode::kUnsupportedFormat) co_return Failure(stop_node(error).error());
-  error.message = fmt::format(
-      "cannot check etcd for a rollback: {}; if the other log servers accept this etcd, remove "
-      "the file etcd-position from {} and start the node again, and otherwise also run "
-      "`pagestore metadata recover`",
-      error.message, options_.data_directory);
-  if (error.code == ErrorCode::kCorruption) co_return Failure(stop_node(error).error());
+  if (saved.error().code == ErrorCode::kUnsupportedFormat) {
+    co_return Failure(stop_node(saved.error()).error());
+  }
+  const Result<HistoryPosition> position = co_await replace_saved_position();
+  if (position) {
+    log_warning("etcd_position_replaced", {{"error", saved.error()}});
+    co_return *position;
+  }
+  // A recovery starts a new history, and stores a missing backup only after this worker's report.
+  CO_ASSIGN_OR_RETURN(const auto recovery_marker, co_await store_.get(kRecoveryKey));
+  if (recovery_marker) co_return std::nullopt;
+  const Error error{ErrorCode::kUnavailable,
+                    fmt::format("cannot check etcd for a rollback: {}; the cluster's backup cannot "
+                                "replace that file yet: {}",
+                                saved.error().message, position.error().message)};
   log_warning("etcd_position_unreadable", {{"error", error}});
-  co_return Failure(Error{ErrorCode::kUnavailable, error.message});  // The next call reads again.
+  co_return Failure(error);
+}
+
+// Saves and returns the position of the cluster's backup. Bypasses object_store_, whose checks
+// wait for the verification that calls this.
+Task<Result<HistoryPosition>> HistoryGuard::replace_saved_position() {
+  CO_RETURN_IF_ERROR(
+      co_await check_store_identity(unguarded_object_store_, options_.node.store_identity_name));
+  CO_ASSIGN_OR_RETURN(const auto backups,
+                      co_await list_backups(unguarded_object_store_, kClusterBackupPrefix));
+  if (backups.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "{} has no object", kClusterBackupPrefix);
+  }
+  CO_ASSIGN_OR_RETURN(const HistoryPosition position,
+                      parse_cluster_backup_name(backups.back().name));
+  // A full or failing disk must not block the start. Each vote and join saves the position again.
+  std::ignore =
+      co_await store_position_file(runtime_.get_disk(), options_.data_directory, position);
+  co_return position;
 }
 
 Task<Status> HistoryGuard::verify_history() {

@@ -45,6 +45,7 @@ class HistoryGuard final : public MetadataStore {
 
  private:
   Task<Result<std::optional<HistoryPosition>>> load_saved_position();
+  Task<Result<HistoryPosition>> replace_saved_position();
   Task<Status> verify_history();
   Task<Status> write_position_file();
   Task<Status> verify_claims();
@@ -61,6 +62,7 @@ class HistoryGuard final : public MetadataStore {
   Runtime& runtime_;
   MetadataStore& store_;
   Options options_;
+  ObjectStore& unguarded_object_store_;
   GuardedObjectStore object_store_;
   std::optional<HistoryPosition> position_;  // Absent until the first verification.
   // This worker may have missed a part of the history, which only the backup can show. The check

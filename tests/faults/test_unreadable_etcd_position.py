@@ -1,6 +1,9 @@
-"""A log server does not use etcd without the file that would reveal a rollback of it."""
+"""A log server replaces an unreadable etcd-position by the position of the cluster's backup."""
 
+import shutil
 from pathlib import Path
+
+import pytest
 
 from tests.faults.recovering import (
     SMALL_CLUSTER,
@@ -9,23 +12,44 @@ from tests.faults.recovering import (
     create_loaded_database,
     flip_last_bit,
 )
-from tests.support.cluster import wait_until
+from tests.faults.test_recovery_sources import lose_etcd
 
 
-def test_damaged_position_stops_the_server_until_the_file_is_removed(start_cluster):
+def get_position_path(node):
+    return Path(node.data_directory) / "worker-0/etcd-position"
+
+
+def truncate_file(path):
+    path.write_bytes(b"")
+
+
+def make_file_unreadable(path):
+    path.unlink()
+    path.symlink_to(path)
+
+
+@pytest.mark.parametrize("damage_file", [flip_last_bit, truncate_file, make_file_unreadable])
+def test_server_with_a_damaged_position_rejoins_by_itself(start_cluster, damage_file):
     cluster = start_cluster(*SMALL_CLUSTER)
     wal = create_loaded_database(cluster, "db")
     node = cluster.get_node(cluster.show_database("db")["log"]["leader"])
     cluster.kill_node(node.name)
-    path = min(Path(node.data_directory).glob("worker-*/etcd-position"))
-    flip_last_bit(path)
-
-    cluster.run("cluster", "start-node", node.name, check=False)
-    wait_until(lambda: not cluster.get_node(node.name).pid, "the log server has exited", 20)
-    assert f"remove the file etcd-position from {path.parent}" in Path(node.log_file).read_text()
+    damage_file(get_position_path(node))
     append_pages(cluster, "db", wal)
 
-    path.unlink()
     cluster.start_node(node.name)
     cluster.run("node", "wait", node.name)
+    assert "etcd_position_replaced" in Path(node.log_file).read_text()
+    cluster.kill_node(min({"log-1", "log-2"} - {node.name}))
+    append_pages(cluster, "db", wal)
+    assert_pages_match(cluster, "db", wal)
+
+
+def test_recovery_needs_neither_the_position_nor_the_cluster_backup(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    wal = create_loaded_database(cluster, "db")
+    lose_etcd(cluster)
+    flip_last_bit(get_position_path(cluster.get_node("log-1")))
+    shutil.rmtree(cluster.directory / "objects/metadata/cluster")
+    assert cluster.run_json("metadata", "recover")["databases"][0]["log_copy_count"] == 3
     assert_pages_match(cluster, "db", wal)

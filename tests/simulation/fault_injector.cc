@@ -181,11 +181,8 @@ void FaultInjector::damage_disk(SimulatedServer& server) {
 void FaultInjector::flip_bits(SimulatedServer& server) {
   SimulatedDisk& disk = server.get_node().get_disk();
   std::vector<std::string> paths = disk.get_file_paths();
-  // A node whose identity or etcd-position is damaged refuses to start, which needs an operator.
-  std::erase_if(paths, [](const std::string& path) {
-    return std::ranges::count(path, '/') < 3 || path.ends_with("/etcd-position") ||
-           path.ends_with("/etcd-position.new");
-  });
+  // A node whose identity file is damaged refuses to start, which needs an operator.
+  std::erase_if(paths, [](const std::string& path) { return std::ranges::count(path, '/') < 3; });
   for (size_t count = random_.draw_between(1, 8); count > 0 && !paths.empty(); --count) {
     const std::string& path = random_.draw_element(paths);
     const size_t byte_count = disk.read_file(path)->size();

@@ -320,14 +320,85 @@ TEST_F(RecoverySafetyTest, ControllerFromBeforeARecoveryChangesNoMap) {
   EXPECT_TRUE(stage_split(kGenerationSpan + 1));
 }
 
-TEST_F(RecoverySafetyTest, DatabaseWhoseCreationHasStoredNoBackupCanBeAdopted) {
+TEST_F(RecoverySafetyTest, UnfinishedCreationsNeedNoOption) {
+  ASSERT_TRUE(
+      simulator.run_task(client->create_database({.name = "recovered-3", .shard_count = 1})));
   object_store.faults.is_unavailable = true;
-  ASSERT_FALSE(simulator.run_task(client->create_database({.name = "b", .shard_count = 1})));
+  for (const char* name : {"b", "c"}) {
+    ASSERT_FALSE(simulator.run_task(client->create_database({.name = name, .shard_count = 1})));
+  }
   get_server("controller").crash(CrashKind::kProcessKill);
   object_store.faults.is_unavailable = false;
-  EXPECT_EQ(lose_and_recover_etcd().databases.size(), 2);
-  const auto adopted = simulator.run_task(client->open_database("recovered-2")).value();
-  EXPECT_TRUE(simulator.run_task(adopted->open_writer()));
+  const recovery::RecoveryReport report = lose_and_recover_etcd();
+  ASSERT_EQ(report.databases.size(), 4);
+  EXPECT_EQ(report.databases[1].name, "recovered-3");
+  for (const auto& [index, name] : {std::pair(2, "recovered-3-2"), std::pair(3, "recovered-4")}) {
+    const recovery::RecoveredDatabase& entry = report.databases[index];
+    EXPECT_EQ(entry.name, name);
+    EXPECT_THAT(entry.warning, testing::EndsWith("unfinished creation"));
+    const auto recovered = simulator.run_task(client->open_database(entry.name)).value();
+    EXPECT_TRUE(simulator.run_task(recovered->open_writer()));
+  }
+}
+
+class DamagedPositionTest : public RecoverySafetyTest {
+ protected:
+  static void damage_position(SimulatedServer& server) {
+    server.crash(CrashKind::kProcessKill);
+    SimulatedDisk& disk = server.get_node().get_disk();
+    disk.flip_bit(kPath, disk.read_file(kPath)->size() - 1, 0);
+  }
+  static Buffer read_position(SimulatedServer& server) {
+    return server.get_node().get_disk().read_file(kPath).value();
+  }
+  LogRecord read_log_record() {
+    const KeyValue& entry = etcd.entries.at(make_database_key(kDatabaseId));
+    return decode_record<DatabaseRecord>(entry)->record.log;
+  }
+
+  static constexpr const char* kPath = "/data/worker-0/etcd-position";
+};
+
+TEST_F(DamagedPositionTest, RolledBackEtcdIsNotUsedDuringAnOutageOfTheStore) {
+  const MetadataStoreState snapshot = etcd;
+  ASSERT_TRUE(simulator.run_task(client->create_database({.name = "b", .shard_count = 1})));
+  for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+  restore_metadata(simulator, snapshot, false);
+  SimulatedServer& server = get_server("log1");
+  damage_position(server);
+  const Buffer damaged = read_position(server);
+  object_store.faults.is_unavailable = true;
+  server.start();
+  simulator.run_for(30s);
+  EXPECT_EQ(get_stop_message("log1"), "");
+  EXPECT_EQ(read_position(server), damaged);
+  object_store.faults.is_unavailable = false;
+  simulator.run_for(30s);
+  EXPECT_THAT(get_stop_message("log1"), HasSubstr("lacks term"));
+  EXPECT_EQ(lose_and_recover_etcd().databases.at(1).log_copy_count, 3);
+}
+
+// The backup lacks the election, so only the position of its other voter shows the rollback.
+TEST_F(DamagedPositionTest, RollbackThatTheBackupDoesNotShowLosesNoAppend) {
+  const MetadataStoreState snapshot = etcd;
+  object_store.faults.is_unavailable = true;
+  const std::string former_leader_name = read_log_record().leader_name;
+  get_server(former_leader_name).crash(CrashKind::kProcessKill);
+  append_insert();
+  const std::string leader_name = read_log_record().leader_name;
+  for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+  restore_metadata(simulator, snapshot, false);
+  object_store.faults.is_unavailable = false;
+  damage_position(get_server(leader_name));
+  for (SimulatedServer& server : servers) server.start();
+  EXPECT_FALSE(simulator.run_task(database->get_log_status()));
+  for (const std::string name : {"log1", "log2", "log3"}) {
+    EXPECT_EQ(get_stop_message(name).empty(), name == leader_name || name == former_leader_name);
+  }
+  lose_and_recover_etcd();
+  EXPECT_EQ(simulator.run_task(database->get_log_status()).value().cursor.end_lsn,
+            wal_writer.get_cursor().end_lsn);
+  append_insert();
 }
 
 class UnfinishedRecoveryTest : public RecoverySafetyTest {
