@@ -1,4 +1,5 @@
 // follower: `wal follow` for many databases, as a service with metrics.
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -30,7 +31,7 @@ class SupervisedFollower final : private ClientCommand {
   void run_with_restarts() {
     std::string last_message;
     while (!is_stop_requested()) {
-      const Status status = run(database_.options);
+      const Status status = run(make_options());
       if (status) return;
       failure_counter_.Increment();
       const bool is_fenced = status.error().code == ErrorCode::kFenced && !may_await_successor_;
@@ -47,10 +48,26 @@ class SupervisedFollower final : private ClientCommand {
  private:
   void declare_arguments(ArgumentList& /*arguments*/) override {}
 
+  // Adds the shard servers of last_route_ to the seeds. A local cluster already lists them.
+  [[nodiscard]] GlobalOptions make_options() const {
+    GlobalOptions options = database_.options;
+    std::vector<Address>& seed_addresses = options.controller_addresses;
+    if (!last_route_ || seed_addresses.empty()) return options;
+    for (const ShardPlacement& shard : last_route_->shards) {
+      for (const WorkerLocation& replica : shard.replicas) {
+        if (std::ranges::count(seed_addresses, replica.address) == 0) {
+          seed_addresses.push_back(replica.address);
+        }
+      }
+    }
+    return options;
+  }
+
   Task<Status> run_with_client(ClientContext& context) override {
     bind_to_cluster(context.endpoint, cluster_uuid_);
     WalFollower follower(
-        context.system_runtime, context.client, database_.name, DatabaseId::kNone, database_.source,
+        context.system_runtime, context.client, database_.name,
+        last_route_ ? last_route_->database_id : database_.database_id, database_.source,
         [this](const WalFollower::Progress& progress) {
           streaming_gauge_.Set(progress.is_streaming ? 1 : 0);
           lag_gauge_.Set(static_cast<double>(progress.lag_bytes));
@@ -60,12 +77,18 @@ class SupervisedFollower final : private ClientCommand {
     const Status status = co_await follower.follow_source(kStartupTimeout);
     may_await_successor_ = identity_ && !follower.has_opened_writer();
     identity_ = follower.get_identity();
+    if (const Database* database = follower.find_database()) {
+      last_route_ = database->get_route();
+    } else if (!status && !is_transient(status.error().code)) {
+      last_route_.reset();  // A later database can have the name.
+    }
     cluster_uuid_ = get_cluster_uuid(context.endpoint);
     co_return status;
   }
 
   const FollowedDatabase& database_;
-  std::string cluster_uuid_;  // A restart stays in this cluster.
+  std::string cluster_uuid_;                 // A restart stays in this cluster.
+  std::optional<DatabaseRoute> last_route_;  // With it, a restart needs no etcd or controller.
   std::optional<WalFollower::Identity> identity_;
   bool may_await_successor_ = false;
   const MetricLabels labels_{{"database", database_.name}};

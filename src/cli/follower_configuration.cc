@@ -10,6 +10,7 @@ namespace {
 
 // Each database has a thread, an event loop and its own connections.
 constexpr size_t kMaxDatabaseCount = 256;
+constexpr double kMaxDatabaseId = 0x1p53;  // TableReader holds numbers as double.
 
 void read_default_string(TableReader& reader, std::string_view key, std::string& value) {
   std::string default_value;
@@ -33,6 +34,9 @@ FollowedDatabase read_database(TableReader& reader, const GlobalOptions& options
   reader.require_key("name");
   reader.require_key("source");
   reader.read_string("name", database.name);
+  uint64_t database_id = 0;
+  reader.read_number("database-id", database_id, 1, kMaxDatabaseId);
+  database.database_id = DatabaseId{database_id};
   reader.read_string("source", database.source.conninfo);
   read_default_string(reader, "token-file", database.options.token_file);
   std::string& slot_name = database.source.slot_name;

@@ -2,12 +2,14 @@
 #pragma once
 
 #include "cli/command.h"
+#include "protocol/route.h"
 #include "wal_source/wal_receiver.h"
 
 namespace pagestore {
 
 struct FollowedDatabase {
   std::string name;
+  DatabaseId database_id = DatabaseId::kNone;  // As for Client::open_database.
   wal_source::WalReceiver::Options source;
   GlobalOptions options;  // The cluster, and this database's credentials.
 };

@@ -25,11 +25,9 @@ ResultTask run_from_retention_lsn(ClientContext& context, const Database& databa
     if (result || result.error().code != ErrorCode::kLsnTooOld ||
         attempt_count == kMaxRetentionAttemptCount)
       co_return result;
-    const auto route =
-        co_await context.client.call_controller(GetRouteRequest{database.get_route().name});
-    if (!route || route->database_id != database.get_route().database_id ||
-        route->retention_lsn <= retention_lsn)
-      co_return result;
+    const auto route = co_await context.client.call_controller(
+        GetRouteRequest{database.get_route().name, database.get_route().database_id});
+    if (!route || route->retention_lsn <= retention_lsn) co_return result;
     retention_lsn = route->retention_lsn;
   }
 }

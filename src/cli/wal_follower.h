@@ -39,6 +39,8 @@ class WalFollower {
   Task<Status> follow_source(Duration startup_timeout);
 
   [[nodiscard]] Lsn get_acknowledged_lsn() const { return acknowledged_lsn_; }
+  // Returns nullptr if the database has not been opened.
+  [[nodiscard]] const Database* find_database() const { return database_.get(); }
   [[nodiscard]] Identity get_identity() const { return identity_; }
   [[nodiscard]] bool has_opened_writer() const { return writer_epoch_ != 0; }
 

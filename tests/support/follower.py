@@ -6,9 +6,14 @@ from tests.support.cluster import Cluster, fetch_url, wait_until
 
 
 class FollowerService:
-    def __init__(self, cluster: Cluster, databases: list[dict[str, str]]) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        databases: list[dict[str, str | int]],
+        seed_addresses: list[str] | None = None,
+    ) -> None:
         """Each element of databases has the keys of one [[databases]] table."""
-        addresses = [node.address for node in cluster.list_nodes("controller")]
+        addresses = seed_addresses or [node.address for node in cluster.list_nodes("controller")]
         lines = [f"controller = {json.dumps(addresses)}", "metrics-port = 0"]
         for database in databases:
             lines += [
