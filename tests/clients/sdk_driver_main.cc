@@ -1,5 +1,5 @@
 // Makes one call of pagestore/client.h for each line of standard input, and prints its result.
-// Arguments: SEED_ADDRESSES CA_FILE TOKEN_FILE DATABASE RETRY_TIMEOUT_MS
+// Arguments: SEED_ADDRESSES CA_FILE TOKEN_FILE DATABASE RETRY_TIMEOUT_MS [DATABASE_ID]
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -78,7 +78,7 @@ void run_child_process(const sdk::Options& options, const std::string& name) {
 
 }  // namespace
 
-int main(int /*argument_count*/, char** arguments) {
+int main(int argument_count, char** arguments) {
   sdk::Options options;
   std::istringstream addresses(arguments[1]);
   for (std::string address; std::getline(addresses, address, ',');) {
@@ -89,7 +89,8 @@ int main(int /*argument_count*/, char** arguments) {
   options.retry_timeout = std::chrono::milliseconds(std::stoll(arguments[5]));
   std::optional<sdk::Database> database;
   std::optional<sdk::Writer> writer;
-  print_result(sdk::Database::open(options, arguments[4]),
+  print_result(sdk::Database::open(options, arguments[4],
+                                   argument_count > 6 ? std::stoull(arguments[6]) : 0),
                [&](auto& value) { database = std::move(value); });
   for (std::string line; database && std::getline(std::cin, line);) {
     if (line == "fork") {

@@ -10,7 +10,9 @@ from tests.support.cluster import BUILD_DIRECTORY, Cluster
 class SdkDriver:
     """Entering the context opens the database. A failed call raises PagestoreError."""
 
-    def __init__(self, cluster: Cluster, database_name: str, retry_seconds: float = 30) -> None:
+    def __init__(
+        self, cluster: Cluster, database_name: str, retry_seconds: float = 30, database_id: int = 0
+    ) -> None:
         credentials_directory = cluster.directory / "credentials"
         self._command = [
             str(BUILD_DIRECTORY / "sdk_driver"),
@@ -19,6 +21,7 @@ class SdkDriver:
             str(credentials_directory / "token"),
             database_name,
             str(round(retry_seconds * 1000)),
+            str(database_id),
         ]
 
     def __enter__(self) -> "SdkDriver":
