@@ -29,6 +29,7 @@ page. Both pass every comparison that the log allows, so a store that serves the
 
 The writer can supply the evidence: digests, `wal_consistency_checking`, or in part `wal_log_hints`.
 
-## Test
+## Outcome
 
-`test_no_read_returns_a_wrong_page` in `tests/faults/test_undetected_replay_errors.py` is expected to fail.
+No program can pass a test of this, so the [fault model](../docs/faults.md#assumptions) now assumes correct redo, and the expected failure
+`test_no_read_returns_a_wrong_page` is deleted. `tests/cluster/test_replay_verification.py` tests the detection where evidence exists.

@@ -44,4 +44,5 @@ test, a correction of text about behavior that is right, or a stated limit that 
 ## Independent check
 
 A model that had not written these changes found the first wording of contradictions 1 and 5 incomplete, which is corrected. It disagrees on gaps 1 and 2:
-in its reading, a library call that waits 30 s breaks P5, and a barrier for a shard without pages breaks P6. Neither promise was qualified.
+in its reading, a library call that waits 30 s breaks P5, and a barrier for a shard without pages breaks P6. Neither promise was qualified in 0.2.1.
+The [architecture](../docs/architecture.md#promises) now states the exception for barriers beside P6.

@@ -1,4 +1,6 @@
-# Four changes that weakened tests before 0.2.0
+# Changes that weakened tests
+
+## Before 0.2.0
 
 A model that wrote none of these changes compared each test with its former version, by reading.
 
@@ -9,3 +11,14 @@ A model that wrote none of these changes compared each test with its former vers
 | `tests/faults/test_split_matrix.py` | 8cbed6d has 8 steps instead of 6, but starts each case with a warm replica | **Coverage was lost, and is restored.** All 10 cases also run with `warm-replica-reads=0`, with the same steps and assertions |
 | `LoadBalancerTest.ShortBursts...` | The same commit shortened the split delay, and the bursts from 67% of it to 47% | **Slightly weaker, and restored.** The bursts last 2 s of 3 |
 | `OverloadTest` | 728ba2f takes the reference p99 after 16 s instead of 1 s, and requires 90% goodput instead of 60% | **Stricter on goodput, weaker on recovery,** whose reference rose from 0.8 to 1.3 ms. The reason holds: by the commit's measurement, a new store's p99 rises that much without any overload |
+
+## In 0.2.1
+
+`tests/simulation/slow_database_test.cc` limited a slow database to 250 object store requests an hour. Since the store markers and pointer copies
+exist, it subtracts their requests before that comparison, and so permits about 770. A run of 15caa1a with versioned entries made 321 requests
+besides those of 27 cluster markers and 36 worker markers, 681 in all. **Weaker, and not restored:** the markers must become cheaper first.
+
+## In 0.3.0
+
+Each fix that changed a test's expectation was checked by a model that had not written it. The verdicts are in the section "Independent test" of
+the fix's entry; [ended-losses.md](ended-losses.md) lists the entries.
