@@ -22,4 +22,4 @@ Such a refusal takes a round trip. If no seed answers, the client still refuses 
 
 ## Test
 
-`ClientTest.ReadsSucceedOnceARecoveryHasLoweredTheRetentionLsn` and `tests/clients/test_lowered_retention.py`.
+`ClientTest.ReadsSucceedOnceARecoveryHasLoweredTheRetentionLsn` and `tests/clients/test_altered_frames.py`.

@@ -21,4 +21,4 @@ frame's check, which is the [known gap between two checksums](bug-heap-outline-w
 
 ## Tests and cost
 
-`tests/clients/test_request_ids.py`, and `ChannelsShareNoRequestId` in `src/net/cluster_binding_test.cc`. The format is unchanged.
+`tests/clients/test_altered_frames.py`, and `ChannelsShareNoRequestId` in `src/net/cluster_binding_test.cc`. The format is unchanged.

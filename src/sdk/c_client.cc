@@ -4,6 +4,7 @@
 #include "client/insert_lsn_reader.h"
 #include "net/cluster_binding.h"
 #include "protocol/admin_messages.h"
+#include "runtime/concurrency.h"
 #include "sdk/c_boundary.h"
 #include "sdk/client_thread.h"
 #include "sdk/library_settings.h"
@@ -55,12 +56,6 @@ Status run_task(const auto* handle, const PagestoreContext* context,
     return context != nullptr && context->is_interrupted != nullptr &&
            context->is_interrupted(context->interrupt_argument);
   });
-}
-
-template <typename T>
-Task<Status> store_value(Task<Result<T>> task, T& value) {
-  CO_ASSIGN_OR_RETURN(value, co_await task);
-  co_return {};
 }
 
 Task<Status> return_success() { co_return {}; }
@@ -152,10 +147,25 @@ Task<Status> store_saved_lsn(Task<Status> append, const StreamAppender& appender
   co_return {};
 }
 
+// The writer's own timeout is restarted by each part of a large chunk. It states the cause, and so
+// gets the time to expire first.
+Task<Status> limit_append_duration(Session& session, Task<Status> append) {
+  constexpr Duration kWriterTimeoutLatency = 50ms;
+  const TimePoint deadline = session.runtime.get_time() + session.retry_timeout;
+  std::optional<Status> status;
+  Signal completion_signal(session.runtime);
+  TaskGroup task;
+  task.spawn(store_result(std::move(append), status, completion_signal));
+  if (!status) co_await completion_signal.wait_until(deadline + kWriterTimeoutLatency);
+  if (status) co_return *status;
+  co_return make_error(ErrorCode::kTimeout, "append was not complete within retry_timeout_ms={}",
+                       session.retry_timeout / 1ms);
+}
+
 Result<LogStatus> fetch_log_status(PagestoreDatabase* database, PagestoreContext* context) {
   LogStatus log_status;
   RETURN_IF_ERROR(run_task(database, context, [&](Session& /*session*/) {
-    return store_value(database->state->database->get_log_status(), log_status);
+    return store_result(database->state->database->get_log_status(), log_status);
   }));
   return log_status;
 }
@@ -274,8 +284,8 @@ PagestoreStatus pagestore_get_pages(PagestoreDatabase* database, const Pagestore
     }
     std::vector<PageData> replies;
     RETURN_IF_ERROR(run_task(database, context, [&](Session& /*session*/) {
-      return store_value(database->state->reader.get_pages(std::move(converted_keys), {lsn}),
-                         replies);
+      return store_result(database->state->reader.get_pages(std::move(converted_keys), {lsn}),
+                          replies);
     }));
     for (size_t index = 0; index < key_count; ++index) {
       std::ranges::copy(replies[index].bytes, pages + index * PAGESTORE_PAGE_SIZE);
@@ -294,8 +304,8 @@ PagestoreStatus pagestore_get_fork_sizes(PagestoreDatabase* database,
     std::ranges::transform(std::span(fork_ids, fork_count), converted_ids.begin(), convert_fork_id);
     std::vector<ForkSize> replies;
     RETURN_IF_ERROR(run_task(database, context, [&](Session& /*session*/) {
-      return store_value(database->state->reader.get_sizes(std::move(converted_ids), {lsn}),
-                         replies);
+      return store_result(database->state->reader.get_sizes(std::move(converted_ids), {lsn}),
+                          replies);
     }));
     for (size_t index = 0; index < fork_count; ++index) {
       sizes[index] = {replies[index].block_count, replies[index].exists};
@@ -340,9 +350,10 @@ PagestoreStatus pagestore_append_chunk(PagestoreWriter* writer, uint64_t start_l
     const WalChunk chunk{{start_lsn},
                          Buffer::copy_from({bytes, byte_count}),
                          Buffer::copy_from({digests, digest_byte_count})};
-    return run_task(writer, context, [&](Session& /*session*/) {
+    return run_task(writer, context, [&](Session& session) {
       StreamAppender& appender = writer->state->appender;
-      return store_saved_lsn(appender.append_chunk(chunk), appender, *saved_lsn);
+      return store_saved_lsn(limit_append_duration(session, appender.append_chunk(chunk)), appender,
+                             *saved_lsn);
     });
   });
 }

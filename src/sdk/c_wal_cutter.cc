@@ -1,5 +1,6 @@
 // Implements the WAL cutter of pagestore/pagestore.h.
 #include "client/wal_content.h"
+#include "postgres/record_reader.h"
 #include "postgres/wal_files.h"
 #include "sdk/c_boundary.h"
 #include "sdk/stream_cutter.h"
@@ -8,7 +9,10 @@ using namespace pagestore;
 
 struct PagestoreWalCutter {
   StreamCutter stream_cutter;
+  ByteSpan input;
+  Lsn start_lsn;
   StreamCutter::Batch batch;
+  bool is_batch_proven = true;
 };
 
 namespace {
@@ -33,6 +37,12 @@ postgres::WalCursor complete_cursor(postgres::WalCursor cursor, ByteSpan bytes,
   return starts_segment ? postgres::WalCursor() : cursor;
 }
 
+bool has_stopped_at_zero_pages(const PagestoreWalCutter& cutter) {
+  const std::optional<Lsn> lsn = cutter.stream_cutter.find_apparent_end_lsn();
+  return lsn && lsn->value % postgres::kWalPageSize == 0 &&
+         postgres::is_all_zeros(cutter.input.subspan(*lsn - cutter.start_lsn));
+}
+
 }  // namespace
 
 PagestoreStatus pagestore_create_wal_cutter(const uint8_t* bytes, size_t byte_count,
@@ -53,7 +63,7 @@ PagestoreStatus pagestore_create_wal_cutter(const uint8_t* bytes, size_t byte_co
     const postgres::WalCursor cursor = complete_cursor(
         {.end_lsn = {start_lsn}, .timeline = timeline, .segment_size = segment_size}, input,
         convert_optional_lsn(end_lsn));
-    *cutter = new PagestoreWalCutter{{cursor, std::nullopt, chunk_byte_count}};
+    *cutter = new PagestoreWalCutter{{cursor, std::nullopt, chunk_byte_count}, input, {start_lsn}};
     (*cutter)->stream_cutter.set_input(input, convert_optional_lsn(end_lsn));
     return {};
   });
@@ -66,12 +76,16 @@ PagestoreStatus pagestore_cut_wal_chunk(PagestoreWalCutter* cutter, uint64_t* st
   return run_c_function(context, [&]() -> Status {
     StreamCutter::Batch& batch = cutter->batch;
     while (batch.chunks.empty() && !batch.final_status) batch = cutter->stream_cutter.cut_batch();
+    if (batch.chunks.empty() && !*batch.final_status && has_stopped_at_zero_pages(*cutter)) {
+      batch.chunks = cutter->stream_cutter.take_unproven_chunks();
+      cutter->is_batch_proven = false;
+    }
     *byte_count = 0;
     if (batch.chunks.empty()) return *batch.final_status;
     const WalChunk chunk = make_append_content(batch.chunks.front());
     batch.chunks.pop_front();
     *start_lsn = chunk.start_lsn.value;
     *byte_count = chunk.bytes.size();
-    return {};
+    return cutter->is_batch_proven ? Status() : *batch.final_status;
   });
 }

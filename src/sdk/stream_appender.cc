@@ -1,5 +1,7 @@
 #include "sdk/stream_appender.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/wal_content.h"
 
 namespace pagestore {
@@ -21,7 +23,11 @@ Task<Status> StreamAppender::append_chunk(WalChunk chunk) {
 Task<Status> StreamAppender::run_append(Task<Status> append) {
   if (!status_) co_return status_;
   status_ = make_error(ErrorCode::kTimeout, "an earlier append was interrupted");
-  status_ = co_await append;
+  // A failed or cancelled append is not sent again.
+  const absl::Cleanup close_failed_writer = [this] {
+    if (!status_) writer_.reset();
+  };
+  status_ = co_await Task<Status>(std::move(append));
   co_return status_;
 }
 

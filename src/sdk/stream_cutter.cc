@@ -68,6 +68,11 @@ StreamCutter::Batch StreamCutter::cut_batch() {
   return batch;
 }
 
+std::optional<Lsn> StreamCutter::find_apparent_end_lsn() const {
+  if (chunker_->get_stop_reason() != StopReason::kEndOfWal) return std::nullopt;
+  return chunker_->get_unread_lsn();
+}
+
 // Adds the whole records to pending_chunks_.
 Status StreamCutter::read_slice(ByteSpan bytes, bool has_end_lsn) {
   // After kEndOfWal, the chunker buffers no further bytes.

@@ -16,7 +16,7 @@ class StreamCutter {
  public:
   struct Batch {
     std::deque<postgres::WalChunk> chunks;
-    // Set in the last batch of an input. After an error, the cutter must not be used.
+    // Set in the last batch of an input. After an error, no batch may be cut.
     std::optional<Status> final_status;
   };
 
@@ -29,6 +29,10 @@ class StreamCutter {
   void set_input(ByteSpan bytes, std::optional<Lsn> end_lsn);
   // Reads a bounded slice of the input.
   [[nodiscard]] Batch cut_batch();
+  // After an error: returns the LSN of the zeros or the recycled page that caused it, if any.
+  [[nodiscard]] std::optional<Lsn> find_apparent_end_lsn() const;
+  // After an error: returns the valid records that can be those of an abandoned timeline.
+  std::deque<postgres::WalChunk> take_unproven_chunks() { return take_chunks(kMaxLsn); }
 
  private:
   struct Input {

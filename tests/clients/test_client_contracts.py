@@ -2,19 +2,17 @@
 
 import contextlib
 import os
-import time
 from pathlib import Path
 
 import pytest
 from pagestore import Client, Credentials, ErrorCode, PagestoreError, Relation
-from pagestore.connection import ConnectionPool
-from pagestore.messages import GetRoute
-from pagestore.retry import AttemptLimits
 
 from tests.support.client_network import ClientNetwork
 from tests.support.cluster import wait_until
 from tests.support.sdk_driver import SdkDriver
 from tests.support.wal_generator import WalGenerator, make_key
+from tests.support.wire.connection import ConnectionPool
+from tests.support.wire.messages import GetRoute
 
 CLUSTER_OPTIONS = ["--controllers=1", "--shard-servers=2", "--workers=1"]
 
@@ -79,7 +77,7 @@ def test_parts_of_python_append_share_one_deadline(cluster, create_client):
     with ClientNetwork(cluster) as client_network:
         client = create_client(cluster, retry_seconds=5)
         writer = client_network.call_function(lambda: client.open_database("db").open_writer())
-        client_network.set_round_trip(0.1)
+        client_network.set_round_trip(1.5)  # At most 16 parts are sent in each.
         code = client_network.call_function(get_error_code, writer.append, chunk)
     assert code == ErrorCode.TIMEOUT
 
@@ -129,8 +127,7 @@ def wait_for_verdicts(cluster, credentials, is_refused):
 
     def has_expected_verdict(address):
         with contextlib.closing(ConnectionPool(credentials)) as pool:
-            limits = AttemptLimits(time.monotonic() + 60, 60)
-            code = get_error_code(pool.send_request, address, GetRoute("db"), limits)
+            code = get_error_code(pool.send_request, address, GetRoute("db"))
         return (code == ErrorCode.UNAUTHENTICATED) == is_refused
 
     addresses = [node.address for node in cluster.list_nodes() if node.role != "etcd"]

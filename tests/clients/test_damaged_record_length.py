@@ -50,7 +50,7 @@ def damage_last_record(segment, start_offset, end_offset):
 def test_python_reports_a_damaged_length_of_any_record(segment, padded_size):
     record_ranges = list_record_ranges(segment)
     assert len(record_ranges) > 200
-    cause = "does not continue the WAL" if padded_size else "corrupt record.*total_bytes="
+    cause = "page header is all zeros" if padded_size else "corrupt record.*CRC is that of size="
     for record_range in record_ranges:
         content = damage_last_record(segment, *record_range).ljust(padded_size, b"\0")
         with pytest.raises(PagestoreError, match=cause):

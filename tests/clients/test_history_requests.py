@@ -6,14 +6,13 @@ from dataclasses import dataclass
 
 import pytest
 from pagestore import Credentials, ErrorCode, PageKey, PagestoreError
-from pagestore.codec import encode_payload
-from pagestore.connection import ConnectionPool
-from pagestore.frames import Frame, encode_frame
-from pagestore.messages import Error, ReadTarget, Refusal, Request
-from pagestore.retry import AttemptLimits
 
 from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio
 from tests.support.wal_generator import RELATION, WalGenerator, make_key
+from tests.support.wire.connection import ConnectionPool
+from tests.support.wire.encoder import encode_payload
+from tests.support.wire.frames import Frame, encode_frame
+from tests.support.wire.messages import Error, ReadTarget, Refusal, Request
 
 
 @dataclass(frozen=True)
@@ -74,9 +73,7 @@ def test_histories_of_many_keys_are_refused_within_the_memory_budget(
 
         def send_request(key_count):
             request = make_request(target, [make_key(0)] * key_count)
-            return pool.send_request(
-                node.address, request, AttemptLimits(time.monotonic() + 60, 60)
-            )
+            return pool.send_request(node.address, request)
 
         (history,) = send_request(1)
         assert len(history) > 100
@@ -111,7 +108,6 @@ def test_fsm_updates_stay_within_the_memory_budget(start_cluster, create_client)
 
     with contextlib.ExitStack() as stack:
         for _ in range(4):
-            limits = AttemptLimits(time.monotonic() + 30, 30)
-            stack.enter_context(pool._open_connection(node.address, limits)).sendall(content)
+            stack.enter_context(pool.open_connection(node.address)).sendall(content)
         time.sleep(10)
         assert 0 < read_peak_memory_ratio(node.pid) <= MEMORY_CAP_FACTOR

@@ -4,9 +4,6 @@ import concurrent.futures
 import dataclasses
 import itertools
 import random
-import shutil
-import subprocess
-import sys
 
 import pytest
 from pagestore import (
@@ -22,11 +19,12 @@ from pagestore import (
     format_lsn,
     parse_lsn,
 )
-from pagestore.crc32c import compute_crc32c
-from pagestore.messages import AppendPart, GetPages, PageReply, WalChunk
+from pagestore.messages import WalChunk
 
 from tests.support import postgres
-from tests.support.cluster import REPOSITORY_DIRECTORY
+from tests.support.wire import proxy
+from tests.support.wire.crc32c import compute_crc32c
+from tests.support.wire.messages import AppendPart
 
 TABLE = Relation(1663, 5, 16384)
 INDEX = Relation(1663, 5, 16387)
@@ -191,22 +189,26 @@ def test_stream_may_start_within_a_record_and_a_record_may_span_segments(
     assert parse_lsn(summary["end_lsn"]) == lsn > FIRST_LSN + SEGMENT_SIZE
 
 
-def test_large_record_is_sent_again_to_a_new_leader(cluster, connect, monkeypatch):
+def test_large_record_is_sent_again_to_a_new_leader(start_cluster):
     script = "SELECT pg_logical_emit_message(true, '', repeat('m', 40000000));"
     wal = record_wal(f"SELECT pg_switch_wal(); {script}")
-    database = connect().open_database("db")
-    writer = database.open_writer()
+    cluster = start_cluster(*proxy.CLUSTER_OPTIONS)
+    cluster.run("database", "create", "db", "--shards=2", "--stripe-size=2")
     offsets = []
 
-    def create_part(*fields):
-        request = AppendPart(*fields)
+    def count_part(request, _request_id):
         offsets.append(request.offset)
         if len(offsets) == 20:
             cluster.kill_node(database.get_route().log.leader_name)
         return request
 
-    monkeypatch.setattr("pagestore.writer.AppendPart", create_part)
-    lsn = [writer.append(chunk) for chunk in cut_wal_chunks(wal, FIRST_LSN)][-1]
+    with (
+        proxy.FrameProxy(cluster, AppendPart, count_part) as client_network,
+        Client(cluster.list_seed_addresses(), None) as client,
+    ):
+        database = client_network.call_function(client.open_database, "db")
+        writer = database.open_writer()
+        lsn = [writer.append(chunk) for chunk in cut_wal_chunks(wal, FIRST_LSN)][-1]
     assert offsets.count(0) == 2
     assert parse_lsn(cluster.show_database("db")["commit_lsn"]) == lsn > FIRST_LSN + 40_000_000
     cluster.verify_database("db")
@@ -245,28 +247,6 @@ def test_tokens_and_certificates_are_checked(cluster, connect, tmp_path):
     assert get_error_code(foreign_client.list_databases) == ErrorCode.UNAUTHENTICATED
 
 
-@pytest.mark.parametrize("defect", ["changed_byte", "other_key", "other_lsn"])
-def test_wrong_page_is_detected(connect, chunks, monkeypatch, defect):
-    client = connect()
-    database = client.open_database("db")
-    writer = database.open_writer()
-    lsn = [writer.append(chunk) for chunk in chunks][-1]
-    key = PageKey(TABLE, Fork.MAIN, 0)
-    assert database.get_page(key, lsn).is_present
-    send_request = client._pool.send_request
-
-    def send_with_defect(address, request, timeout_seconds):
-        if defect == "other_key":
-            request = GetPages(request.target, [dataclasses.replace(key, block=1)])
-        elif defect == "other_lsn":
-            request = GetPages(dataclasses.replace(request.target, lsn=lsn - 8), request.keys)
-        [reply] = send_request(address, request, timeout_seconds)
-        return [PageReply(b"\xff" * 8192, reply.crc) if defect == "changed_byte" else reply]
-
-    monkeypatch.setattr(client._pool, "send_request", send_with_defect)
-    assert get_error_code(database.get_page, key, lsn) == ErrorCode.CORRUPTION
-
-
 def test_crc32c_equals_the_bitwise_definition():
     assert compute_crc32c(b"123456789") == 0xE3069283
     content = random.Random(1).randbytes(70_001)
@@ -277,12 +257,3 @@ def test_crc32c_equals_the_bitwise_definition():
         assert (
             compute_crc32c(content[middle:size], compute_crc32c(content[:middle])) == expected_crc
         )
-
-
-def test_pip_installs_a_typed_package(tmp_path):
-    source = shutil.copytree(REPOSITORY_DIRECTORY / "clients/python", tmp_path / "source")
-    options = ["--no-index", "--no-build-isolation", f"--target={tmp_path}/site"]
-    subprocess.run([sys.executable, "-m", "pip", "install", *options, source], check=True)
-    assert (tmp_path / "site/pagestore/py.typed").exists()
-    command = [sys.executable, "-S", "-c", "from pagestore import Client"]
-    subprocess.run(command, cwd=tmp_path / "site", check=True)

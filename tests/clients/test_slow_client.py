@@ -4,13 +4,12 @@ import contextlib
 import time
 
 from pagestore import Credentials, Fork, PageKey
-from pagestore.codec import encode_payload
-from pagestore.connection import ConnectionPool
-from pagestore.frames import Frame, encode_frame
-from pagestore.messages import GetPages, ReadTarget
-from pagestore.retry import AttemptLimits
 
 from tests.support.wal_generator import RELATION, WalGenerator, make_key
+from tests.support.wire.connection import ConnectionPool
+from tests.support.wire.encoder import encode_payload
+from tests.support.wire.frames import Frame, encode_frame
+from tests.support.wire.messages import GetPages, ReadTarget
 
 FSM_KEY = PageKey(RELATION, Fork.FSM, 2)
 
@@ -28,10 +27,9 @@ def test_slow_client_does_not_block_fsm_reads(cluster, create_client):
     target = ReadTarget(route.database_id, shard.id, shard.range, route.map.version, lsn)
     pool = ConnectionPool(Credentials.load_directory(cluster.directory / "credentials"))
     address = route.shards[0].replicas[0].address
-    limits = AttemptLimits(time.monotonic() + 30, 30)
 
     with contextlib.ExitStack() as stack:
-        connection = stack.enter_context(pool._open_connection(address, limits))
+        connection = stack.enter_context(pool.open_connection(address))
         content = b""
         for index in range(2, 202):
             keys = [*map(make_key, range(63)), PageKey(RELATION, Fork.FSM, index)]

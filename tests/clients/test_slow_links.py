@@ -163,17 +163,25 @@ def test_python_client_finds_new_leader_at_distant_controller(cluster, load_data
         assert client_network.call_function(database.get_commit_lsn) == expected_lsn
 
 
+class CountingNetwork(ClientNetwork):
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self.connected_names = []
+
+    async def _serve_connection(self, name, client_reader, client_writer):
+        self.connected_names.append(name)
+        await super()._serve_connection(name, client_reader, client_writer)
+
+
 def test_python_client_keeps_its_connection_if_all_nodes_are_distant(
     network, start_cluster, load_database, create_client
 ):
     cluster = start_cluster("--controllers=2", "--shard-servers=4", "--workers=1")
     expected_lsn = parse_lsn(load_database(cluster))
-    with ClientNetwork(cluster) as client_network:
+    with CountingNetwork(cluster) as client_network:
         client = create_client(cluster, retry_seconds=90)
         database = client_network.call_function(client.open_database, "db")
         client_network.set_round_trip(0.7)
-        connections = set()
         for _ in range(2):
             assert client_network.call_function(database.get_commit_lsn) == expected_lsn
-            connections.add(client._pool.get_connection(database.get_route().get_leader_address()))
-    assert len(connections) == 1
+    assert client_network.connected_names.count(database.get_route().log.leader_name) == 1

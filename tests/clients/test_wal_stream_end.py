@@ -112,7 +112,8 @@ def test_unfinished_segment_needs_its_end(cluster, segments, library, is_recycle
 @pytest.mark.parametrize("name", DAMAGED_STREAMS)
 def test_python_chunks_end_with_an_error_before_later_wal(segments, name):
     content = b"".join(DAMAGED_STREAMS[name](segments))
-    with pytest.raises(PagestoreError, match="does not continue the WAL"):
+    causes = {"repeated_segment": "from an older segment", "missing_segment": "gap or overlap"}
+    with pytest.raises(PagestoreError, match=causes.get(name, "page header is all zeros")):
         list(cut_wal_chunks(content, get_start_lsn(segments[0]), SEGMENT_SIZE))
 
 
@@ -126,7 +127,7 @@ def test_python_chunks_end_with_an_error_at_a_damaged_record_length(segments):
     )
     content = bytearray(segments[0][: (record_offset // PAGE_SIZE + 2) * PAGE_SIZE])
     content[record_offset + 3] ^= 1  # Adds 16 MiB.
-    with pytest.raises(PagestoreError, match="torn record.*remaining_bytes="):
+    with pytest.raises(PagestoreError, match="torn record.*continuation_size="):
         list(cut_wal_chunks(bytes(content), start_lsn, SEGMENT_SIZE))
 
 

@@ -4,77 +4,80 @@ Usage: make record-frames
 """
 
 import contextlib
+import socket
 import sys
 import tempfile
-from collections.abc import Callable
 from pathlib import Path
-from unittest import mock
 
-from pagestore import Client, Fork, ForkId, PageKey, PagestoreError, Relation, cut_wal_chunks
-from pagestore.frames import PROBE_REQUEST_ID, PROTOCOL_VERSION, Frame, encode_frame, read_frame
-from pagestore.messages import OpenWriter
+from pagestore import Fork, PageKey, PagestoreError, Relation, cut_wal_chunks
+from pagestore.keys import SIZE_BLOCK
+from pagestore.native import PROTOCOL_VERSION
+from pagestore.route import DatabaseRoute
 
 from tests.support.cluster import Cluster
 from tests.support.postgres import PostgresServer, create_scratch_directory
+from tests.support.wire import messages
+from tests.support.wire.connection import ConnectionPool
+from tests.support.wire.frames import Frame, encode_frame
 
 FRAMES_FILE = Path(__file__).parent / f"fixtures/frames-{PROTOCOL_VERSION}.txt"
 
 
-def run_session(cluster: Cluster, client: Client, segment: bytes) -> None:
+class RecordingPool(ConnectionPool):
+    def __init__(self) -> None:
+        super().__init__(None)
+        self.frames: list[bytes] = []
+
+    def exchange_frames(self, connection: socket.socket, request: Frame) -> Frame:
+        reply = super().exchange_frames(connection, request)
+        self.frames += [encode_frame(request), encode_frame(reply)]
+        return reply
+
+
+def read_key(pool: ConnectionPool, route: DatabaseRoute, key: PageKey, lsn: int) -> None:
+    shard = route.map.find_owner(key, lsn)
+    target = messages.ReadTarget(route.database_id, shard.id, shard.range, route.map.version, lsn)
+    address = route.list_replica_addresses(shard)[0]
+    if key.block == SIZE_BLOCK:
+        pool.send_request(address, messages.GetSizes(target, [key]))
+    else:
+        pool.send_request(address, messages.GetPages(target, [key]))
+
+
+def run_session(cluster: Cluster, pool: ConnectionPool, segment: bytes) -> None:
     """Causes each request, an error, a refusal, an absent page, and replies with a newer map."""
     relation = Relation(1663, 1, 6117)  # The first that initdb logs.
     chunks = cut_wal_chunks(segment, len(segment), len(segment), chunk_bytes=500)
-    client.list_databases()
+    controller = cluster.list_nodes("controller")[0].address
+    pool.send_request(controller, messages.ListDatabases(""))
     with contextlib.suppress(PagestoreError):
-        client.open_database("absent-ü")
-    database, idle_database = client.open_database("db"), client.open_database("db")
-    # The library no longer sends this request, which released clients do.
-    database._routes.call_leader(OpenWriter(database.get_route().database_id))
-    writer = database.open_writer()
-    writer.append(next(chunks))
+        pool.send_request(controller, messages.GetRoute("absent-ü"))
+    route = pool.send_request(controller, messages.GetRoute("db"))
+    leader, database_id = route.get_leader_address(), route.database_id
+    epoch = pool.send_request(leader, messages.OpenWriter(database_id)).writer_epoch
+    writer = pool.send_request(leader, messages.ReplaceWriter(database_id, epoch)).writer
+    header = database_id, route.map.version, writer.writer_epoch
+    pool.send_request(leader, messages.Append(*header, 1, 0, next(chunks)))
     cluster.run("shard", "split", "db", "--shard=1")
-    with mock.patch("pagestore.writer._MAX_WHOLE_CHUNK_BYTES", 0):
-        lsn = writer.append(next(chunks))
-    idle_database.get_pages([PageKey(relation, Fork.MAIN, block) for block in (0, 300)], lsn)
-    database.get_block_counts([ForkId(relation, fork) for fork in Fork], lsn)
-    database.get_log_status()
-    client.open_database("db")
+    lsn = pool.send_request(leader, messages.AppendPart(*header, 2, 0, True, next(chunks))).end_lsn
+    pool.send_request(leader, messages.GetLogStatus(database_id))
+    keys = [PageKey(relation, Fork.MAIN, block) for block in (0, 300)]
+    read_key(pool, route, keys[0], lsn)
+    route = pool.send_request(controller, messages.GetRoute("db"))
+    for key in keys + [PageKey(relation, fork, SIZE_BLOCK) for fork in Fork]:
+        read_key(pool, route, key, lsn)
 
 
-def record_frames(program: Path) -> list[bytearray]:
-    frames: list[bytearray] = []
-
-    def record_request(frame: Frame) -> bytes:
-        if frame.request_id < PROBE_REQUEST_ID:
-            frames.append(bytearray(encode_frame(frame)))
-        return encode_frame(frame)
-
-    def record_reply(read_bytes: Callable[[int], bytes]) -> Frame:
-        def record_bytes(byte_count: int) -> bytes:
-            frames[-1] += (content := read_bytes(byte_count))
-            return content
-
-        frames.append(bytearray())
-        frame = read_frame(record_bytes)
-        if frame.request_id >= PROBE_REQUEST_ID:
-            frames.pop()
-        return frame
-
+def record_frames(program: Path) -> list[bytes]:
     with create_scratch_directory() as directory:
         server = PostgresServer.initialize(directory / "data", {})
         segment = min(server.wal_directory.glob("0*")).read_bytes()
-    with Cluster(Path(tempfile.mkdtemp())) as cluster:
+    with Cluster(Path(tempfile.mkdtemp())) as cluster, contextlib.closing(RecordingPool()) as pool:
         cluster.program = program
         cluster.start("--plaintext", "--controllers=1", "--shard-servers=2")
         cluster.run("database", "create", "db", "--shards=1")
-        with (
-            mock.patch("pagestore.connection.encode_frame", record_request),
-            mock.patch("pagestore.connection.read_frame", record_reply),
-            mock.patch("pagestore.announcer.WriterAnnouncer.add_writer"),
-            Client(cluster.list_nodes("controller")[0].address, None) as client,
-        ):
-            run_session(cluster, client, segment)
-    return frames
+        run_session(cluster, pool, segment)
+    return pool.frames
 
 
 if __name__ == "__main__":

@@ -2,15 +2,17 @@
 
 import dataclasses
 import io
+import struct
 
 import pytest
 from pagestore import PagestoreError
-from pagestore.codec import decode_payload, encode_payload
-from pagestore.database import verify_page
-from pagestore.frames import ERROR_TYPE, HEADER_BYTES, REPLY_TYPE, encode_frame, read_frame
-from pagestore.messages import Error, GetPages, Refusal, Request
+from pagestore.codec import decode_payload
 
 from tests.compatibility.recorded_frames import FRAMES_FILE
+from tests.support.wire.crc32c import compute_crc32c
+from tests.support.wire.encoder import encode_payload
+from tests.support.wire.frames import ERROR_TYPE, HEADER_BYTES, REPLY_TYPE, encode_frame, read_frame
+from tests.support.wire.messages import Error, GetPages, Refusal, Request
 
 # Other test modules define requests that the client does not have.
 REQUEST_CLASSES = {
@@ -32,6 +34,20 @@ def list_frames():
             yield content, frame, request_class
 
 
+def verify_page(target, key, reply):
+    relation = key.relation
+    identity = struct.pack(
+        "<5Q",
+        target.database_id,
+        relation.tablespace_oid << 32 | relation.database_oid,
+        relation.relation_number << 32 | key.block,
+        key.fork,
+        target.lsn,
+    )
+    assert compute_crc32c(reply.page + identity) == reply.crc
+    return reply.page
+
+
 def test_recorded_frames_are_reencoded_exactly():
     values = []
     for content, frame, value_type in list_frames():
@@ -45,7 +61,7 @@ def test_recorded_frames_are_reencoded_exactly():
         if isinstance(request, GetPages) and isinstance(reply, list)
         for key, item in zip(request.keys, reply, strict=True)
     ]
-    assert [page.is_present for page in pages] == [True, False]
+    assert [len(page) for page in pages] == [8192, 0]
 
 
 def test_damaged_frames_and_payloads_are_refused():

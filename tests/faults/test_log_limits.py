@@ -4,15 +4,13 @@ import contextlib
 import functools
 import struct
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pagestore import Credentials, ErrorCode, PagestoreError, Relation
-from pagestore.codec import encode_payload
-from pagestore.connection import ConnectionPool
-from pagestore.frames import ERROR_TYPE, read_frame
-from pagestore.messages import Append, AppendPart, WalChunk
-from pagestore.retry import call_with_retries
+from pagestore.errors import TRANSIENT_CODES
+from pagestore.messages import WalChunk
 
 from tests.security import wire
 from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio, wait_until
@@ -24,6 +22,10 @@ from tests.support.wal_generator import (
     WalGenerator,
     make_key,
 )
+from tests.support.wire.connection import ConnectionPool
+from tests.support.wire.encoder import encode_payload
+from tests.support.wire.frames import ERROR_TYPE, read_frame
+from tests.support.wire.messages import Append, AppendPart
 
 MEMORY_OPTIONS = ("--memory-mib=512", "--log-server-options=memory-mib=512")
 MULTIXACT_MANAGER, ZERO_OFFSET_PAGE, ZERO_MEMBER_PAGE = 6, 0x00, 0x10
@@ -123,9 +125,14 @@ def test_writer_cannot_keep_the_bulk_permit(start_cluster, create_client):
     def send_part(offset, byte_count):
         part = WalChunk(chunk.start_lsn, chunk.content[offset : offset + byte_count])
         request = AppendPart(route.database_id, route.map.version, 1, 1, offset, False, part)
-        address = route.get_leader_address()
-        with contextlib.suppress(PagestoreError):  # The permit is revoked.
-            call_with_retries(lambda limits: pool.send_request(address, request, limits), 5)
+        deadline = time.monotonic() + 5
+        while time.monotonic() < deadline:
+            try:
+                return pool.send_request(route.get_leader_address(), request, 5)
+            except PagestoreError as error:
+                if error.code not in TRANSIENT_CODES:
+                    return None  # The permit is revoked.
+            time.sleep(0.05)
 
     def send_single_bytes(offset):
         while not is_finished.wait(1):

@@ -6,9 +6,6 @@ import time
 
 import pytest
 from pagestore import Credentials, Fork, PageKey, PagestoreError, Relation
-from pagestore.connection import ConnectionPool
-from pagestore.messages import Error, GetPages, ReadTarget
-from pagestore.retry import AttemptLimits
 
 from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.minio import CREDENTIALS
@@ -24,6 +21,8 @@ from tests.support.open_bugs import check_promise
 from tests.support.postgres import parse_lsn
 from tests.support.read_leases import wait_for_lease_refusal
 from tests.support.wal_generator import make_key
+from tests.support.wire.connection import ConnectionPool
+from tests.support.wire.messages import Error, GetPages, ReadTarget
 
 __all__ = ["create_database", "source"]
 
@@ -151,9 +150,8 @@ def test_deposed_replica_refuses_a_page_that_its_replacement_has_failed(
     # As a client does that has not received the new route.
     def is_refused():
         with contextlib.closing(ConnectionPool(credentials)) as pool:
-            limits = AttemptLimits(time.monotonic() + 60, 60)
             try:
-                (reply,) = pool.send_request(node.address, GetPages(target, [key]), limits)
+                (reply,) = pool.send_request(node.address, GetPages(target, [key]))
             except PagestoreError as error:
                 return "has no read lease" in str(error)
         return isinstance(reply, Error)

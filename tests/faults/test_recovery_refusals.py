@@ -3,7 +3,6 @@
 import shutil
 
 import pytest
-from pagestore.crc32c import compute_crc32c
 
 from tests.faults.recovering import (
     SMALL_CLUSTER,
@@ -16,6 +15,7 @@ from tests.faults.recovering import (
     read_etcd_entries,
 )
 from tests.faults.test_recovery_sources import lose_etcd
+from tests.support.wire.crc32c import compute_crc32c
 
 
 def add_envelope(magic, version, content):

@@ -6,8 +6,8 @@ import ssl
 import struct
 from pathlib import Path
 
-from pagestore.crc32c import compute_crc32c
-from pagestore.frames import ERROR_TYPE, HEADER_BYTES, TOKEN_TYPE, encode_header
+from tests.support.wire.crc32c import compute_crc32c
+from tests.support.wire.frames import ERROR_TYPE, HEADER_BYTES, TOKEN_TYPE, encode_header
 
 UNAUTHENTICATED, PERMISSION_DENIED = 15, 16
 

@@ -5,8 +5,9 @@ import struct
 from collections.abc import Mapping, Sequence
 
 from pagestore import Database, Fork, PageKey, Relation
-from pagestore.crc32c import compute_crc32c
 from pagestore.messages import WalChunk
+
+from tests.support.wire.crc32c import compute_crc32c
 
 PAGE_SIZE = 8192
 SEGMENT_SIZE = 16 << 20

@@ -1,7 +1,7 @@
 """A blocking client of pagestore. docs/clients.md shows its use."""
 
 from .client import Client
-from .connection import Credentials
+from .credentials import Credentials
 from .database import Database, Page
 from .errors import ErrorCode, PagestoreError
 from .keys import Fork, ForkId, PageKey, Relation, format_lsn, parse_lsn

@@ -1,17 +1,25 @@
 """The entry point: a cluster, reached through its controllers."""
 
+import math
+import os
 from collections.abc import Sequence
+from typing import cast
 
-from .announcer import WriterAnnouncer
-from .connection import ConnectionPool, Credentials, parse_address
+from .codec import decode_payload
+from .credentials import Credentials
 from .database import Database
-from .messages import DatabaseSummary, GetRoute, ListDatabases, ReplyT, Request
-from .retry import AttemptLimits, call_with_retries
-from .route_cache import RouteCache
+from .messages import DatabaseSummary
+from .native import Handle, Options, call_function, check_text, fetch_buffer, library
+
+
+def _validate_address(address: str) -> None:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise ValueError(f"address {address!r} is not HOST:PORT")
 
 
 class Client:
-    """A client and its databases and writers are for one thread at a time.
+    """Threads may share a client and its databases. A writer is for one thread at a time.
 
     seed_addresses are the HOST:PORT of the controllers, optionally followed by shard servers; a
     string may separate them by commas. Without credentials, connections are plaintext and limited
@@ -32,11 +40,15 @@ class Client:
         if not retry_seconds > 0:
             raise ValueError(f"retry_seconds={retry_seconds} is not positive")
         for address in seed_addresses:
-            parse_address(address)
-        self._seed_addresses = list(seed_addresses)
-        self._retry_seconds = retry_seconds
-        self._pool = ConnectionPool(credentials)
-        self._announcer = WriterAnnouncer(self._pool, self._seed_addresses)
+            _validate_address(address)
+        self._options = Options(retry_timeout_ms=math.ceil(min(1000 * retry_seconds, 1 << 63)))
+        texts = {"seed_addresses": ",".join(seed_addresses)}
+        if credentials:
+            os.stat(credentials.ca_file)  # Reports a wrong path now, and not in the first call.
+            texts |= vars(credentials)
+        for name, text in texts.items():
+            setattr(self._options, name, check_text(name, os.fsencode(text or "")))
+        self._handles_by_process_id: dict[int, Handle] = {}
 
     def __enter__(self) -> "Client":
         return self
@@ -45,27 +57,32 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._announcer.close()
-        self._pool.close()
+        """Closes the connections and the writers. Any other later call connects again."""
+        if handle := self._handles_by_process_id.pop(os.getpid(), None):
+            library.pagestore_stop_client(handle)
 
     def list_databases(self) -> list[DatabaseSummary]:
         """Returns all databases in the order of their names. Needs the scope `monitor`."""
-        summaries: list[DatabaseSummary] = []
-        while part := self._call_controller(ListDatabases(summaries[-1].name if summaries else "")):
-            summaries += part
-        return summaries
+        payload = fetch_buffer(library.pagestore_list_databases, self._get_handle())
+        self._record_cluster_uuid()
+        return cast(list[DatabaseSummary], decode_payload(list[DatabaseSummary], payload))
 
     def open_database(self, name: str, database_id: int = 0) -> Database:
         """Unless database_id is 0, the database must have it, and the call needs no etcd."""
-        route = self._call_controller(GetRoute(name, database_id))
-        routes = RouteCache(self._pool, self._seed_addresses, self._retry_seconds, route)
-        return Database(routes, self._announcer)
+        database = Database(self._get_handle, name, database_id)
+        self._record_cluster_uuid()
+        return database
 
-    def _call_controller(self, request: Request[ReplyT]) -> ReplyT:
-        def attempt(limits: AttemptLimits) -> ReplyT:
-            return self._pool.call_first_available(
-                self._seed_addresses,
-                lambda address: self._pool.send_request(address, request, limits),
-            )
+    def _get_handle(self) -> Handle:
+        """Creates the library's client on first use, and again after close or fork."""
+        if handle := self._handles_by_process_id.get(os.getpid()):
+            return handle
+        handle = Handle(library.pagestore_free_client)
+        call_function(library.pagestore_create_client, self._options, handle.output)
+        return self._handles_by_process_id.setdefault(os.getpid(), handle)
 
-        return call_with_retries(attempt, self._retry_seconds)
+    def _record_cluster_uuid(self) -> None:
+        """Restricts the later handles to the cluster of the first."""
+        if not self._options.cluster_uuid:
+            uuid = fetch_buffer(library.pagestore_get_cluster_uuid, self._get_handle())
+            self._options.cluster_uuid = uuid

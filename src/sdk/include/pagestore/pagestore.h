@@ -70,8 +70,8 @@ typedef struct PagestoreOptions {
   const char* token;  // Used without token_file.
   // From pagestore_get_cluster_uuid. By default, the client uses the first cluster that serves it.
   const char* cluster_uuid;
-  // Every call ends within this time, and retries transient failures until then. An append ends
-  // after this long without progress. 0 stands for 30 s.
+  // Every call ends within this time, and retries transient failures until then. 0 stands for 30 s.
+  // pagestore_append_wal ends after this long without progress.
   uint64_t retry_timeout_ms;
 } PagestoreOptions;
 
@@ -189,7 +189,8 @@ PagestoreStatus pagestore_create_wal_cutter(const uint8_t* bytes, size_t byte_co
                                             PagestoreContext* context);
 void pagestore_free_wal_cutter(PagestoreWalCutter* cutter);
 // Sets the range of the next chunk; byte_count is 0 after the last. PAGESTORE_INVALID_WAL follows
-// the proven chunks.
+// the proven chunks. If only zero pages follow the WAL of a timeline above 1, that status first
+// comes with the range of each unproven chunk, which must not be appended.
 PagestoreStatus pagestore_cut_wal_chunk(PagestoreWalCutter* cutter, uint64_t* start_lsn,
                                         size_t* byte_count, PagestoreContext* context);
 

@@ -4,10 +4,11 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from .crc32c import compute_crc32c
-from .errors import ErrorCode, PagestoreError
+from pagestore import ErrorCode, PagestoreError
+from pagestore.native import PROTOCOL_VERSION
 
-PROTOCOL_VERSION = 6
+from tests.support.wire.crc32c import compute_crc32c
+
 REPLY_TYPE, ERROR_TYPE, TOKEN_TYPE = 0xFFFF, 0xFFFE, 0xFFFD
 PROBE_TYPE = 0xFFFC
 PROBE_REQUEST_ID = 1 << 63
