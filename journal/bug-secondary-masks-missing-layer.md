@@ -8,6 +8,6 @@ With one replica, with Python, or with a zeroed object, the read fails with `cor
 **Cause.** At a secondary, `get_missing_object_code` yields a key's `kUnavailable`. `check_deferred_damage` [refuses the whole request](bug-secondary-masks-final-corruption.md) only
 for `kCorruption`. So `Call::receive_response` still accepts the secondary's reply, and discards the primary's error.
 
-**Why it is open.** No fix was built. The read fails either way, and a refusal of the whole request would also affect the secondary's other keys.
+**Fix.** Within one call, the client keeps a replica's `corruption` if a later replica answers a key with `unavailable` and no reason. The secondary's other keys are unaffected.
 
 **Test.** `tests/faults/test_lost_layer_with_warm_replica.py`.

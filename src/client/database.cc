@@ -49,6 +49,16 @@ Result<std::vector<ForkId>> unwrap_items(const ListForksRequest& /*request*/,
   return fork_ids;
 }
 
+// A secondary cannot tell that a missing layer is lost for good, so its kUnavailable for a key does
+// not replace the kCorruption of a replica that has answered before.
+void prefer_corruption(Error& error, std::optional<Error>& corruption) {
+  if (error.code == ErrorCode::kCorruption) {
+    corruption = error;
+  } else if (corruption && error.code == ErrorCode::kUnavailable && error.reason == ErrorReason{}) {
+    error = *corruption;
+  }
+}
+
 PageData make_page_data(PageReply reply) {
   if (reply.page.empty()) return {.bytes = Buffer(nullptr, kZeroPage), .is_present = false};
   return {.bytes = std::move(reply.page), .is_present = true};
@@ -99,10 +109,14 @@ Result<T> Database::unwrap_response(Result<ReadResponse<T>> response) {
 
 template <typename Request, typename Output>
 Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& deadlines) {
+  std::optional<Error> corruption;  // Of a replica in the current ShardCall.
   const auto convert = [&](typename Request::Response response) -> Result<Output> {
     ASSIGN_OR_RETURN(auto results,
                      unwrap_response(Result<decltype(response)>(std::move(response))));
-    return unwrap_items(request, std::move(results));
+    Result<Output> output = unwrap_items(request, std::move(results));
+    if (!output) [[unlikely]]
+      prefer_corruption(output.error(), corruption);
+    return output;
   };
   context_.budget.count_request();
   Retrier retrier(runtime_, {1ms, 50ms, deadlines.call, can_retry_at_same_shard});
@@ -120,6 +134,7 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
   }
   std::optional<Error> refusal;  // The previous attempt's, if the server has given a reason.
   for (size_t retry_count = 0;;) {
+    corruption.reset();
     Result<Output> output =
         co_await ShardCall(shard_caller_, request.target, key, deadlines).run(request, convert);
     if (output) [[likely]] {

@@ -9,7 +9,7 @@ from pagestore import ErrorCode, PagestoreError
 
 from tests.faults.test_recovery_sources import wait_for_retention
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.sdk_driver import SdkDriver
 from tests.support.stored_objects import list_objects
 from tests.support.wal_generator import WalGenerator, make_key
@@ -18,7 +18,6 @@ RETRY_SECONDS = 10
 # The secondary attaches, and the primary's repair fails. The restart can also start a migration,
 # whose second replica is temporary. Reads for this long replace it by a warm replica.
 STABLE_SECONDS = 5
-OPEN_BUG = open_bug("bug-secondary-masks-missing-layer")
 
 
 @pytest.mark.parametrize(
@@ -27,7 +26,7 @@ OPEN_BUG = open_bug("bug-secondary-masks-missing-layer")
         ("zeroed", "cpp", 2),
         ("missing", "python", 2),
         ("missing", "cpp", 1),
-        pytest.param("missing", "cpp", 2, marks=OPEN_BUG),
+        ("missing", "cpp", 2),
     ],
 )
 def test_library_reports_corruption(start_cluster, create_client, damage, library, replica_count):
