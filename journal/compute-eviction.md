@@ -21,6 +21,7 @@ The first version compared only at the acknowledged LSN. A page that was dirty i
 compaction. `pgbench` at scale 20 with 16 MB of buffers made 3,668 such residuals in 20 s, and their only bound was `shared_buffers`.
 Dropping them unseen is probably safe, but redo advances some LSNs that the primary does not, and the rule would no longer be a comparison.
 They are now read a second time, at their own `pd_lsn`. A run of 110 s made none, with a retention of 0.
+That was wrong for some pages whose halves are of two versions; see the [independent test](compute-independent-test.md).
 
 ## Deleted GIN pages
 

@@ -30,3 +30,4 @@ backend in a long loop survives it. So PostgreSQL's parent is a watchdog process
 
 One timeout serves for reads and for this deadline, since both say how long an outage may last. It is 20 s, so that a controller's failover followed by a log's fails no
 transaction. A replacement within the process first checks that no other writer has appended, or two computes would fence each other in turn.
+That check had a race, which the [independent test](compute-independent-test.md) closed.

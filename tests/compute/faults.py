@@ -16,7 +16,7 @@ from typing import BinaryIO
 from tests.compute.history import CREATE_TABLES, History
 from tests.support.cluster import Cluster, wait_until
 from tests.support.compute import Compute
-from tests.support.network import FIRST_GROUP_ID, Network
+from tests.support.network import FIRST_GROUP_ID, Network, get_port_range
 
 STORE_TIMEOUT_SECONDS = 8
 TERMINATION_SECONDS = 0.5
@@ -70,8 +70,8 @@ class Faults:
     def _count_replacements(self) -> int:
         return self.compute.read_log().count("server_replaced")
 
-    def _drop_compute_packets(self) -> None:
-        self.network.drop_packets(f"meta skgid {self._group_ids[self.compute]}")
+    def _drop_compute_packets(self, match: str = "") -> None:
+        self.network.drop_packets(f"meta skgid {self._group_ids[self.compute]} {match}")
 
     def wait_for_commits(self, commit_count: int = 30) -> None:
         expected_count = self.history.count_commits(self.compute) + commit_count
@@ -109,6 +109,14 @@ class Faults:
         predecessor = self._start_successor(STORE_TIMEOUT_SECONDS + TERMINATION_SECONDS)
         predecessor.send_signal(signal.SIGCONT)
         assert predecessor.wait_for_exit() == 1
+
+    def commit_without_log(self) -> None:
+        """Only a defective compute can. Its reads from the shards continue."""
+        for node in self.cluster.list_nodes("log-server"):
+            self._drop_compute_packets(f"tcp dport {get_port_range(node)}")
+        self.wait_for_commits(6)
+        self._start_successor(STORE_TIMEOUT_SECONDS + TERMINATION_SECONDS)
+        self.network.remove_rules()
 
     def partition_compute(self) -> None:
         expected_count = self._count_replacements() + 1

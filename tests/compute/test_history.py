@@ -62,5 +62,5 @@ def test_history_has_no_violation(cluster, create_database, run_faults, initdb_o
 def test_commit_that_does_not_wait_for_the_log_is_detected(cluster, create_database, run_faults):
     create_database()
     cluster.activate_hook("defect.compute.acknowledge_before_append")
-    violations = run_faults([Faults.partition_compute])
+    violations = run_faults([Faults.commit_without_log])
     assert any(violation.startswith("lost commit") for violation in violations)
