@@ -99,7 +99,7 @@ class ComputeCommand : public DatabaseCommand {
 
   Status check_usage(const GlobalOptions& options) override {
     if (!owner_name_ && ::geteuid() == 0) owner_name_ = "postgres";
-    ASSIGN_OR_RETURN(options_.owner, mount::FileOwner::find(owner_name_));
+    ASSIGN_OR_RETURN(options_.owner, fuse::FileOwner::find(owner_name_));
     if (options_.owner.user_id != 0) return ClientCommand::check_usage(options);
     return make_error(ErrorCode::kInvalidArgument,
                       "PostgreSQL does not run as root; name another user with --owner");

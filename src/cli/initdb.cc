@@ -90,7 +90,7 @@ Status InitdbSource::check_usage() {
   }
   for (const std::string& option : initdb_options_) RETURN_IF_ERROR(check_initdb_option(option));
   if (!owner_name_ && ::geteuid() == 0) owner_name_ = "postgres";
-  const Result<mount::FileOwner> owner = mount::FileOwner::find(owner_name_);
+  const Result<fuse::FileOwner> owner = fuse::FileOwner::find(owner_name_);
   if (!owner || owner->user_id == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--owner must name a user who can run initdb: {}",

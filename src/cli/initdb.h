@@ -3,7 +3,7 @@
 
 #include "cli/arguments.h"
 #include "client/database.h"
-#include "mount/file_owner.h"
+#include "fuse/file_owner.h"
 #include "wal_source/tar_backup.h"
 
 namespace pagestore {
@@ -26,7 +26,7 @@ class InitdbSource {
   bool is_selected_ = false;
   std::vector<std::string> initdb_options_;
   std::optional<std::string> owner_name_;
-  mount::FileOwner owner_;
+  fuse::FileOwner owner_;
   wal_source::ScratchDirectory directory_;
 };
 

@@ -67,7 +67,7 @@ class MountCommand : public DatabaseCommand {
 
   Status check_usage(const GlobalOptions& options) override {
     RETURN_IF_ERROR(target_.parse_options());
-    ASSIGN_OR_RETURN(owner_, mount::FileOwner::find(owner_name_));
+    ASSIGN_OR_RETURN(owner_, fuse::FileOwner::find(owner_name_));
     if (!is_local_only_) return ClientCommand::check_usage(options);
     if (!copies_all_pages_) return {};
     return make_error(ErrorCode::kInvalidArgument,
@@ -148,7 +148,7 @@ class MountCommand : public DatabaseCommand {
     co_await page_reader.cancel_reads();
     fuse_mount = nullptr;
     co_await reader.stop_lease_renewal();
-    const mount::FileOwnerScope scope(owner_);
+    const fuse::FileOwnerScope scope(owner_);
     co_return overlay->sync_all_files();
   }
 
@@ -168,7 +168,7 @@ class MountCommand : public DatabaseCommand {
     while (!is_stop_requested() && fuse_mount->is_serving())
       std::this_thread::sleep_for(kPollInterval);
     fuse_mount = nullptr;
-    const mount::FileOwnerScope scope(owner_);
+    const fuse::FileOwnerScope scope(owner_);
     return overlay->sync_all_files();
   }
 
@@ -206,7 +206,7 @@ class MountCommand : public DatabaseCommand {
     if (!owner_.owns_file(directory.get_path())) {
       RETURN_IF_ERROR(owner_.take_ownership(directory.get_path()));
     }
-    const mount::FileOwnerScope scope(owner_);
+    const fuse::FileOwnerScope scope(owner_);
     return mount::Overlay::open(directory, description, std::move(source));
   }
 
@@ -235,7 +235,7 @@ class MountCommand : public DatabaseCommand {
   std::string overlay_path_;
   std::string mount_point_;
   std::optional<std::string> owner_name_;
-  mount::FileOwner owner_;
+  fuse::FileOwner owner_;
   bool copies_all_pages_ = false;
   bool is_local_only_ = false;
   std::optional<OverlayDirectory> directory_;

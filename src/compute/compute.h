@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "client/client.h"
-#include "mount/file_owner.h"
+#include "fuse/file_owner.h"
 #include "net/system_runtime.h"
 #include "postgres/state/restored_directory.h"
 
@@ -18,7 +18,7 @@ struct ComputeOptions {
   uint64_t local_data_mib = 4096;
   Duration store_timeout = 20s;
   bool replaces_other_writer = false;
-  mount::FileOwner owner;
+  fuse::FileOwner owner;
   std::string http_host = "127.0.0.1";
   std::optional<uint16_t> http_port;
   std::vector<std::string> postgres_options;

@@ -18,7 +18,7 @@ class DataDirectory final : public fuse::FileSystem {
     WalAppender& appender;
     LogReader& log_reader;
     uint32_t wal_segment_size;
-    mount::FileOwner owner;
+    fuse::FileOwner owner;
   };
 
   explicit DataDirectory(const Parts& parts) : parts_(parts), tree_(parts.tree) {}

@@ -30,7 +30,7 @@ struct Instruction {
   int64_t signal_number = 0;
 };
 
-bool switch_user(const mount::FileOwner& owner) {
+bool switch_user(const fuse::FileOwner& owner) {
   if (owner.is_process_user()) return true;
   const passwd* entry = ::getpwuid(owner.user_id);
   return entry != nullptr && ::setenv("HOME", entry->pw_dir, 1) == 0 &&
@@ -39,7 +39,7 @@ bool switch_user(const mount::FileOwner& owner) {
 }
 
 [[noreturn]] void execute_server(const std::vector<std::string>& command,
-                                 const mount::FileOwner& owner) {
+                                 const fuse::FileOwner& owner) {
   ::close(kWatchdogSocket);
   ::unsetenv("PAGESTORE_TOKEN");
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
@@ -96,7 +96,7 @@ bool wait_for_exit(pid_t server_id, int server_descriptor, TimePoint deadline) {
 
 // Runs in a forked child, where allocation is safe, but the log and the thread pools are not.
 Outcome run_watchdog(int socket, const std::vector<std::string>& command,
-                     const mount::FileOwner& owner, TimePoint deadline) {
+                     const fuse::FileOwner& owner, TimePoint deadline) {
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
   reset_thread_role();
   const bool is_prepared =
@@ -130,7 +130,7 @@ Failure make_start_error(const std::string& program) {
 }  // namespace
 
 Result<GuardedProcess> GuardedProcess::start(const std::vector<std::string>& command,
-                                             const mount::FileOwner& owner, TimePoint deadline) {
+                                             const fuse::FileOwner& owner, TimePoint deadline) {
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0)
     return make_start_error(command.at(0));

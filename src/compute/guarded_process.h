@@ -1,7 +1,7 @@
 // A server whose processes end at a deadline, even if this process is killed or paused.
 #pragma once
 
-#include "mount/file_owner.h"
+#include "fuse/file_owner.h"
 #include "node/descriptor.h"
 #include "runtime/scheduler.h"
 
@@ -17,7 +17,7 @@ class GuardedProcess {
 
   // Runs the program with the path command[0] as owner, with its output on standard error.
   static Result<GuardedProcess> start(const std::vector<std::string>& command,
-                                      const mount::FileOwner& owner, TimePoint deadline);
+                                      const fuse::FileOwner& owner, TimePoint deadline);
 
   [[nodiscard]] pid_t get_server_id() const { return server_id_; }
   void set_deadline(TimePoint deadline);

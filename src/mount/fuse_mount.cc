@@ -29,7 +29,7 @@ int wait_for_child(pid_t pid) {
 void configure_process() {
   ::umask(0);                // The kernel has applied the caller's umask to each requested mode.
   raise_descriptor_limit();  // Every open file of every backend is a descriptor here.
-  struct sigaction action{};
+  struct sigaction action {};
   action.sa_handler = [](int /*signal_number*/) {};
   ::sigaction(kWakeupSignal, &action, nullptr);
 }
@@ -56,10 +56,10 @@ void bind_wal_directory(const Overlay& overlay, const fs::path& mount_point) {
 
 }  // namespace
 
-FuseMount::FuseMount(const FileOwner& owner) : owner_(owner) {}
+FuseMount::FuseMount(const fuse::FileOwner& owner) : owner_(owner) {}
 
 Result<std::unique_ptr<FuseMount>> FuseMount::start(Overlay& overlay, const fs::path& mount_point,
-                                                    const FileOwner& owner) {
+                                                    const fuse::FileOwner& owner) {
   configure_process();
   std::unique_ptr<FuseMount> mount(new FuseMount(owner));
   mount->state_ = std::make_unique<FuseState>(overlay);
@@ -75,7 +75,7 @@ Result<std::unique_ptr<FuseMount>> FuseMount::start(Overlay& overlay, const fs::
                       mount_point.string());
   }
   {
-    const FileOwnerScope scope(owner);
+    const fuse::FileOwnerScope scope(owner);
     mount->is_serving_ = true;
     mount->loop_thread_ = std::jthread(&FuseMount::serve_requests, mount.get());
   }
@@ -94,7 +94,7 @@ void FuseMount::serve_requests() {
 }
 
 void FuseMount::start_background_copy() {
-  const FileOwnerScope scope(owner_);
+  const fuse::FileOwnerScope scope(owner_);
   copy_thread_ = std::jthread([&overlay = state_->overlay](const std::stop_token& stop_token) {
     while (true) {
       const Status status = overlay.copy_remaining_pages(stop_token);

@@ -17,7 +17,7 @@ class FuseMount {
   // files, and takes SIGUSR1.
   static Result<std::unique_ptr<FuseMount>> start(Overlay& overlay,
                                                   const std::filesystem::path& mount_point,
-                                                  const FileOwner& owner);
+                                                  const fuse::FileOwner& owner);
   // Waits for the running requests and unmounts, also if files are open.
   ~FuseMount();
 
@@ -28,10 +28,10 @@ class FuseMount {
   [[nodiscard]] bool is_serving() const { return is_serving_; }
 
  private:
-  explicit FuseMount(const FileOwner& owner);
+  explicit FuseMount(const fuse::FileOwner& owner);
   void serve_requests();
 
-  const FileOwner owner_;
+  const fuse::FileOwner owner_;
   std::unique_ptr<FuseState> state_;
   ::fuse* session_ = nullptr;
   std::atomic<bool> is_serving_ = false;

@@ -109,7 +109,8 @@ Result<postgres::DataDirectoryWriter> OverlayDirectory::start_creation() const {
 }
 
 Status OverlayDirectory::finish_creation(const OverlayDescription& description,
-                                         ByteSpan control_file, const FileOwner& owner) const {
+                                         ByteSpan control_file,
+                                         const fuse::FileOwner& owner) const {
   const Bytes cells = encode_bitmap_cells(0, std::vector<uint8_t>(description.get_bitmap_size()));
   RETURN_IF_ERROR(write_new_file(get_bitmap_path(), cells, cells.size()));
   RETURN_IF_ERROR(write_new_file(get_control_path(), control_file, control_file.size()));

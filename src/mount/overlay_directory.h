@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/lsn.h"
-#include "mount/file_owner.h"
+#include "fuse/file_owner.h"
 #include "mount/inherited_segment.h"
 #include "postgres/data_directory.h"
 
@@ -55,7 +55,7 @@ class OverlayDirectory {
   Result<postgres::DataDirectoryWriter> start_creation() const;
   // The caller has written the data directory except pg_control, with holes for description.forks.
   Status finish_creation(const OverlayDescription& description, ByteSpan control_file,
-                         const FileOwner& owner) const;
+                         const fuse::FileOwner& owner) const;
 
   // Converts an overlay of version 1, and adds the checksums to its bitmap. Afterwards, also after
   // a failure, only read_description tells the format of the bitmap.

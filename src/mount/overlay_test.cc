@@ -39,7 +39,8 @@ class OverlayTest : public testing::Test {
     const auto writer = directory.start_creation().value();
     ASSERT_TRUE(writer.create_fork(kForkId, block_count));
     ASSERT_TRUE(writer.create_directory("global"));
-    ASSERT_TRUE(directory.finish_creation(description, to_bytes("control"), *FileOwner::find({})));
+    ASSERT_TRUE(
+        directory.finish_creation(description, to_bytes("control"), *fuse::FileOwner::find({})));
     reopen_overlay();
   }
   // Does not sync, like the restart after a kill.

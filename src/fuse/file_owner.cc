@@ -1,4 +1,4 @@
-#include "mount/file_owner.h"
+#include "fuse/file_owner.h"
 
 #include <pwd.h>
 #include <sys/fsuid.h>
@@ -7,9 +7,8 @@
 #include <unistd.h>
 
 #include "base/parse_number.h"
-#include "mount/local_file.h"
 
-namespace pagestore::mount {
+namespace pagestore::fuse {
 namespace {
 
 // The C library's setgroups would change every thread.
@@ -36,20 +35,25 @@ Result<FileOwner> FileOwner::find(const std::optional<std::string>& user) {
 bool FileOwner::is_process_user() const { return user_id == ::geteuid(); }
 
 bool FileOwner::owns_file(const std::filesystem::path& path) const {
-  struct stat attributes{};
+  struct stat attributes {};
   return ::stat(path.c_str(), &attributes) == 0 && attributes.st_uid == user_id;
 }
 
 Status FileOwner::take_ownership(const std::filesystem::path& directory) const {
   if (is_process_user()) return {};
+  const auto change_owner = [this](const std::filesystem::path& path) -> Status {
+    if (::lchown(path.c_str(), user_id, group_id) == 0) return {};
+    return make_error(ErrorCode::kIoError, "cannot change the owner of {}: {}", path.native(),
+                      std::generic_category().message(errno));
+  };
   std::error_code error;
   for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
        !error && entry != end; entry.increment(error)) {
-    error = check_system_call(::lchown(entry->path().c_str(), user_id, group_id));
-    RETURN_IF_ERROR(make_status(error, "change the owner of", entry->path()));
+    RETURN_IF_ERROR(change_owner(entry->path()));
   }
-  if (!error) error = check_system_call(::lchown(directory.c_str(), user_id, group_id));
-  return make_status(error, "change the owner of", directory);
+  if (!error) return change_owner(directory);
+  return make_error(ErrorCode::kIoError, "cannot change the owner of {}: {}", directory.native(),
+                    error.message());
 }
 
 FileOwnerScope::FileOwnerScope(const FileOwner& owner) {
@@ -63,4 +67,4 @@ FileOwnerScope::~FileOwnerScope() {
   if (previous_groups_) set_thread_identity(::geteuid(), ::getegid(), *previous_groups_);
 }
 
-}  // namespace pagestore::mount
+}  // namespace pagestore::fuse

@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 
-namespace pagestore::mount {
+namespace pagestore::fuse {
 
 struct FileOwner {
   // user is a name or a numeric ID; the default is the user of the process. Only root may name
@@ -37,4 +37,4 @@ class FileOwnerScope {
   std::optional<std::vector<gid_t>> previous_groups_;
 };
 
-}  // namespace pagestore::mount
+}  // namespace pagestore::fuse
