@@ -11,7 +11,7 @@
 #include "cli/restore_target.h"
 #include "cli/stop_signal.h"
 #include "fuse/mount_point.h"
-#include "mount/fuse_mount.h"
+#include "mount/mounted_overlay.h"
 
 namespace pagestore {
 namespace {
@@ -140,13 +140,14 @@ class MountCommand : public DatabaseCommand {
     };
     CO_ASSIGN_OR_RETURN(const auto overlay, co_await reader.run_blocking_work(open));
     install_stop_handlers();
-    CO_ASSIGN_OR_RETURN(auto fuse_mount, mount::FuseMount::start(*overlay, mount_point_, owner_));
-    if (copies_all_pages_) fuse_mount->start_background_copy();
+    CO_ASSIGN_OR_RETURN(auto mounted_overlay,
+                        mount::MountedOverlay::start(*overlay, mount_point_, owner_));
+    if (copies_all_pages_) mounted_overlay->start_background_copy();
     print_description(context.options, *description);
 
-    co_await wait_for_stop(context, reader, *overlay, *fuse_mount);
+    co_await wait_for_stop(context, reader, *overlay, *mounted_overlay);
     co_await page_reader.cancel_reads();
-    fuse_mount = nullptr;
+    mounted_overlay = nullptr;
     co_await reader.stop_lease_renewal();
     const fuse::FileOwnerScope scope(owner_);
     co_return overlay->sync_all_files();
@@ -162,12 +163,13 @@ class MountCommand : public DatabaseCommand {
     };
     ASSIGN_OR_RETURN(const auto overlay, open_overlay(directory, description, refuse_fetch));
     install_stop_handlers();
-    ASSIGN_OR_RETURN(auto fuse_mount, mount::FuseMount::start(*overlay, mount_point_, owner_));
+    ASSIGN_OR_RETURN(auto mounted_overlay,
+                     mount::MountedOverlay::start(*overlay, mount_point_, owner_));
     print_description(options, description);
     if (overlay->is_complete()) log_finished_copy(*overlay);
-    while (!is_stop_requested() && fuse_mount->is_serving())
+    while (!is_stop_requested() && mounted_overlay->is_serving())
       std::this_thread::sleep_for(kPollInterval);
-    fuse_mount = nullptr;
+    mounted_overlay = nullptr;
     const fuse::FileOwnerScope scope(owner_);
     return overlay->sync_all_files();
   }
@@ -220,9 +222,10 @@ class MountCommand : public DatabaseCommand {
   }
 
   static Task<> wait_for_stop(ClientContext& context, SnapshotReader& reader,
-                              const mount::Overlay& overlay, const mount::FuseMount& fuse_mount) {
+                              const mount::Overlay& overlay,
+                              const mount::MountedOverlay& mounted_overlay) {
     bool needs_cluster = true;
-    while (!is_stop_requested() && fuse_mount.is_serving()) {
+    while (!is_stop_requested() && mounted_overlay.is_serving()) {
       if (overlay.is_complete() && std::exchange(needs_cluster, false)) {
         co_await reader.stop_lease_renewal();
         log_finished_copy(overlay);

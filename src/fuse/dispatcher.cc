@@ -4,8 +4,6 @@ namespace pagestore::fuse {
 namespace {
 
 constexpr double kCacheTimeoutSeconds = 10 * 365 * 24 * 3600;
-// Read-ahead and writeback share this limit. Writes that wait must not exhaust it.
-constexpr unsigned kMaxBackgroundRequestCount = 16384;
 
 Dispatcher& get_dispatcher(fuse_req_t request) {
   return *static_cast<Dispatcher*>(fuse_req_userdata(request));
@@ -30,7 +28,11 @@ Task<> await_reply(fuse_req_t request, Task<Reply<T>> operation, Sender send_val
 
 template <typename T, typename Sender>
 void start_operation(fuse_req_t request, Task<Reply<T>> operation, Sender send_value) {
-  get_dispatcher(request).tasks.spawn(await_reply(request, std::move(operation), send_value));
+  std::optional<TaskGroup>& loop_tasks = get_dispatcher(request).tasks;
+  TaskGroup blocking_tasks;
+  (loop_tasks ? *loop_tasks : blocking_tasks)
+      .spawn(await_reply(request, std::move(operation), send_value));
+  CHECK(blocking_tasks.get_task_count() == 0, "an operation of a blocking file system suspended");
 }
 
 void send_success(fuse_req_t request) { fuse_reply_err(request, 0); }
@@ -60,7 +62,7 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
   connection->want &=
       ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_HANDLE_KILLPRIV);
   if (options.has_writeback_cache) connection->want |= FUSE_CAP_WRITEBACK_CACHE;
-  connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
+  connection->max_background = connection->congestion_threshold = kMaxConcurrentRequestCount;
   connection->max_readahead = std::min(connection->max_readahead, options.max_read_ahead_bytes);
 }
 
@@ -149,26 +151,15 @@ void open_file(fuse_req_t request, NodeId node_id, fuse_file_info* info) {
                   });
 }
 
-using CreatedFile = std::pair<fuse_entry_param, fuse_file_info>;
-
-Task<Reply<CreatedFile>> create_and_open_file(FileSystem& file_system, EntryName name, mode_t mode,
-                                              int flags) {
-  const Reply<Attributes> attributes = co_await file_system.create_node(std::move(name), mode, "");
-  if (!attributes) co_return ErrorReply(attributes.error());
-  const Reply<OpenResult> result = co_await file_system.open_file(attributes->st_ino, flags);
-  if (result) co_return CreatedFile(make_entry(*attributes), make_file_info(*result));
-  file_system.release_references(attributes->st_ino, 1);
-  co_return ErrorReply(result.error());
-}
-
 void create_file(fuse_req_t request, NodeId parent_id, const char* name, mode_t mode,
                  fuse_file_info* info) {
-  start_operation(request,
-                  create_and_open_file(get_file_system(request), {parent_id, name}, mode | S_IFREG,
-                                       info->flags),
-                  [](fuse_req_t pending, const CreatedFile& file) {
-                    fuse_reply_create(pending, &file.first, &file.second);
-                  });
+  start_operation(
+      request, get_file_system(request).create_file({parent_id, name}, mode | S_IFREG, info->flags),
+      [](fuse_req_t pending, const CreatedFile& file) {
+        const fuse_entry_param entry = make_entry(file.attributes);
+        const fuse_file_info opened = make_file_info(file.open_result);
+        fuse_reply_create(pending, &entry, &opened);
+      });
 }
 
 void close_file(fuse_req_t request, NodeId node_id, fuse_file_info* info) {
@@ -204,9 +195,12 @@ void sync_file(fuse_req_t request, NodeId node_id, int is_data_only, fuse_file_i
                   send_success);
 }
 
-void open_directory(fuse_req_t request, NodeId /*node_id*/, fuse_file_info* info) {
-  info->fh = ++get_dispatcher(request).last_directory_handle;
-  fuse_reply_open(request, info);
+void open_directory(fuse_req_t request, NodeId node_id, fuse_file_info* /*info*/) {
+  start_operation(
+      request, get_file_system(request).open_directory(node_id), [](fuse_req_t pending) {
+        const fuse_file_info opened{.fh = ++get_dispatcher(pending).last_directory_handle};
+        fuse_reply_open(pending, &opened);
+      });
 }
 
 using Listing = std::span<const DirectoryEntry>;
@@ -218,8 +212,10 @@ Task<Reply<Listing>> load_listing(Dispatcher& dispatcher, OpenFile directory, bo
     if (!entries) co_return ErrorReply(entries.error());
     entries->insert(entries->begin(),
                     {{".", directory.node_id, S_IFDIR}, {"..", kRootNodeId, S_IFDIR}});
+    const std::lock_guard lock(dispatcher.listings_mutex);
     dispatcher.listings[directory.handle] = std::move(*entries);
   }
+  const std::lock_guard lock(dispatcher.listings_mutex);
   co_return Listing(dispatcher.listings[directory.handle]);
 }
 
@@ -246,7 +242,11 @@ void read_directory(fuse_req_t request, NodeId node_id, size_t capacity, off_t o
 }
 
 void close_directory(fuse_req_t request, NodeId /*node_id*/, fuse_file_info* info) {
-  get_dispatcher(request).listings.erase(info->fh);
+  {
+    Dispatcher& dispatcher = get_dispatcher(request);
+    const std::lock_guard lock(dispatcher.listings_mutex);
+    dispatcher.listings.erase(info->fh);
+  }
   send_success(request);
 }
 

@@ -6,10 +6,15 @@
 #include <fuse_lowlevel.h>
 
 #include <atomic>
+#include <mutex>
 
 #include "fuse/session.h"
 
 namespace pagestore::fuse {
+
+// Limits the kernel's background requests, which read-ahead and writeback share, and the threads of
+// a blocking file system. Requests that wait for the store must not exhaust it.
+constexpr unsigned kMaxConcurrentRequestCount = 16384;
 
 // The user data of the handlers.
 struct Dispatcher {
@@ -19,9 +24,10 @@ struct Dispatcher {
   FileSystem& file_system;
   const MountOptions options;
   std::atomic<pid_t> invalidator_thread_id = -1;
+  std::mutex listings_mutex;  // The kernel serializes the requests of one handle.
   absl::node_hash_map<uint64_t, std::vector<DirectoryEntry>> listings;  // By directory handle.
-  uint64_t last_directory_handle = 0;
-  TaskGroup tasks;
+  std::atomic<uint64_t> last_directory_handle = 0;
+  std::optional<TaskGroup> tasks;  // Absent if the operations block.
 };
 
 [[nodiscard]] const fuse_lowlevel_ops& get_request_handlers();

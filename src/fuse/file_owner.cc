@@ -35,7 +35,7 @@ Result<FileOwner> FileOwner::find(const std::optional<std::string>& user) {
 bool FileOwner::is_process_user() const { return user_id == ::geteuid(); }
 
 bool FileOwner::owns_file(const std::filesystem::path& path) const {
-  struct stat attributes {};
+  struct stat attributes{};
   return ::stat(path.c_str(), &attributes) == 0 && attributes.st_uid == user_id;
 }
 

@@ -50,26 +50,41 @@ struct OpenResult {
   bool bypasses_kernel_cache = false;
 };
 
+struct CreatedFile {
+  Attributes attributes{};
+  OpenResult open_result;
+};
+
 struct DirectoryEntry {
   std::string name;
   NodeId node_id = 0;
   mode_t mode = 0;  // Only the file type is used.
 };
 
-// All operations run on one event loop, and any number of them can be suspended. The kernel has
-// checked permissions, and serializes the changes of one directory. It caches names, attributes and
-// content indefinitely, so they must change only through these operations. Only the destruction of
-// the Session cancels an operation; a signal to its caller does not.
+// All operations run on one event loop, and any number of them can be suspended; for the
+// alternative, see Session::start_blocking. The kernel has checked permissions, and serializes the
+// changes of one directory. It caches names, attributes and content indefinitely, so they must
+// change only through these operations. Only the destruction of the Session cancels an operation; a
+// signal to its caller does not.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
-  // Each success of these three gives the kernel one reference to the node.
+  // Each success of these four gives the kernel one reference to the node.
   virtual Task<Reply<Attributes>> look_up_entry(EntryName name) = 0;
   // mode includes the file type. link_target is empty unless that is S_IFLNK.
   virtual Task<Reply<Attributes>> create_node(EntryName name, mode_t mode,
                                               std::string link_target) = 0;
   virtual Task<Reply<Attributes>> create_hard_link(NodeId node_id, EntryName name) = 0;
+  // open(2) of a new regular file.
+  virtual Task<Reply<CreatedFile>> create_file(EntryName name, mode_t mode, int flags) {
+    const Reply<Attributes> attributes = co_await create_node(std::move(name), mode, "");
+    if (!attributes) co_return ErrorReply(attributes.error());
+    const Reply<OpenResult> result = co_await open_file(attributes->st_ino, flags);
+    if (result) co_return CreatedFile{*attributes, *result};
+    release_references(attributes->st_ino, 1);
+    co_return ErrorReply(result.error());
+  }
   // Is not called for the references that remain at an unmount.
   virtual void release_references(NodeId node_id, uint64_t reference_count) = 0;
 
@@ -83,6 +98,7 @@ class FileSystem {
   virtual Task<Reply<Attributes>> get_attributes(NodeId node_id, bool precedes_io) = 0;
   virtual Task<Reply<Attributes>> set_attributes(NodeId node_id, AttributeChange change) = 0;
   virtual Task<Reply<std::string>> read_link(NodeId node_id) = 0;
+  virtual Task<Reply<>> open_directory(NodeId /*node_id*/) { co_return Reply<>(); }
   // Is called once for each pass over the directory. Omits "." and "..".
   virtual Task<Reply<std::vector<DirectoryEntry>>> list_directory(NodeId node_id,
                                                                   pid_t caller_id) = 0;

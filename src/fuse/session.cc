@@ -4,16 +4,41 @@
 
 #include "fuse/cache_invalidator.h"
 #include "fuse/dispatcher.h"
+#include "fuse/request_threads.h"
 
 namespace pagestore::fuse {
 
-Session::Session(SystemRuntime& runtime, std::filesystem::path mount_point)
-    : runtime_(runtime), mount_point_(std::move(mount_point)) {}
+Session::Session(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {}
 
 Result<std::unique_ptr<Session>> Session::start(SystemRuntime& runtime, FileSystem& file_system,
                                                 const std::filesystem::path& mount_point,
                                                 MountOptions options) {
-  std::unique_ptr<Session> session(new Session(runtime, mount_point));
+  ASSIGN_OR_RETURN(auto session, create_mount(file_system, mount_point, options));
+  session->runtime_ = &runtime;
+  session->dispatcher_->tasks.emplace();
+  session->watch_ =
+      runtime.watch_descriptor(fuse_session_fd(session->session_), [self = session.get()] {
+        if (!self->serve_request([] {})) self->watch_ = nullptr;
+      });
+  return session;
+}
+
+Result<std::unique_ptr<Session>> Session::start_blocking(const FileOwner& owner,
+                                                         FileSystem& file_system,
+                                                         const std::filesystem::path& mount_point,
+                                                         MountOptions options) {
+  ASSIGN_OR_RETURN(auto session, create_mount(file_system, mount_point, options));
+  const FileOwnerScope scope(owner);
+  session->threads_ = std::make_unique<RequestThreads>(
+      fuse_session_fd(session->session_), kMaxConcurrentRequestCount,
+      std::bind_front(&Session::serve_request, session.get()));
+  return session;
+}
+
+Result<std::unique_ptr<Session>> Session::create_mount(FileSystem& file_system,
+                                                       const std::filesystem::path& mount_point,
+                                                       MountOptions options) {
+  std::unique_ptr<Session> session(new Session(mount_point));
   session->dispatcher_ = std::make_unique<Dispatcher>(file_system, options);
   std::vector<const char*> arguments{
       "pagestore", "-ofsname=pagestore,subtype=pagestore,default_permissions,noatime"};
@@ -27,33 +52,31 @@ Result<std::unique_ptr<Session>> Session::start(SystemRuntime& runtime, FileSyst
     return make_error(ErrorCode::kIoError, "cannot mount {}; libfuse has printed the cause",
                       mount_point.string());
   }
-  const int descriptor = fuse_session_fd(session->session_);
-  CHECK(::fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
-  session->watch_ = runtime.watch_descriptor(
-      descriptor, std::bind_front(&Session::receive_request, session.get()));
+  CHECK(::fcntl(fuse_session_fd(session->session_), F_SETFL, O_NONBLOCK) == 0);
   return session;
 }
 
 Session::~Session() {
   watch_ = nullptr;
-  dispatcher_->tasks.cancel_all();
+  threads_ = nullptr;
+  if (dispatcher_->tasks) dispatcher_->tasks->cancel_all();
   if (session_ == nullptr) return;
   // Closes the device, which ends the system calls of invalidator_.
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
-  std::free(receive_buffer_);
 }
 
 // One request for each poll, so that its messages are sent before the next one is handled.
-void Session::receive_request() {
-  fuse_buf buffer{.mem = receive_buffer_};
+bool Session::serve_request(const std::function<void()>& resume_polling) {
+  // libfuse allocates it for the largest request, which is the same in every session.
+  thread_local std::unique_ptr<void, decltype(&std::free)> memory(nullptr, std::free);
+  fuse_buf buffer{.mem = memory.release()};
   const int result = fuse_session_receive_buf(session_, &buffer);
-  receive_buffer_ = buffer.mem;
-  if (result > 0) {
-    fuse_session_process_buf(session_, &buffer);
-  } else if (result != -EAGAIN && result != -EINTR) {
-    watch_ = nullptr;
-  }
+  memory.reset(buffer.mem);
+  if (result <= 0 && result != -EAGAIN && result != -EINTR) return is_serving_ = false;
+  resume_polling();
+  if (result > 0) fuse_session_process_buf(session_, &buffer);
+  return true;
 }
 
 void Session::invalidate_attributes(NodeId node_id) {
@@ -62,8 +85,9 @@ void Session::invalidate_attributes(NodeId node_id) {
 }
 
 Future<std::vector<bool>> Session::invalidate_content(std::vector<FileRange> ranges) {
+  CHECK(runtime_ != nullptr);
   if (invalidator_ == nullptr) {
-    invalidator_ = std::make_unique<CacheInvalidator>(runtime_, mount_point_,
+    invalidator_ = std::make_unique<CacheInvalidator>(*runtime_, mount_point_,
                                                       dispatcher_->invalidator_thread_id);
   }
   return invalidator_->invalidate_ranges(std::move(ranges));

@@ -1,8 +1,11 @@
-// A kernel mount whose requests an event loop reads and answers.
+// A kernel mount whose requests a FileSystem answers.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
+#include <functional>
 
+#include "fuse/file_owner.h"
 #include "fuse/file_system.h"
 #include "net/system_runtime.h"
 
@@ -12,6 +15,7 @@ namespace pagestore::fuse {
 
 struct Dispatcher;
 class CacheInvalidator;
+class RequestThreads;
 
 struct MountOptions {
   bool allows_other_users = false;  // Needs root.
@@ -34,27 +38,40 @@ class Session {
   static Result<std::unique_ptr<Session>> start(SystemRuntime& runtime, FileSystem& file_system,
                                                 const std::filesystem::path& mount_point,
                                                 MountOptions options);
-  // Cancels the running operations, whose callers get EIO, and unmounts, also if files are open.
+  // The same for a thread-safe file_system whose operations block and never suspend. Each runs on
+  // the thread that has read its request, with the file permissions of owner.
+  static Result<std::unique_ptr<Session>> start_blocking(const FileOwner& owner,
+                                                         FileSystem& file_system,
+                                                         const std::filesystem::path& mount_point,
+                                                         MountOptions options);
+  // Cancels the suspended operations, whose callers get EIO, waits for the blocking ones, and
+  // unmounts, also if files are open.
   ~Session();
 
   // Returns false after an unmount by another process.
-  [[nodiscard]] bool is_serving() const { return watch_ != nullptr; }
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
 
   // Makes the kernel call get_attributes before it next uses them, as each cached write does.
   void invalidate_attributes(NodeId node_id);
   // Writes back the ranges, and removes them from the kernel's cache. Returns whether it succeeded
   // for each. Only one call may be running, and no operation of the file system may wait for it.
+  // Needs an event loop.
   Future<std::vector<bool>> invalidate_content(std::vector<FileRange> ranges);
 
  private:
-  Session(SystemRuntime& runtime, std::filesystem::path mount_point);
-  void receive_request();
+  explicit Session(std::filesystem::path mount_point);
+  static Result<std::unique_ptr<Session>> create_mount(FileSystem& file_system,
+                                                       const std::filesystem::path& mount_point,
+                                                       MountOptions options);
+  // Calls resume_polling between the read and the operation. Returns false if the mount has ended.
+  bool serve_request(const std::function<void()>& resume_polling);
 
-  SystemRuntime& runtime_;
+  SystemRuntime* runtime_ = nullptr;  // Null after start_blocking.
   const std::filesystem::path mount_point_;
   std::unique_ptr<Dispatcher> dispatcher_;
   fuse_session* session_ = nullptr;
-  void* receive_buffer_ = nullptr;  // Allocated by libfuse.
+  std::atomic<bool> is_serving_ = true;
+  std::unique_ptr<RequestThreads> threads_;
   std::shared_ptr<void> watch_;
   std::unique_ptr<CacheInvalidator> invalidator_;
 };

@@ -58,6 +58,27 @@ std::error_code SystemFile::set_size(uint64_t size) {
   return check_system_call(::ftruncate(descriptor_, size));
 }
 
-std::error_code SystemFile::sync_data() { return check_system_call(::fdatasync(descriptor_)); }
+std::error_code SystemFile::sync_data() {
+  const uint64_t failed_count = failed_sync_count_;
+  const uint64_t started_count = started_sync_count_;
+  const std::lock_guard lock(sync_mutex_);
+  if (started_sync_count_ == started_count) {
+    ++started_sync_count_;
+    std::error_code error = std::exchange(unreported_error_, {});
+    if (!error) error = check_system_call(::fdatasync(descriptor_));
+    if (!error) return {};
+    last_sync_error_ = error;
+    ++failed_sync_count_;
+  }
+  return failed_sync_count_ == failed_count ? std::error_code() : last_sync_error_;
+}
+
+std::error_code SystemFile::sync_all() {
+  const std::lock_guard lock(sync_mutex_);
+  const std::error_code error = check_system_call(::fsync(descriptor_));
+  if (!error) return {};
+  ++failed_sync_count_;
+  return unreported_error_ = last_sync_error_ = error;
+}
 
 }  // namespace pagestore::mount

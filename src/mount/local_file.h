@@ -3,7 +3,9 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <system_error>
 
@@ -52,12 +54,23 @@ class SystemFile final : public LocalFile {
   std::error_code fill_hole(uint64_t offset, ByteSpan bytes) override;
   SystemResult<uint64_t> get_size() override;
   std::error_code set_size(uint64_t size) override;
+  // Concurrent calls share a system call.
   std::error_code sync_data() override;
+  // Also makes the attributes durable.
+  [[nodiscard]] std::error_code sync_all();
+  // The kernel reports a failed writeback to only one sync of a descriptor. A write is therefore
+  // durable only if this count is the same before it and after its sync.
+  [[nodiscard]] uint64_t get_failed_sync_count() const { return failed_sync_count_; }
 
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
  private:
   const int descriptor_;
+  std::mutex sync_mutex_;  // Is held during a sync, and for each change of the rest.
+  std::atomic<uint64_t> started_sync_count_ = 0;
+  std::atomic<uint64_t> failed_sync_count_ = 0;
+  std::error_code last_sync_error_;
+  std::error_code unreported_error_;  // Of sync_all, for the next sync_data.
 };
 
 }  // namespace pagestore::mount

@@ -49,6 +49,10 @@ class Mount:
             raise RuntimeError(f"exit status {process.wait()}: {self.log_path.read_text()}")
         return json.loads(output)
 
+    def get_pid(self) -> int:
+        assert self._process
+        return self._process.pid
+
     def wait_for_copy(self) -> None:
         wait_until(lambda: "copy_finished" in self.log_path.read_text(), "the copy finishes", 600)
 

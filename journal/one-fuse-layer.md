@@ -1,0 +1,56 @@
+# One FUSE layer for `mount` and `compute`
+
+`mount` used libfuse's path interface and `compute` its node interface, each with its own mounting, unmounting and request handlers.
+`mount` also kept a descriptor for each open handle: with a limit of 4,096, four of eight sessions that read 1,000 tables failed with `EMFILE`.
+
+## Where a blocking operation runs
+
+| Option | Outcome |
+|---|---|
+| The event loop reads, and `run_offloaded` does the work | Not built. Its pool has one thread for each core, so 300 reads that wait for the store would delay local reads. Its threads also have root's file permissions |
+| The event loop reads, and a large pool of the owner's threads does the work | Not built or measured. It adds two thread wakeups to each request, and a scan makes one request for each 8 KiB page |
+| `fuse_session_loop_mt` | What the path interface ran. It reads the device itself, and stops only after a signal, which cost a handler of `SIGUSR1` |
+| Leader/followers: a pool calls the event loop's function for one request | Chosen. One wakeup, and two more system calls for each request (`epoll_wait`, `epoll_ctl`) |
+
+## Measurements
+
+The database of `bench.mount_speed` at scale 10, a new overlay for each run, and the two programs alternating on 4 cores of a machine with a
+load average of 130 to 190. The statement is `CREATE TABLE AS` and `CHECKPOINT`. CPU time and system calls are the mount's.
+
+| Overlay in memory; median (range) of 8 runs | Before | After |
+|---|---|---|
+| Cold scan, s | 0.78 (0.40 to 0.91) | 0.75 (0.50 to 1.20) |
+| Its CPU time, s | 0.62 (0.58 to 0.71) | 0.71 (0.62 to 0.72) |
+| Its read and write system calls, which include requests and replies | 50,400 | 50,400 |
+| Statement of 500,000 rows, s | 2.52 (1.68 to 3.58) | 2.07 (1.54 to 2.50) |
+| Its CPU time, s | 0.80 (0.45 to 0.88) | 0.57 (0.46 to 0.83) |
+| Its read and write system calls | 85,200 | 85,200 |
+
+| Overlay on the shared disk | Before | After |
+|---|---|---|
+| Cold scan, s | 0.96; 0.63; 0.59; 0.42 | 3.96; 0.58; 0.51; 0.47 |
+| Statement of 100,000 rows, s | 14.2; 6.5; 3.6; 2.6 | 45.3; 9.6; 3.3; 16.5 |
+| Its CPU time, s | 0.73; 0.56; 0.53; 0.53 | 1.00; 0.67; 0.45; 0.65 |
+
+The scan costs about 5 µs more CPU time for each request. The two system calls, the coroutine frames and the reply's buffer are the likely
+causes; it was not profiled. On the disk the new program was slower in three of four pairs of the statement, with equal counts of reads and writes.
+Other work on that disk is the likely cause, since the runs in memory do not show it. No idle disk was measured.
+
+## One descriptor for each file
+
+Sharing a descriptor would have introduced a lost write. Linux reports a failed writeback once for each open file description, so one
+writer's sync can consume the error of another, whose own sync then succeeds. `SystemFile` therefore counts failed syncs, and a write fails if the
+count changes while it runs. That needs serialized syncs, so concurrent ones share a system call. This was found by reasoning, and has no test.
+
+The shared layer created a file and then opened it. For a mode of 0400 that open would fail, so `FileSystem::create_file` can do both at once.
+
+## Paths
+
+libfuse's path interface had locked paths against renames. `NodeTable` locks each component, from the file upwards. One lock for the
+whole tree is shorter, but a rename that waits for the store would then stop every lookup.
+
+## Read-ahead is not shared
+
+`mount` derives its window from the run of local blocks before a read, so parallel workers and concurrent scans need no state. A compute evicts blocks,
+and follows one sequence of reads for each file. Giving that detector to `mount` would reset the window whenever two readers alternate.
+A detector of several sequences could serve both; it needs measurements of parallel scans of large tables.
