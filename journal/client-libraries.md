@@ -8,7 +8,7 @@ private event loop. The package test compiles its example with g++ 12. The price
 calls.
 
 A shared library would need no `-dev` dependencies, but needs the client's components compiled a second time with `-fPIC`, or the
-servers built that way. Neither was built or measured. The library is static, so a PostgreSQL extension cannot link it yet.
+servers built that way. Neither was built or measured. A [C interface](c-interface.md) later added one, and replaced the Python code below.
 
 ## CRC-32C in Python
 
