@@ -32,7 +32,8 @@ It needs `--adopt ID=NAME`. Taking the name from the copy of the record was reje
 deletion. The error prints that name. The unknown retention window was 7 days, which expired the history of a longer one; it is now the maximum.
 
 Simulated seeds 840 and 1,631 lost etcd between the start of a log and its first backup, and were refused. Dropping every log that never had a writer would avoid
-that, but an acknowledged empty database with a lost backup looks the same. So both need the operator, and the simulated one adopts them.
+that, but an acknowledged empty database with a lost backup looks the same. The first version therefore needed the operator for both; the
+[independent test](#independent-test) replaced that.
 
 ## Object names
 
@@ -61,6 +62,40 @@ So commands and libraries now accept the ID as input. IDs are not reused, and se
 - Each controller term lists and reads one record copy for each database, and stores it if it is missing.
 - Each object name has 17 more bytes, also in manifests.
 - During an outage of etcd, opening a database needs its ID.
-- A damaged `etcd-position` keeps that log server down until an operator removes it.
+- A log worker with a damaged `etcd-position` needs the object store once, to start.
 
 None of it is on the path of a commit or a read. These are counts from the code; no time was measured.
+
+## Independent test
+
+By a model that had not written the change. It found no loss and no wrong answer, and three faults within the model that needed an operator or stopped a writer.
+For the first two, the simulator had been changed to skip the fault or to act as that operator. Both changes are reverted, and seeds 1 to 2,000 pass, with 431 recoveries.
+
+**A damaged `etcd-position` stopped its server.** A missing or rolled-back file was accepted, although it has no more evidence. Safety rests on the
+other voters: a restarted replica counts in no majority, and each voter has saved the position.
+
+| Option | Outcome |
+|---|---|
+| Warn and continue, as 0.2.1 | During an outage of the store, the worker uses any etcd, and can drop the logs that it lacks |
+| Exit | One flipped bit needs an operator, and a bad sector blocks the worker without an exit |
+| A second copy of the file | A second durable write for each vote, and both can be damaged. Not built |
+| Use the position of the cluster's backup, and wait for it | Chosen. That backup follows every acknowledged creation. `DamagedPositionTest` also covers a rollback that it does not show |
+
+**An unacknowledged creation blocked the recovery of all databases.** A creation is acknowledged after its backup, so a log with no object and no writer is
+an unfinished creation unless the store has lost an object. It is kept as `recovered-N` with a warning. Outside the model that costs the name of an empty database,
+which the refusal could not print either. A damaged backup, or any writer, still needs `--adopt`. Killing etcd during four creations produced this case in two of three rounds of one run.
+
+**The `follower` service did not restart a follower during an outage of etcd.** The first fix kept only the database's ID, and still failed: the service
+lists only controllers, and those stop giving routes without etcd. A restart now also asks the shard servers of the last route.
+
+What held:
+
+- The runbook's procedure for a lost, a rolled-back and a twice-lost etcd, with the command killed at two points, under the checker's load with 63 splits, and with deletions and creations in progress: three runs of three rounds.
+- A cluster of 0.2.1 with a real source, whose etcd is lost before, during or after the upgrade, or holds an unfinished recovery of that release.
+- Refused imports, findings, and flushed but unchecked evidence; a running `wal follow`, `follower` and `compute`.
+
+Two more runs of the first kind ended at an unacknowledged deletion. It stops the log before it is in the backup, so the database returns without a log.
+The report warns, and repeating the deletion frees the name (`test_recovery_during_deletion.py`). This is unchanged. If the command is killed after its last write, or
+a second run follows one that has stored the backups, warnings are lost.
+
+Not tried: S3, an etcd of three members, and a paused real controller for the term in map changes.
