@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/error_reason.h"
 #include "client/leader_call.h"
 #include "client/reply_check.h"
 #include "protocol/audit_messages.h"
@@ -133,6 +134,7 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
     if (request.keys.size() == 1) key = &request.keys.front();
   }
   std::optional<Error> refusal;  // The previous attempt's, if the server has given a reason.
+  Backoff finding_backoff(runtime_, 20ms, 500ms);
   for (size_t retry_count = 0;;) {
     corruption.reset();
     Result<Output> output =
@@ -156,6 +158,13 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
       co_return output;
     }
     if (retry_count == 0) throttle.record_answer(shard_id);
+    // This wait takes seconds. Its retries would exhaust the budget, which other keys need.
+    if (output.error().reason == ErrorReason::kPendingFinding) {
+      const Duration delay = finding_backoff.take_delay();
+      if (runtime_.get_time() + delay >= deadlines.call) co_return output;
+      co_await sleep_for(runtime_, delay);
+      continue;
+    }
     // A replica that has found damage may have repaired it by now.
     const bool may_be_repaired = code == ErrorCode::kCorruption && retry_count == 0;
     if (!(may_be_repaired ? co_await retrier.wait_for_next_attempt()
