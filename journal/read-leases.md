@@ -70,3 +70,27 @@ makes its successors check their queued evidence, and a restarted replica serves
 ## Tests
 
 `tests/simulation/read_lease_test.cc` has one history for each rule. `read_lease_fault_test.cc` asks every server for a failed page under random faults and a drain of a log server.
+
+## Independent test
+
+By a model that had written none of this code. Within this release, no page followed `corruption`.
+
+| Tried | Outcome |
+|---|---|
+| `finding_resharding_test.cc`, 120 seeds: splits, merges, moves, idle shards, retention, an FSM leaf in another shard, empty and rolled-back disks, destroyed servers, then `metadata recover` | No late page or leaf. In 6 of the first 20 seeds no finding became final until the test marked the destroyed log server as lost: the [known limit](bug-restarted-leader-needs-third-replica.md) now stops reads too |
+| [Faults under load](promise-check.md#with-read-leases), each longer than a lease | No failed read |
+| 500 reads of a failed page in 10 s | **Broke.** Their retries exhausted the client's budget, and 261 ended in `unavailable` after 30 s. Four such reads sufficed to stop the hedges of healthy ones. They now wait outside the budget |
+| A sealed shard after 1,000 archived findings | **Broke**, and is [open](bug-sealed-shard-reads-every-finding.md) |
+| Evidence that arrives while a split's children are closed | **Weaker than 0.2.1.** After 25 s the sealed parent served the wrong page, and `restore` exited with 0; 0.2.1 refused both. The fault model permits this, but no time bounds it. `scrub` ends it |
+| An upgrade from 0.2.1 with a failed page in a child, its sealed parent and a copied database | Refused after a normal stop, and after a kill once the manifests had the failure. After a kill within a second of the first `corruption`, **the parent served the page once more**: 0.2.1 has committed no finding |
+
+| Question | Verdict |
+|---|---|
+| Does the model match the code? | Each of its ten rules is in the code. It has no divergent logs, so it does not cover the ranking by epoch or a replaced finding. Nor has it a second finding, the skipping of findings up to the shard's position, or a restart of the finder or holder |
+| Must a final finding be pending again after a restart? | Yes, unless a manifest stores that it is final. It only delays the final error of a key that is refused anyway |
+| The replaced fault tests | As strict for the new rule. Most now require the refusal and the recovery. The bound of 1.5 s on a relayed read went with the request that it measured. Three cases that cut all shard servers off the log still expected the former rule |
+| `OverloadTest` takes its reference p99 from 30 s, not 5 s | The former test was wrong, and leases cost nothing there. One case, for 20 seeds with and without leases: the reference of 5 s was 0.77 to 1.51 and 0.77 to 1.67 ms, the mean p99 after the overload 1.26 and 1.30 ms, and one seed of each failed. The reference of 30 s is 1.20 to 1.50 ms, which is 15% higher on average. At the test's seed the limit is 1.79 ms, against 1.91 ms without leases and with 5 s. A factor of 1.3 failed three cases there |
+| `MigratedShardFetchesItsBlocksFromPeer` | Fails for 1 of 20 seeds with leases, and for 2 without |
+| `CorruptionTest`, seed 131 | The scrub reports that data is still moving, at about the time of an abandoned migration. No page is wrong. The seed passes without leases, which changes its whole trace; I did not find why the migration stalled |
+
+Not tried: clocks of different rates, thousands of databases, and a finding whose archive object is lost.

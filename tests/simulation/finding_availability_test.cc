@@ -12,7 +12,8 @@ class FindingAvailabilityTest : public FailedPageFixture {
     const TimePoint start_time = runtime.get_time();
     const auto page = co_await database->get_page(key, lsn);
     ++answer_counts[page ? "page" : std::string(get_error_name(page.error().code))];
-    max_milliseconds[key] = std::max(max_milliseconds[key], (runtime.get_time() - start_time) / 1ms);
+    max_milliseconds[key] =
+        std::max(max_milliseconds[key], (runtime.get_time() - start_time) / 1ms);
   }
 
   Task<> start_reads(PageKey key, int read_count) {
