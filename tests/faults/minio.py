@@ -1,5 +1,6 @@
 """A MinIO server on a loopback port, with one bucket."""
 
+import glob
 import signal
 import socket
 import subprocess
@@ -34,6 +35,11 @@ class MinioServer:
         self.bucket_directory = directory / "data/pages"
         self.bucket_directory.mkdir(parents=True)
         self._process = self._spawn_process()
+
+    def find_paths(self, pattern: str) -> list[Path]:
+        """Unlike Path.glob, skips a directory that the server deletes during the search."""
+        names = glob.glob(pattern, root_dir=self.bucket_directory, recursive=True)
+        return [self.bucket_directory / name for name in names]
 
     def _spawn_process(self) -> subprocess.Popen[bytes]:
         environment = {

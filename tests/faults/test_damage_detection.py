@@ -131,9 +131,7 @@ def test_layer_that_fails_the_checksum_of_minio_is_repaired(
     generator, database = WalGenerator(), create_client(cluster).open_database("db")
     lsn = database.open_writer().append(generator.make_chunk(200, 200))
     cluster.run("shard", "migrate", "db", "--shard=1")  # Causes a flush.
-    paths = wait_until(
-        lambda: list(minio.bucket_directory.glob("**/*.layer/*/part.1")), "a layer is stored"
-    )
+    paths = wait_until(lambda: minio.find_paths("**/*.layer/*/part.1"), "a layer is stored")
     flip_bit(paths[0], 100)
 
     report = run_scrub(cluster)

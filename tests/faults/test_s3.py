@@ -21,7 +21,7 @@ def test_outage_stops_no_append_and_loses_nothing(minio, start_small_cluster, st
     )
     checker = start_checker(cluster, flush_interval_ms=200, retention_seconds=3)
     actions.split_first_shard(checker)
-    wait_until(lambda: any(minio.bucket_directory.rglob("*.layer")), "a layer is in the bucket")
+    wait_until(lambda: minio.find_paths("**/*.layer"), "a layer is in the bucket")
 
     minio.begin_outage(fault)
     split = actions.start_split(checker, actions.list_shards(checker, "active")[0])

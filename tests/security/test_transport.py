@@ -166,7 +166,7 @@ def test_secrets_stay_out_of_logs_arguments_and_metrics(tmp_path):
         cluster.run("database", "create", "a", "--shards=1")
         cluster.run("wal", "append", "a", f"--wal-directory={tmp_path}/wal")
         cluster.run("shard", "split", "a", "--shard=1")
-        wait_until(lambda: any(minio.bucket_directory.rglob("*.layer")), "the parent has flushed")
+        wait_until(lambda: minio.find_paths("**/*.layer"), "the parent has flushed")
 
         source = f"host={tmp_path} password=test-secret"
         follower = cluster.start_command("wal", "follow", "a", "--source", source)
