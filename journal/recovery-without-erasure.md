@@ -69,7 +69,7 @@ None of it is on the path of a commit or a read. These are counts from the code;
 ## Independent test
 
 By a model that had not written the change. It found no loss and no wrong answer, and three faults within the model that needed an operator or stopped a writer.
-For the first two, the simulator had been changed to skip the fault or to act as that operator. Both changes are reverted, and seeds 1 to 2,000 pass, with 431 recoveries.
+For the first two, the simulator had been changed to skip the fault or to act as that operator. With both of those changes reverted, seeds 1 to 2,000 passed, with 431 recoveries.
 
 **A damaged `etcd-position` stopped its server.** A missing or rolled-back file was accepted, although it has no more evidence. Safety rests on the
 other voters: a restarted replica counts in no majority, and each voter has saved the position.
@@ -81,9 +81,10 @@ other voters: a restarted replica counts in no majority, and each voter has save
 | A second copy of the file | A second durable write for each vote, and both can be damaged. Not built |
 | Use the position of the cluster's backup, and wait for it | Chosen. That backup follows every acknowledged creation. `DamagedPositionTest` also covers a rollback that it does not show |
 
-**An unacknowledged creation blocked the recovery of all databases.** A creation is acknowledged after its backup, so a log with no object and no writer is
-an unfinished creation unless the store has lost an object. It is kept as `recovered-N` with a warning. Outside the model that costs the name of an empty database,
-which the refusal could not print either. A damaged backup, or any writer, still needs `--adopt`. Killing etcd during four creations produced this case in two of three rounds of one run.
+**An unacknowledged creation blocks the recovery of all databases until it is adopted or abandoned.** Killing etcd during four creations produced this in two of three rounds
+of one run. Commit 164f834c therefore kept a log with no object and no writer as `recovered-N`, with a warning. A third reader reverted that part: an acknowledged, empty
+database whose backup is lost looks the same, so it was a guess, and it lost a name with exit status 0 again. The refusal prints the options, and the simulated operator passes them.
+Storing the backup before the log exists would remove the case; that is not built.
 
 **The `follower` service did not restart a follower during an outage of etcd.** The first fix kept only the database's ID, and still failed: the service
 lists only controllers, and those stop giving routes without etcd. A restart now also asks the shard servers of the last route.

@@ -10,13 +10,6 @@ bool is_abandoned(DatabaseId id, const RecoveryOptions& options) {
   return std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0;
 }
 
-// A creation is acknowledged only after its backup, and a writer is opened only after that.
-bool is_unfinished_creation(const DatabaseSources& sources) {
-  return !sources.backup && !sources.has_objects &&
-         std::ranges::all_of(sources.copies,
-                             [](const LogCopy& copy) { return copy.log.writer_epoch == 0; });
-}
-
 // A copy of the record has the name, but does not show a later deletion. So the operator decides.
 Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInventory& inventory,
                             const RecoveryOptions& options) {
@@ -26,12 +19,7 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
   for (auto& [record, pointers, warning] : plans) {
     if (record.is_deleted) continue;
     const auto adoption = unused_names.find(record.id);
-    const DatabaseSources& sources = inventory.databases.at(record.id);
-    if (adoption == unused_names.end() && is_unfinished_creation(sources)) {
-      warning = "it has no backup and has never had a writer, as after an unfinished creation";
-      continue;  // assign_unique_names generates its name.
-    }
-    if (!sources.backup) {
+    if (!inventory.databases.at(record.id).backup) {
       if (adoption == unused_names.end()) {
         missing_options +=
             fmt::format(" --adopt {}={:?}", record.id, record.name.empty() ? "NAME" : record.name);
@@ -71,7 +59,7 @@ void assign_unique_names(std::vector<DatabasePlan>& plans) {
   std::set<std::string> names;
   for (auto plan = plans.rbegin(); plan != plans.rend(); ++plan) {
     std::string& name = plan->record.name;
-    if (plan->record.is_deleted || name.empty() || names.insert(name).second) continue;
+    if (plan->record.is_deleted || names.insert(name).second) continue;
     plan->warning += fmt::format("{}a newer database has its name {:?}",
                                  plan->warning.empty() ? "" : "; ", std::exchange(name, ""));
   }

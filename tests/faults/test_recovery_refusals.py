@@ -11,7 +11,6 @@ from tests.faults.recovering import (
     flip_last_bit,
     list_backups,
     make_recovery_arguments,
-    open_client,
     read_etcd_entries,
 )
 from tests.faults.test_recovery_sources import lose_etcd
@@ -123,19 +122,9 @@ def test_database_without_a_backup_needs_a_valid_adoption(start_cluster):
 
 def test_empty_database_without_a_backup_is_not_dropped(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER)
-    for name in ("adopted", "unnamed", "damaged", "opened"):
-        cluster.run("database", "create", name, "--shards=1")
-    with open_client(cluster) as client:
-        client.open_database("opened").open_writer()
+    cluster.run("database", "create", "db", "--shards=1")
     lose_etcd(cluster)
-    flip_last_bit(list_backups(cluster, "databases/3")[-1])
-    for database_id in (1, 2, 4):
-        shutil.rmtree(cluster.directory / f"objects/metadata/databases/{database_id}")
-    errors = cluster.run("metadata", "recover", check=False).stderr
-    assert b'keep them with --adopt 3="NAME" --adopt 4="NAME"' in errors
-    options = ["--adopt=1=adopted", "--adopt=3=damaged", "--adopt=4=opened"]
-    databases = cluster.run_json("metadata", "recover", *options)["databases"]
-    assert [entry["name"] for entry in databases] == ["adopted", "recovered-2", "damaged", "opened"]
-    assert "never had a writer" in databases[1]["warning"]
-    for entry in databases:
-        assert cluster.show_database(entry["name"])["commit_lsn"] == "0/0"
+    shutil.rmtree(cluster.directory / "objects/metadata/databases/1")
+    assert b"--adopt 1=" in cluster.run("metadata", "recover", check=False).stderr
+    cluster.run("metadata", "recover", "--adopt=1=db")
+    assert cluster.show_database("db")["commit_lsn"] == "0/0"

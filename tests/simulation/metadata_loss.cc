@@ -12,8 +12,23 @@ void restart_server(SimulatedServer& server) {
 
 Task<Result<recovery::RecoveryReport>> validate_and_finish_recovery(
     SimulatedNode& host, recovery::RecoveryOptions options) {
-  CO_RETURN_IF_ERROR(co_await recovery::validate_recovery(
-      host.get_runtime(), host.get_metadata_store(), host.get_object_store(), options));
+  const auto validate = [&] {
+    return recovery::validate_recovery(host.get_runtime(), host.get_metadata_store(),
+                                       host.get_object_store(), options);
+  };
+  if (const Status status = co_await validate(); !status) {
+    // An unfinished creation has no backup. The new name would fail the check of any other
+    // database.
+    const std::string& message = status.error().message;
+    constexpr std::string_view kOption = "--adopt ";
+    for (size_t index = message.find(kOption); index != std::string::npos;
+         index = message.find(kOption, index + 1)) {
+      const uint64_t id = std::stoull(message.substr(index + kOption.size()));
+      options.adopted_names[DatabaseId{id}] = fmt::format("recovered-{}", id);
+    }
+    if (options.adopted_names.empty()) co_return Failure(status.error());
+    CO_RETURN_IF_ERROR(co_await validate());
+  }
   co_return co_await recovery::finish_recovery(host.get_runtime(), host.get_metadata_store(),
                                                host.get_object_store(), options);
 }

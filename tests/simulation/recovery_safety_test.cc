@@ -320,25 +320,14 @@ TEST_F(RecoverySafetyTest, ControllerFromBeforeARecoveryChangesNoMap) {
   EXPECT_TRUE(stage_split(kGenerationSpan + 1));
 }
 
-TEST_F(RecoverySafetyTest, UnfinishedCreationsNeedNoOption) {
-  ASSERT_TRUE(
-      simulator.run_task(client->create_database({.name = "recovered-3", .shard_count = 1})));
+TEST_F(RecoverySafetyTest, DatabaseWhoseCreationHasStoredNoBackupCanBeAdopted) {
   object_store.faults.is_unavailable = true;
-  for (const char* name : {"b", "c"}) {
-    ASSERT_FALSE(simulator.run_task(client->create_database({.name = name, .shard_count = 1})));
-  }
+  ASSERT_FALSE(simulator.run_task(client->create_database({.name = "b", .shard_count = 1})));
   get_server("controller").crash(CrashKind::kProcessKill);
   object_store.faults.is_unavailable = false;
-  const recovery::RecoveryReport report = lose_and_recover_etcd();
-  ASSERT_EQ(report.databases.size(), 4);
-  EXPECT_EQ(report.databases[1].name, "recovered-3");
-  for (const auto& [index, name] : {std::pair(2, "recovered-3-2"), std::pair(3, "recovered-4")}) {
-    const recovery::RecoveredDatabase& entry = report.databases[index];
-    EXPECT_EQ(entry.name, name);
-    EXPECT_THAT(entry.warning, testing::EndsWith("unfinished creation"));
-    const auto recovered = simulator.run_task(client->open_database(entry.name)).value();
-    EXPECT_TRUE(simulator.run_task(recovered->open_writer()));
-  }
+  EXPECT_EQ(lose_and_recover_etcd().databases.size(), 2);
+  const auto adopted = simulator.run_task(client->open_database("recovered-2")).value();
+  EXPECT_TRUE(simulator.run_task(adopted->open_writer()));
 }
 
 class DamagedPositionTest : public RecoverySafetyTest {
