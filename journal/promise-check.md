@@ -320,8 +320,8 @@ crash loops and CPU throttling, which remain [leads](independent-tests.md#leads)
 
 ## With read leases
 
-A model that had not written the read leases recorded both libraries for about 13 minutes of faults, and compared the record with a stock standby. The servers had 4 cores
-of a machine with a load average of 70 to 200. The checker reported all 20 planted violations. The Python library was that of 4f162e3b, which did not yet wrap the C++ one.
+A model that had not written the read leases recorded both libraries for about 15 minutes of faults, and compared the record with a stock standby. The servers had 4 cores
+of a machine with a load average of 30 to 200. The checker reported all 20 planted violations. Only in the last run did the Python library wrap the C++ one.
 
 | Commit | Schedule | Faults | Appends | Answers | Wrong or lost | Failed reads | Longest read | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -329,9 +329,10 @@ of a machine with a load average of 70 to 200. The checker reported all 20 plant
 | 4f162e3b | Six log servers, an idle database, a drain, and outages beyond the replacement delay | 5 | 4,441 | 439,837 | 0 | 0 | 0.4 s | None |
 | 4f162e3b | Two random faults at a time, with 90 splits, merges and moves | 31 | 23,143 | 420,166 | 0 | 1 | 19.2 s | Retention lagged by over 15 s in 1 of 13 checks |
 | 580139d4, with the client's wait for findings | The same with another seed, and 111 | 40 | 28,042 | 471,205 | 0 | 0 | 25.5 s | The same in 14 of 19 |
+| eaf554f4 | The same with a third seed, and 66 | 31 | 16,211 | 334,321 | 0 | 0 | 8.4 s, while all log servers and then etcd were down | None, but no check of retention's progress applied |
 
 - The failed read asked for an unreplayed LSN while all log servers were down, which P5 permits.
-- Both longest reads overlap an outage of all shard servers for 14 s, and the faults that followed it.
+- The two longest reads overlap an outage of all shard servers for 14 s, and the faults that followed it.
 - The retention checks run each second, and the failed ones are three episodes. Each was during or up to 13 s after a merge that took 10 to 30 s.
   A merge holds retention back by design, but again no run without merges has confirmed that cause.
 - Opening a database by its name waited for the whole outage of etcd or of all controllers, up to 21 s. Open databases were read in 0.05 s meanwhile.
