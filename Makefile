@@ -12,7 +12,7 @@ JOB_COUNT ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 CTEST = ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure
 PYTEST = PAGESTORE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) $(PYTHON) -m pytest \
-	--numprocesses $$(( ($(JOB_COUNT) + 3) / 4 ))
+	--numprocesses $$(( (3 * $(JOB_COUNT) + 7) / 8 ))
 
 .PHONY: build dependencies test-dependencies lint-dependencies configure package check test fuzzers fuzz record-frames demo lint quick-lint format clean
 
