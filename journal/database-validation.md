@@ -46,3 +46,17 @@ A read compares its LSN with the route; an append does nothing new. A validation
 
 Nothing validates the pages of an earlier release whose log is released, such as those of an abandoned timeline or of [a repair](bug-repair-narrows-drop-barrier.md); `docs/faults.md` states that.
 A log that has [adopted a damaged timeline](bug-damaged-page-timeline.md) is readable, and still refuses later WAL.
+
+## Independent test
+
+By a model. Plain, gzip, lz4 and zstd backups with a tablespace, under inserts and DDL, with and without WAL, were accepted and restored the source's sum. So were backups of a standby after an SLRU
+truncation. `database accept` survives `metadata recover`. A truncation after a standby's `minRecoveryPoint` causes [a refusal](bug-slru-truncation-after-min-recovery-point.md).
+Not tried: new kinds of incomplete backups, and an upgrade with a quarantine beyond `tests/compatibility/test_stored_state.py`. Verdicts on two decisions:
+
+- **`wal_log_hints` of 0.1.0: the argument holds.** The served `pd_lsn` differs from stock recovery, and a correction would give one page two values at one LSN. A complete log does not change that. Opening
+  such a database by itself would knowingly break the equality with recovery, so the operator must choose. `undecidable` here names that choice, not a missing fact.
+- **The narrowed barrier: the argument holds.** It fails reads and gives no wrong page, and it needs retention to have passed the drop, so no log remains to correct it.
+- **The other signs in step 7 of the upgrade to 0.2.1: the argument holds in part.** A missing tablespace is detected. Mixed histories need the source, and earlier restores, overlays and archives are outside the cluster;
+  a scrub or audit finds none of these, so omitting them loses nothing there. But the assumption about released logs does not cover three signs. An import of an early release that was killed before its first chunk
+  is `valid`, because no stored fact distinguishes it from a database without a backup. Findings that a rebuilt manifest has lost, and a wrong repair whose log is still retained, may be found by `audit`,
+  which the migration does not run. These remain manual steps for a cluster that has run 0.2.0 or earlier.

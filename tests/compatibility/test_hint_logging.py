@@ -30,3 +30,17 @@ def test_page_is_refused_until_accepted_and_then_has_one_value(expected, tmp_pat
             assert page == expected["page"]
             assert cluster.run_json("audit", name)["findings"] == []
             cluster.verify_database(name)
+
+
+def test_acceptance_survives_a_recovery_of_etcd(expected, tmp_path):
+    accepted_name, other_name = DATABASE_NAMES[:2]
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.start()
+        cluster.run("database", "accept", accepted_name)
+        cluster.kill_all_nodes()
+        cluster.erase_disk("etcd-1")
+        cluster.run("metadata", "recover")
+        page = read_page(cluster, accepted_name, expected["relation"], expected["lsn"])
+        assert page == expected["page"]
+        with pytest.raises(RuntimeError, match=f"database accept {other_name}"):
+            read_page(cluster, other_name, expected["relation"], expected["lsn"])

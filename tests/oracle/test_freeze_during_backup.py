@@ -4,8 +4,10 @@ import shutil
 
 import pytest
 
-from tests.oracle.sources import NOTES_QUERY, insert_note
+from tests.oracle.sources import NOTES_QUERY, insert_note, wait_for_replay
 from tests.oracle.test_import_input import read_validation_refusal
+from tests.support import postgres
+from tests.support.open_bugs import check_promise, open_bug
 
 
 def consume_ids(count):
@@ -164,3 +166,51 @@ def test_validation_refuses_a_copy_that_has_lost_its_only_segment(sources):
     backup = sources.take_backup(primary, "--wal-method=none", "--no-manifest")
     (backup / "pg_commit_ts/0000").unlink()
     assert "pg_commit_ts/0000 is missing" in read_validation_refusal(sources, backup, primary)
+
+
+@pytest.mark.parametrize("has_restartpoint", [False, True])
+def test_slru_truncation_before_the_backup_of_a_standby(sources, has_restartpoint):
+    settings = {"track_commit_timestamp": "on", "shared_buffers": "128MB"}
+    primary = sources.start_primary(settings | {"bgwriter_lru_maxpages": 0})
+    primary.run_sql("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+    insert_note(primary, "first")
+    standby = sources.start_standby(sources.take_backup(primary), primary)
+    primary.run_sql(consume_ids(27000))
+    freeze_databases(primary)
+    if has_restartpoint:
+        primary.run_sql("CHECKPOINT")
+    wait_for_replay(standby, insert_note(primary, "second"))
+    if has_restartpoint:
+        standby.run_sql("CHECKPOINT")
+    backup = sources.take_backup(standby, "--wal-method=none")
+    assert not (backup / "pg_commit_ts/0000").exists()
+    complete_backup = sources.make_path()
+    shutil.copytree(backup, complete_backup)
+    shutil.copytree(primary.wal_directory, complete_backup / "pg_wal", dirs_exist_ok=True)
+    (complete_backup / "standby.signal").unlink()
+    assert sources.start_copy(complete_backup).run_sql(NOTES_QUERY) == "first,second"
+    sources.import_backup(backup)
+    sources.append_wal(primary.wal_directory)
+    assert sources.query_restore() == "first,second"
+
+
+@open_bug("bug-slru-truncation-after-min-recovery-point")
+def test_slru_truncation_after_the_min_recovery_point_of_a_standby(sources):
+    settings = {"track_commit_timestamp": "on", "shared_buffers": "128MB"}
+    primary = sources.start_primary(settings | {"bgwriter_lru_maxpages": 0})
+    primary.run_sql("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+    insert_note(primary, "first")
+    standby = sources.start_standby(sources.take_backup(primary), primary)
+    backup = sources.take_backup(standby, "--wal-method=none", "--no-manifest")
+    primary.run_sql(consume_ids(27000))
+    freeze_databases(primary)
+    wait_for_replay(standby, insert_note(primary, "second"))
+    # As if pg_basebackup had reached this directory only now. The replay of the truncation does
+    # not advance minRecoveryPoint, so pg_control stays as it is.
+    shutil.rmtree(backup / "pg_commit_ts")
+    shutil.copytree(standby.data_directory / "pg_commit_ts", backup / "pg_commit_ts")
+    sources.import_backup(backup)
+    options = postgres.get_wal_options(primary.wal_directory)
+    result = sources.run_command("wal append", *options, check=False)
+    check_promise(b"pg_commit_ts/0000 is missing" not in result.stderr, "the backup is refused")
+    assert sources.query_restore() == "first,second"

@@ -102,3 +102,61 @@ def test_import_keeps_a_configuration_that_starts_with_an_ipv6_address(sources):
     primary.add_settings({"include_if_exists": "network.conf"})
     restore_backup(sources, sources.take_backup(primary))
     assert sources.query_restore("SHOW work_mem") == "7MB"
+
+
+def test_omitted_setting_does_not_revert_to_an_overridden_value(sources):
+    primary = sources.start_primary({"app.row_filter": "off", "app.limit": "none"})
+    with (primary.data_directory / "postgresql.auto.conf").open("a") as file:
+        file.write("app.row_filter = 'strict'\napp.limit = 5\n")
+    directory = restore_backup(sources, sources.take_backup(primary))
+    query = "SELECT current_setting('app.row_filter', true) IS NULL, current_setting('app.limit')"
+    assert sources.query_restore(query) == "t|5"
+    assert "app.row_filter" in (directory / "postgresql.auto.conf").read_text()
+
+
+def test_restore_has_the_log_directory_of_its_configuration(sources):
+    primary = sources.start_primary()
+    (primary.data_directory / "logs/server").mkdir(parents=True)
+    primary.add_settings({"log_directory": "logs/server/"})
+    # PostgreSQL creates only the last component, and does not start without the others.
+    assert (restore_backup(sources, sources.take_backup(primary)) / "logs/server").is_dir()
+
+
+def test_import_reports_disabled_ssl_and_omitted_files_of_an_included_directory(sources):
+    primary = sources.start_primary()
+    (primary.data_directory / "conf.d").mkdir()
+    (primary.data_directory / "conf.d/site.key").write_text(PASSWORD)
+    content = "ssl = on\nssl_key_file = 'conf.d/site.key'\n"
+    (primary.data_directory / "conf.d/site.conf").write_text(content)
+    primary.add_settings({"include_dir": "conf.d"})
+    option = f"--from-base-backup={sources.take_backup(primary)}"
+    errors = sources.run_command("database create", "--shards=2", option).stderr.decode()
+    assert "conf.d/site.key" in errors and "conf.d/site.conf" not in errors
+    assert "ssl_disabled" in errors
+
+
+def test_import_omits_no_core_setting_but_commands_and_the_connection_string(sources):
+    primary = sources.start_primary()
+    query = "SELECT format('%s = %L', name, reset_val) FROM pg_settings WHERE context <> 'internal'"
+    lines = primary.run_sql(f"{query} AND reset_val IS NOT NULL").splitlines()
+    (primary.data_directory / "all.conf").write_text("\n".join(lines))
+    primary.add_settings({"include": "all.conf"})
+    content = (restore_backup(sources, sources.take_backup(primary)) / "all.conf").read_text()
+    names = {line.split()[0] for line in lines if line not in content}
+    assert {name for name in names if not name.endswith("_command")} == {"primary_conninfo"}
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_rules_that_hba_file_replaces_stay_inactive(sources, is_in_backup):
+    primary = sources.start_primary()
+    directory = primary.data_directory / "access" if is_in_backup else sources.make_path()
+    directory.mkdir()
+    rules = "local all @admins scram-sha-256\n"
+    (directory / "hba.conf").write_text(rules)
+    (directory / "admins").write_text("ann\n")
+    primary.add_settings({"hba_file": directory / "hba.conf"})
+    restored_directory = restore_backup(sources, sources.take_backup(primary))
+    expected_rules = rules if is_in_backup else "local all all peer\n"
+    assert (restored_directory / "pg_hba.conf").read_text().endswith(expected_rules)
+    assert "trust" not in (restored_directory / "pg_hba.conf").read_text()
+    assert (restored_directory / "admins").exists() == is_in_backup

@@ -42,52 +42,70 @@ class ConfigurationReader {
   Result<std::vector<BackupFile>> read_files();
 
  private:
-  // Returns nullopt if path has been read, is no file, or is behind a link out of the backup.
-  Result<std::optional<Bytes>> read_new_file(const fs::path& path);
+  struct Assignment {
+    fs::path path;
+    std::string name;
+    std::string text;  // Empty if the value is omitted.
+  };
+
+  // Reads source_path, which is stored as path. Returns nullopt if path has been added, or if
+  // source_path is no file or is behind a link out of the backup.
+  Result<std::optional<Bytes>> read_new_file(const fs::path& source_path, const fs::path& path);
   Status add_settings(const fs::path& path, int depth);
-  Status add_rules(const fs::path& path, size_t name_field_count, int depth);
+  void write_assignments();
+  Status add_rules(const fs::path& source_path, const fs::path& path, size_t name_field_count,
+                   int depth);
+  [[nodiscard]] fs::path find_rule_file(const std::string& setting_name,
+                                        const char* default_name) const;
   [[nodiscard]] bool needs_omitted_ssl_file() const;
   Status log_omissions() const;
 
   const fs::path directory_;
   std::map<fs::path, std::string> contents_;
-  std::set<fs::path> included_directories_;
+  std::set<fs::path> directories_;
+  std::vector<Assignment> assignments_;
   SettingValues values_{{"ssl_cert_file", "server.crt"}, {"ssl_key_file", "server.key"}};
-  std::set<std::string> omitted_setting_names_;
+  std::set<std::string> omitted_setting_names_;  // Their last assignment is omitted.
 };
 
-Result<std::optional<Bytes>> ConfigurationReader::read_new_file(const fs::path& path) {
+Result<std::optional<Bytes>> ConfigurationReader::read_new_file(const fs::path& source_path,
+                                                                const fs::path& path) {
   if (std::error_code error; contents_.contains(path) || leaves_directory(path) ||
-                             !fs::is_regular_file(directory_ / path, error)) {
+                             leaves_directory(source_path) ||
+                             !fs::is_regular_file(directory_ / source_path, error)) {
     return std::nullopt;
   }
-  if (const Status status = check_inside_backup(directory_, path); !status) {
+  if (const Status status = check_inside_backup(directory_, source_path); !status) {
     if (status.error().code != ErrorCode::kInvalidArgument) return Failure(status.error());
     log_warning("linked_file_not_imported", {{"cause", status.error().message}});
     return std::nullopt;
   }
   contents_.try_emplace(path);
-  ASSIGN_OR_RETURN(Bytes content, read_whole_file(directory_ / path));
+  ASSIGN_OR_RETURN(Bytes content, read_whole_file(directory_ / source_path));
   return content;
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): kMaxIncludeDepth bounds the depth.
 Status ConfigurationReader::add_settings(const fs::path& path, int depth) {
   if (depth > kMaxIncludeDepth) return {};
-  ASSIGN_OR_RETURN(const auto content, read_new_file(path));
+  ASSIGN_OR_RETURN(const auto content, read_new_file(path, path));
   if (!content) return {};
   for (const ConfigurationLine& line : parse_configuration_lines(to_text(*content))) {
     if (line.name.empty()) continue;
     if (!is_imported_setting(line)) {
       omitted_setting_names_.insert(line.name);
+      // A line without a value is no assignment, and can be any text.
+      if (line.assignment.find('=') != std::string_view::npos && !line.value.empty())
+        assignments_.push_back({path, line.name});
       continue;
     }
-    contents_[path] += fmt::format("{}\n", line.assignment);
+    omitted_setting_names_.erase(line.name);
+    assignments_.push_back({path, line.name, std::string(line.assignment)});
     values_[line.name] = line.value;
     ASSIGN_OR_RETURN(const auto included_paths, list_included_files(directory_, path, line));
     if (!included_paths) continue;
     if (line.name == "include_dir") {
-      included_directories_.insert((path.parent_path() / line.value).lexically_normal());
+      directories_.insert((path.parent_path() / line.value).lexically_normal());
     }
     for (const fs::path& included_path : *included_paths) {
       RETURN_IF_ERROR(add_settings(included_path.lexically_normal(), depth + 1));
@@ -96,16 +114,55 @@ Status ConfigurationReader::add_settings(const fs::path& path, int depth) {
   return {};
 }
 
+// An omitted assignment also removes the earlier ones, whose values would otherwise take effect.
+void ConfigurationReader::write_assignments() {
+  for (const auto& [path, name, text] : assignments_) {
+    if (omitted_setting_names_.contains(name)) {
+      contents_[path] += fmt::format("# pagestore has not imported the value of {}.\n", name);
+    } else if (!text.empty()) {
+      contents_[path] += text + '\n';
+    }
+  }
+}
+
+// Returns the path in the backup of the file that setting_name selects, or an empty path. The
+// location of the source's data directory is unknown unless data_directory states it, so the
+// result is then the longest suffix of the value that the backup has.
+fs::path ConfigurationReader::find_rule_file(const std::string& setting_name,
+                                             const char* default_name) const {
+  const auto entry = values_.find(setting_name);
+  if (entry == values_.end()) return default_name;
+  const fs::path value = fs::path(entry->second).lexically_normal();
+  fs::path path;
+  if (const auto root = values_.find("data_directory");
+      root != values_.end() && value.is_absolute()) {
+    path = value.lexically_relative(fs::path(root->second).lexically_normal());
+  } else {
+    const std::string text = ("/" / value).string();
+    for (size_t index = 0; path.empty() && index != std::string::npos;
+         index = text.find('/', index + 1)) {
+      if (std::error_code error; fs::is_regular_file(directory_ / text.substr(index + 1), error))
+        path = text.substr(index + 1);
+    }
+  }
+  if (leaves_directory(path)) path.clear();
+  log_warning("rule_file_selected",
+              {{"name", setting_name}, {"value", entry->second}, {"imported_path", path.string()}});
+  return path;
+}
+
 // NOLINTNEXTLINE(misc-no-recursion): kMaxIncludeDepth bounds the depth.
-Status ConfigurationReader::add_rules(const fs::path& path, size_t name_field_count, int depth) {
+Status ConfigurationReader::add_rules(const fs::path& source_path, const fs::path& path,
+                                      size_t name_field_count, int depth) {
   if (depth > kMaxIncludeDepth) return {};
-  ASSIGN_OR_RETURN(const auto content, read_new_file(path));
+  ASSIGN_OR_RETURN(const auto content, read_new_file(source_path, path));
   if (!content) return {};
   FilteredRules rules = filter_authentication_rules(to_text(*content), name_field_count);
   if (rules.has_removed_value) log_warning("secret_options_removed", {{"path", path.string()}});
   contents_[path] = std::move(rules.text);
   for (const auto& [included_path, has_only_names] : rules.includes) {
-    RETURN_IF_ERROR(add_rules((path.parent_path() / included_path).lexically_normal(),
+    RETURN_IF_ERROR(add_rules((source_path.parent_path() / included_path).lexically_normal(),
+                              (path.parent_path() / included_path).lexically_normal(),
                               has_only_names ? SIZE_MAX : 0, depth + 1));
   }
   return {};
@@ -134,6 +191,18 @@ Status ConfigurationReader::log_omissions() const {
   ASSIGN_OR_RETURN(std::vector<std::string> names, list_file_names(directory_));
   for (const std::string_view name : kStandardNames) std::erase(names, name);
   for (const auto& [path, content] : contents_) std::erase(names, path.begin()->string());
+  std::set<fs::path> parents = directories_;
+  for (const auto& [path, content] : contents_) parents.insert(path.parent_path());
+  for (const fs::path& parent : parents) {
+    // names has the omitted directories, such as that of the server's logs.
+    if (parent.empty() || parent == "." || std::ranges::count(names, parent.begin()->string()) != 0)
+      continue;
+    for (const std::string& name :
+         list_file_names(directory_ / parent).value_or(std::vector<std::string>())) {
+      const fs::path path = parent / name;
+      if (!contents_.contains(path) && !parents.contains(path)) names.push_back(path);
+    }
+  }
   if (!names.empty()) {
     log_warning("files_not_imported", {{"names", fmt::to_string(fmt::join(names, ", "))}});
   }
@@ -144,15 +213,25 @@ Result<std::vector<BackupFile>> ConfigurationReader::read_files() {
   contents_["PG_VERSION"] = "15\n";
   RETURN_IF_ERROR(add_settings("postgresql.conf", 0));
   RETURN_IF_ERROR(add_settings(kAutomaticConfigurationName, 0));
-  RETURN_IF_ERROR(add_rules("pg_hba.conf", kNameFieldCount, 0));
-  RETURN_IF_ERROR(add_rules("pg_ident.conf", kNameFieldCount, 0));
-  if (values_.contains("ssl") && needs_omitted_ssl_file()) {
+  write_assignments();
+  for (const auto& [setting_name, name] :
+       {std::pair("hba_file", "pg_hba.conf"), std::pair("ident_file", "pg_ident.conf")}) {
+    RETURN_IF_ERROR(add_rules(find_rule_file(setting_name, name), name, kNameFieldCount, 0));
+  }
+  // The server creates only the last component of log_directory.
+  if (const fs::path path = values_["log_directory"]; !leaves_directory(path)) {
+    directories_.insert(path.lexically_normal());
+  }
+  if (values_.contains("ssl") && values_["ssl"] != "off" && needs_omitted_ssl_file()) {
+    log_warning("ssl_disabled", {{"cause",
+                                  "keys, certificates and ssl_passphrase_command are not imported, "
+                                  "so restores have ssl=off"}});
     contents_[kAutomaticConfigurationName] +=
         "\n# pagestore does not store keys or certificates.\nssl = off\n";
   }
   RETURN_IF_ERROR(log_omissions());
   std::vector<BackupFile> files;
-  for (const fs::path& path : included_directories_) {
+  for (const fs::path& path : directories_) {
     if (!path.empty()) files.push_back({path, /*is_directory=*/true});
   }
   for (const auto& [path, content] : contents_) {
