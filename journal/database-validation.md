@@ -60,3 +60,6 @@ Not tried: new kinds of incomplete backups, and an upgrade with a quarantine bey
   a scrub or audit finds none of these, so omitting them loses nothing there. But the assumption about released logs does not cover three signs. An import of an early release that was killed before its first chunk
   is `valid`, because no stored fact distinguishes it from a database without a backup. Findings that a rebuilt manifest has lost, and a wrong repair whose log is still retained, may be found by `audit`,
   which the migration does not run. These remain manual steps for a cluster that has run 0.2.0 or earlier.
+
+The test also found a defect of `restore`, now fixed. A truncation of `pg_commit_ts` can pass the last logged next transaction ID. The restored checkpoint then took the oldest
+timestamp's ID for a wrapped one, so `pg_xact_commit_timestamp` of an older row failed on the absent segment, where the standby returned NULL.

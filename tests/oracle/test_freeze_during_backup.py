@@ -192,6 +192,8 @@ def test_slru_truncation_before_the_backup_of_a_standby(sources, has_restartpoin
     sources.import_backup(backup)
     sources.append_wal(primary.wal_directory)
     assert sources.query_restore() == "first,second"
+    query = "SELECT note, pg_xact_commit_timestamp(xmin) FROM event"
+    assert sources.query_restore(query) == standby.run_sql(query)
 
 
 @open_bug("bug-slru-truncation-after-min-recovery-point")

@@ -61,7 +61,10 @@ Checkpoint make_checkpoint(const ControlState& state, const RestorePoint& point,
   checkpoint.next_transaction_id = get_unused_transaction_id(state);
   checkpoint.unix_time = point.unix_time;
   checkpoint.oldest_active_transaction_id = 0;
-  checkpoint.oldest_commit_timestamp_id = get_oldest_commit_timestamp_id(state);
+  // A truncation can have advanced the oldest ID beyond the last logged next_transaction_id.
+  ControlState restored_state = state;
+  restored_state.checkpoint = checkpoint;
+  checkpoint.oldest_commit_timestamp_id = get_oldest_commit_timestamp_id(restored_state);
   // The predecessor of the first normal ID of an epoch is the last ID of the previous one.
   const auto last_id = static_cast<uint32_t>(checkpoint.next_transaction_id - 1);
   checkpoint.newest_commit_timestamp_id =
