@@ -17,8 +17,13 @@ struct Fetch {
   std::optional<Result<std::vector<Buffer>>> pages;
 };
 
+struct ZeroPage {
+  bool operator==(const ZeroPage&) const = default;
+
+  uint64_t write_number = 0;  // Unique in its file.
+};
+
 using FetchPtr = std::shared_ptr<Fetch>;
-using ZeroPage = std::monostate;
 // Immutable, so a copy stays readable, and an equal one shows that the page has not been written.
 using PageSource = std::variant<ZeroPage, BlockPtr, ResidualPtr, FetchPtr>;
 

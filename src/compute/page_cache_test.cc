@@ -7,6 +7,8 @@
 #include "compute/local_file.h"
 #include "compute/relation_file.h"
 #include "postgres/page.h"
+#include "postgres/redo/heap_format.h"
+#include "postgres/redo/resource_manager.h"
 #include "simulation/simulator.h"
 
 namespace pagestore::compute {
@@ -39,7 +41,8 @@ class FakeStore final : public Store {
   Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,
                                                Lsn not_modified_since) override {
     read_page_count += keys.size();
-    co_await sleep_for(scheduler_, scheduler_.get_random() % 2000 * 1us);
+    co_await sleep_for(scheduler_,
+                       std::exchange(next_read_delay, {}) + scheduler_.get_random() % 2000 * 1us);
     if (is_down) co_return make_error(ErrorCode::kUnavailable, "the store is down");
     if (!keeps_history && lsn < lsn_)
       co_return make_error(ErrorCode::kLsnTooOld, "retention has passed");
@@ -59,6 +62,7 @@ class FakeStore final : public Store {
   bool keeps_history = true;
   BlockNumber corrupt_block = kSizeBlock;
   size_t read_page_count = 0;
+  Duration next_read_delay{};
 
  private:
   Scheduler& scheduler_;
@@ -144,6 +148,145 @@ TEST_F(PageCacheTest, ReadsReturnTheLastWriteWhateverTheStoreHas) {
   }
   EXPECT_FALSE(loss);
   EXPECT_LE(*simulator.run_task(page_file->get_size()), kSlotCount * kPageSize);
+}
+
+// Models shared buffers, the kernel's cache of halves, and a WAL that lacks command IDs.
+class HeapPageCacheTest : public PageCacheTest, public testing::WithParamInterface<int> {
+ protected:
+  using TupleHeader = postgres::heap::TupleHeader;
+  static constexpr size_t kHalfSize = kPageSize / 2;
+  static constexpr postgres::ItemNumber kMiddleItemNumber = 73;
+
+  struct KernelHalf {
+    Buffer bytes;  // Empty if it is not cached.
+    bool is_dirty = false;
+  };
+  struct ModelPage {
+    Page content{};
+    bool is_dirty = false;  // In shared buffers.
+    std::array<KernelHalf, 2> halves;
+  };
+
+  // Keeps those of the tuples that kept_transaction_id has inserted or deleted.
+  static Page clear_command_ids(Page page, std::optional<uint32_t> kept_transaction_id = {}) {
+    postgres::PageView view(page);
+    for (postgres::ItemNumber number = 1; number <= view.get_item_count(); ++number) {
+      const size_t offset = view.get_line_pointer(number).offset;
+      auto header = view.read<TupleHeader>(offset);
+      if (header.xmin == kept_transaction_id || header.xmax == kept_transaction_id) continue;
+      header.command_id = 0;
+      view.write<TupleHeader>(offset, header);
+    }
+    return page;
+  }
+
+  // By block, the tuple kMiddleItemNumber starts 0, 8 or 16 bytes before the second half.
+  void insert_tuple(BlockNumber block) {
+    postgres::PageView view(pages[block].content);
+    const postgres::ItemNumber number = view.get_item_count() + 1;
+    const size_t size = number == 1 ? 64 + block % 3 * 8 : 56;
+    pagestore::store(view.allocate_item(number, size).data(),
+                     TupleHeader{.xmin = transaction_id, .command_id = ++command_id});
+  }
+
+  // A multixact has the ID of its deleting member.
+  void delete_tuple(BlockNumber block) {
+    postgres::PageView view(pages[block].content);
+    const size_t index = random() % 2 == 0 ? kMiddleItemNumber - 1 : random();
+    const size_t offset = view.get_line_pointer(index % view.get_item_count() + 1).offset;
+    auto header = view.read<TupleHeader>(offset);
+    header.xmax = transaction_id;
+    header.command_id = ++command_id;
+    header.infomask = random() % 3 == 0 ? postgres::heap::kXmaxIsMulti : 0;
+    view.write<TupleHeader>(offset, header);
+  }
+
+  void log_change(BlockNumber block) {
+    ModelPage& page = pages[block];
+    transactions.add_record({.start_lsn = store.get_acknowledged_lsn(),
+                             .transaction_id = transaction_id,
+                             .resource_manager = postgres::kHeapId});
+    postgres::PageView(page.content).set_lsn(store.get_acknowledged_lsn() + 8);
+    store.log_page(block, Buffer::copy_from(clear_command_ids(page.content)));
+    page.is_dirty = true;
+  }
+
+  std::mt19937 random = std::mt19937(GetParam());
+  std::vector<ModelPage> pages{3 * kSlotCount};
+  uint32_t transaction_id = 3;
+  uint32_t command_id = 0;
+};
+
+TEST_P(HeapPageCacheTest, CommandIdsSurviveWritebackAndEvictionOfHalvesInAnyOrder) {
+  create_file(0);
+  ASSERT_TRUE(simulator.run_task(file->set_size(pages.size() * kPageSize)));
+  for (BlockNumber block = 0; block < pages.size(); ++block) {
+    postgres::PageView(pages[block].content).initialize(0);
+    for (size_t tuple_count = 0; tuple_count < 40 + block; ++tuple_count) insert_tuple(block);
+    log_change(block);
+  }
+  for (int step = 0; step < 40'000; ++step) {
+    const BlockNumber block = random() % pages.size();
+    ModelPage& page = pages[block];
+    const size_t half_index = random() % 2;
+    KernelHalf& half = page.halves[half_index];
+    const uint32_t choice = random() % 1000;
+    if (choice < 1) {
+      transactions = {};
+      ++transaction_id;
+    } else if (choice < 10) {
+      insert_tuple(block);
+      log_change(block);
+    } else if (choice < 100) {
+      delete_tuple(block);
+      log_change(block);
+    } else if (choice < 400) {
+      if (!std::exchange(page.is_dirty, false)) continue;
+      const Buffer bytes = Buffer::copy_from(page.content);
+      for (const size_t index : {0, 1})
+        page.halves[index] = {bytes.get_slice(index * kHalfSize, kHalfSize), true};
+    } else if (choice < 700) {
+      if (!std::exchange(half.is_dirty, false)) continue;
+      ASSERT_TRUE(simulator.run_task(
+          file->write_bytes(block * kPageSize + half_index * kHalfSize, half.bytes)));
+    } else if (choice < 850) {
+      if (!half.is_dirty) half.bytes = {};
+    } else if (choice < 860) {
+      simulator.run_for(300ms);
+    } else if (!page.is_dirty) {
+      Bytes content;
+      for (KernelHalf& read_half : page.halves) {
+        const uint64_t offset = block * kPageSize + content.size();
+        if (read_half.bytes.empty())
+          read_half.bytes = simulator.run_task(file->read_bytes(offset, kHalfSize))->at(0);
+        content.append(read_half.bytes);
+      }
+      ASSERT_TRUE(clear_command_ids(load<Page>(content.data()), transaction_id) ==
+                  clear_command_ids(page.content, transaction_id))
+          << "step=" << step << " block=" << block;
+    }
+  }
+  EXPECT_FALSE(loss);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HeapPageCacheTest, testing::Range(1, 9));
+
+TEST_F(PageCacheTest, ComparisonOfAZeroPageDoesNotApplyToALaterZeroPage) {
+  create_file(50);
+  store.next_read_delay = 5s;
+  ASSERT_TRUE(write_page(50, get_zero_page()));
+  simulator.run_for(2s);
+  for (BlockNumber block = 50; block > 0; --block) {
+    store.log_page(block, make_page(block));
+    ASSERT_TRUE(write_page(block, make_page(block)));
+  }
+  simulator.run_for(1s);
+  ASSERT_TRUE(simulator.run_task(file->set_size(50 * kPageSize)));
+  store.log_page(50, get_zero_page());
+  store.next_read_delay = 10s;
+  ASSERT_TRUE(write_page(50, get_zero_page()));
+  simulator.run_for(5s);
+  EXPECT_EQ(read_page(50), get_zero_page());
 }
 
 TEST_F(PageCacheTest, ResidualsHoldTheirBaseUntilTheStoreHasThePages) {

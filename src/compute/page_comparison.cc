@@ -190,14 +190,15 @@ std::optional<ResidualCause> find_difference(Fork fork, Page written_page, Page 
   const Lsn written_lsn = get_page_lsn(written_page);
   // Even if the pages are equal, the records up to written_lsn can make them differ for a while.
   if (written_lsn > read_lsn) return ResidualCause::kUnflushedWal;
-  const bool is_store_newer = get_page_lsn(stored_page) > written_lsn;
+  // The second half of written_page can have changes after written_lsn, which is in the first.
+  const Lsn last_change_lsn = std::max(written_lsn, get_page_lsn(stored_page));
   const bool is_absent = is_page_new(stored_page);
   const PageType type = get_page_type(PageView(written_page));
   for (const PageView page : {PageView(written_page), PageView(stored_page)}) {
     clear_range(page, 0, is_map_fork(fork) ? kPageHeaderSize : kPageFlagsOffset);
     if (is_map_fork(fork)) continue;
     if (type == PageType::kHeap) {
-      mask_heap_page(page, written_lsn, transactions);
+      mask_heap_page(page, last_change_lsn, transactions);
     } else {
       mask_index_page(type, page);
     }
@@ -206,7 +207,7 @@ std::optional<ResidualCause> find_difference(Fork fork, Page written_page, Page 
   if (fork == Fork::kFsm) return ResidualCause::kFreeSpaceMap;
   if (fork == Fork::kVm) return ResidualCause::kVisibilityMap;
   if (is_absent) return ResidualCause::kNotLogged;
-  if (is_store_newer) return ResidualCause::kStoreIsNewer;
+  if (last_change_lsn > written_lsn) return ResidualCause::kStoreIsNewer;
   return explain_difference(type, written_page, stored_page);
 }
 

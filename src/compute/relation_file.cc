@@ -53,7 +53,7 @@ void RelationFile::remove_entry(CacheEntry& entry) {
 
 CacheEntry& RelationFile::reset_written_entry(BlockNumber block) {
   CacheEntry& entry = entries_.try_emplace(block, *this, block).first->second;
-  set_source(entry, ZeroPage());
+  set_source(entry, ZeroPage{++write_count_});
   entry.is_written = true;
   entry.comparison_count = 0;
   return entry;

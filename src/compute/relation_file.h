@@ -52,6 +52,7 @@ class RelationFile final : public MutableContent,
   const postgres::ForkSegment segment_;
   bool is_unlogged_ = false;
   size_t not_logged_count_ = 0;  // Of residuals with that cause.
+  uint64_t write_count_ = 0;
   ReadAhead read_ahead_;
   std::map<BlockNumber, CacheEntry> entries_;
 };

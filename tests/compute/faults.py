@@ -17,8 +17,8 @@ from tests.compute.history import CREATE_TABLES, History
 from tests.support.cluster import Cluster, wait_until
 from tests.support.compute import Compute
 from tests.support.network import FIRST_GROUP_ID, Network, get_port_range
+from tests.support.postgres import parse_lsn
 
-STORE_TIMEOUT_SECONDS = 8
 TERMINATION_SECONDS = 0.5
 SETTINGS = {"shared_buffers": "1MB", "autovacuum_naptime": "1s"}
 
@@ -34,6 +34,7 @@ class Faults:
     cache_disk: Path  # A small file system.
     exit_stack: contextlib.ExitStack
     generator: random.Random
+    store_timeout_seconds: int = 8
 
     def __post_init__(self) -> None:
         self._indexes = itertools.count()
@@ -48,7 +49,7 @@ class Faults:
         compute.cache_directory = self.cache_disk / str(index)
         self._group_ids[compute] = FIRST_GROUP_ID + index
         self.exit_stack.enter_context(compute).start(
-            f"--store-timeout={STORE_TIMEOUT_SECONDS}",
+            f"--store-timeout={self.store_timeout_seconds}",
             cache_mib=1,
             settings=SETTINGS,
             group_id=self._group_ids[compute],
@@ -106,22 +107,27 @@ class Faults:
 
     def pause_compute(self) -> None:
         self.compute.send_signal(signal.SIGSTOP)
-        predecessor = self._start_successor(STORE_TIMEOUT_SECONDS + TERMINATION_SECONDS)
+        predecessor = self._start_successor(self.store_timeout_seconds + TERMINATION_SECONDS)
         predecessor.send_signal(signal.SIGCONT)
         assert predecessor.wait_for_exit() == 1
 
     def commit_without_log(self) -> None:
-        """Only a defective compute can. Its reads from the shards continue."""
+        """Only a defective compute can, for store_timeout_seconds. Its reads continue."""
+        flush_lsn = parse_lsn(self.compute.run_sql("select pg_current_wal_flush_lsn()")[0][0])
+        wait_until(
+            lambda: parse_lsn(self.cluster.show_database("db")["commit_lsn"]) >= flush_lsn,
+            "the log has the tables that the successor's clients need",
+        )
         for node in self.cluster.list_nodes("log-server"):
             self._drop_compute_packets(f"tcp dport {get_port_range(node)}")
         self.wait_for_commits(6)
-        self._start_successor(STORE_TIMEOUT_SECONDS + TERMINATION_SECONDS)
+        self._start_successor(self.store_timeout_seconds + TERMINATION_SECONDS)
         self.network.remove_rules()
 
     def partition_compute(self) -> None:
         expected_count = self._count_replacements() + 1
         self._drop_compute_packets()
-        predecessor = self._start_successor(STORE_TIMEOUT_SECONDS + TERMINATION_SECONDS)
+        predecessor = self._start_successor(self.store_timeout_seconds + TERMINATION_SECONDS)
         wait_until(
             lambda: predecessor.read_log().count("server_replaced") >= expected_count,
             "the predecessor has ended its server",
@@ -131,7 +137,7 @@ class Faults:
 
     def partition_compute_without_successor(self) -> None:
         self._drop_compute_packets()
-        time.sleep(self.generator.uniform(0, 1.5 * STORE_TIMEOUT_SECONDS))
+        time.sleep(self.generator.uniform(0, 1.5 * self.store_timeout_seconds))
         self.network.remove_rules()
 
     def split_shard(self) -> None:

@@ -323,3 +323,13 @@ def test_second_half_has_a_command_id_whose_xmax_the_first_lacks(compute):
         statements = ["begin", "create table u()", "declare c cursor for select count(*) from t"]
         write_back_second_half_first(compute, session, *statements, delete)
         assert session.run_sql("fetch c") == [(100,)]
+
+
+def test_second_half_has_a_multixact_that_is_newer_than_the_lsn_in_the_first(compute):
+    with compute.open_session() as session:
+        session.run_sql("create table t as select generate_series(1, 200) id")
+        statements = ["begin", "create table u()", "declare c cursor for select count(*) from t"]
+        # The locker and the deleting subtransaction form a multixact.
+        statements += ["select from t where id = 1 for share", "savepoint before_delete"]
+        write_back_second_half_first(compute, session, *statements, "delete from t where id = 1")
+        assert session.run_sql("fetch c") == [(200,)]

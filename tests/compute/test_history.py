@@ -24,13 +24,20 @@ def cluster(network, start_cluster):
 def run_faults(disks, network, cluster, scratch_directory):
     """Returns a function that returns the violations of a history with the given faults."""
 
-    def run(fault_functions, seed=0):
+    def run(fault_functions, seed=0, **options):
         cache_disk = disks.mount_ext4("cache", 32)
         with contextlib.ExitStack() as stack:
             with History() as history:
                 generator = random.Random(seed)
                 faults = Faults(
-                    cluster, network, history, scratch_directory, cache_disk, stack, generator
+                    cluster,
+                    network,
+                    history,
+                    scratch_directory,
+                    cache_disk,
+                    stack,
+                    generator,
+                    **options,
                 )
                 faults.wait_for_commits()
                 for inject_fault in fault_functions:
@@ -62,5 +69,5 @@ def test_history_has_no_violation(cluster, create_database, run_faults, initdb_o
 def test_commit_that_does_not_wait_for_the_log_is_detected(cluster, create_database, run_faults):
     create_database()
     cluster.activate_hook("defect.compute.acknowledge_before_append")
-    violations = run_faults([Faults.commit_without_log])
+    violations = run_faults([Faults.commit_without_log], store_timeout_seconds=30)
     assert any(violation.startswith("lost commit") for violation in violations)
