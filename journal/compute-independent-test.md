@@ -25,6 +25,18 @@ The first fix covered only the free range. A second test failed with it: a tuple
 in the second. After an aborted delete, a new delete changes nothing else in the second half, and a cursor counted 99 rows of 100.
 The cost in throughput was not measured.
 
+### Review of these fixes
+
+A second model listed each input of the comparison that comes from the other half, and found two more defects. Both tests failed first.
+
+| Defect | Fix |
+|---|---|
+| The command ID of a multixact was kept only while a transaction older than `pd_lsn` ran, and `pd_lsn` is in the first half. After a lock, a savepoint and a delete, a cursor counted 199 rows of 200. Data checksums prevented it | The later of the written and the stored `pd_lsn` counts. The LSN of the read would keep such pages while any transaction runs |
+| All zero pages were equal sources. A comparison that outlasted a write, a truncation and an extension dropped the new zero page, and a lagging shard could return the truncated content. Seen only with a fake store | A zero page has the number of its write |
+
+`HeapPageCacheTest` models shared buffers, the kernel's halves and a WAL without command IDs. All 8 seeds failed within 13,000 steps before the first
+fix, and pass 40,000 after it. It lacks index pages, pruning, checksums and truncation; their combinations with reordered halves were only read.
+
 ## Other defects
 
 Each has a test. All but the last were seen to fail first.
@@ -67,7 +79,9 @@ A live replacement allows no stale read, and had none. The order of faults is fi
 that commits resume after each fault, not that no transaction fails.
 
 The planted defect acknowledges a commit before its append. A full partition revealed it in only two of three runs: the likely cause is that all writers first
-blocked on a cache miss. Its test now cuts off only the log, and waits for commits.
+blocked on a cache miss. Its test now cuts off only the log, and waits for commits. Six commits by three writers
+include three that began after the cut. The review removed two races: those commits had only the 8 s of `--store-timeout`, which is now 30 s there, and
+the defect could lose the tables themselves, so the test first waits until the log has them.
 
 ## Plain use
 
