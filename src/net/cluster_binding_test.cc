@@ -21,11 +21,13 @@ class ClusterBindingTest : public testing::Test {
     RpcEndpoint& server = *servers_.emplace_back(RpcEndpoint::create(*runtime_));
     serve_cluster(server, cluster_uuid, ErrorCode::kNotFound);
     server.handle_request<AcceptedRequest>(
-        tasks_, [this](AcceptedRequest, const RpcChannelPtr&) -> Task<Result<EmptyResponse>> {
-          ++handled_request_count_;
-          co_return EmptyResponse{};
-        });
+        tasks_, [this](AcceptedRequest, const RpcChannelPtr&) { return count_request(); });
     return server.listen("127.0.0.1:0").value();
+  }
+
+  Task<Result<EmptyResponse>> count_request() {
+    ++handled_request_count_;
+    co_return EmptyResponse{};
   }
 
   template <typename Request>
