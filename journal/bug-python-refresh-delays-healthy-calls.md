@@ -24,7 +24,8 @@ then, and would never leave a replaced server. A background refresh would need a
 
 ## Tests
 
-`tests/clients/test_silent_controllers.py`, which checks the order and deadlines of the requests instead of durations.
+A Python test checked the order and deadlines of the requests. Python now [wraps the C++ client](c-interface.md), which refreshes in the
+background and does not have the cost below: `ClientTest.TimedOutReadDelaysNoLaterCallWhileAllSeedsAreSilent`.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/insert_lsn_reader.h"
 #include "simulation/simulator.h"
 
 namespace pagestore {
@@ -35,6 +36,13 @@ class ScriptedServer {
     });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with<LogStatus>(LogStatus{}); });
+    endpoint_->handle_request<ReplaceWriterRequest>(tasks_, [](auto, const auto&) {
+      return reply_with<ReplaceWriterRequest::Response>(
+          ReplaceWriterRequest::Response{.is_opened = true});
+    });
+    endpoint_->handle_request<CompressibleAppendRequest>(tasks_, [](const auto&, const auto&) {
+      return reply_with<CompressibleAppendRequest::Response>({});
+    });
   }
 
   void kill() {
@@ -127,6 +135,8 @@ class ClientTest : public testing::Test {
     durations_.push_back(simulator_.get_time() - start_time);
     if (!size) errors_.push_back(size.error());
   }
+
+  static Task<Result<Lsn>> await_append(Future<Result<Lsn>> append) { co_return co_await append; }
 
   void start_reads(size_t read_count, Duration interval, Lsn lsn = kReplayedLsn) {
     for (size_t index = 0; index < read_count; ++index) {
@@ -285,6 +295,24 @@ TEST_F(ClientTest, SilentControllerCostsLittleAndOnlyOnce) {
   controller_.node.pause();
   EXPECT_TRUE(simulator_.run_task(client_->open_database("db"), 150ms));
   EXPECT_TRUE(simulator_.run_task(client_->open_database("db"), 1ms));
+}
+
+TEST_F(ClientTest, TimedOutReadDelaysNoLaterCallWhileAllSeedsAreSilent) {
+  route_.shards.front().replicas.pop_back();
+  open_database(10s);
+  InsertLsnReader reader(runtime_, *database_, 10s);  // As in the blocking clients.
+  const auto writer = simulator_.run_task(database_->open_writer()).value();
+  controller_.node.pause();
+  secondary_.node.pause();
+  EXPECT_EQ(simulator_.run_task(reader.get_sizes({ForkId{}}, kFutureLsn)).error().code,
+            ErrorCode::kTimeout);
+  for (int iteration = 0; iteration < 20; ++iteration) {
+    auto append = writer->append(WalChunk{Lsn{}, encode(iteration)});
+    EXPECT_TRUE(simulator_.run_task(await_append(std::move(append)), 1ms));
+    EXPECT_TRUE(simulator_.run_task(database_->get_log_status(), 1ms));
+    EXPECT_TRUE(simulator_.run_task(reader.get_sizes({ForkId{}}, kReplayedLsn), 1ms));
+    simulator_.run_for(700ms);
+  }
 }
 
 TEST_F(ClientTest, ErrorOfControllerIsNotReplacedByThatOfAnotherSeed) {
