@@ -38,3 +38,28 @@ The alternatives below were judged by reading, and were not built.
 - `cut_wal_chunks` has no cursor, and the C++ reader needs the cluster's identity. The cutter takes it from the first segment header in the input;
   the log compares it with its own. The function now also checks each record's CRC.
 - Tests that patched the client's internals now alter real frames in a proxy, `tests/support/wire/proxy.py`.
+
+## Independent test
+
+By a model. No wrong page, crash, hang or leak was found.
+
+**Tried.** About 55 invalid or unusual arguments (integers out of range, wrong types, names, buffers, unaligned LSNs, seeds, credentials). Repeated `close`
+under eight calling threads. 425 forks beside threads that create clients. 150 interrupts at random times, of which the slowest took 53 ms.
+`close` and `sys.exit` in a signal handler. Exit during calls. Exhausted descriptors. 160 clients that were never closed. 60,000 pages in one call.
+
+| Defect | Fix |
+|---|---|
+| The Python example divided by an empty log's `segment_size` of 0 | It uses the file's size. `test_documented_examples.py` runs it on PostgreSQL's WAL, and the C example |
+| Release 0.2.1 promised that each new connection reads the credential files. A call within a second of the last read used the replaced token | The C interface reads them for each handshake, off the event loop. Other clients and the nodes keep the interval |
+| After `chdir`, relative credential paths failed the first call | `Client` makes them absolute |
+| After a `ValueError`, a writer reported "an earlier append was interrupted". An integer in place of a buffer became zeros | Arguments are checked first |
+| By reading, not reproduced: during `close`, two threads could pair the new client's handle with a closed database's | One attribute holds both |
+
+`test_silent_controllers.py` had become a time bound. A simulated test replaces it: after a timed-out read, with all seeds silent, each append,
+status and read must end within 1 ms.
+
+**Not fixed.** The pure Python client kept the credentials from its construction, so their files could be deleted afterwards. The wrapper needs them
+for its first call, also after `close` or `fork`. Creating the handle in the constructor was tried and reverted: it covers only the first of these cases, and
+the thread then has the constructor's network namespace, so clients bypassed the proxies of seven tests. A name of 1 MB gets `UNAVAILABLE`, as in 0.2.1.
+
+**Not tried.** Sanitizers, failed allocations, and Python versions other than 3.11.

@@ -99,7 +99,8 @@ Result<ClientThread::Options> convert_options(const PagestoreOptions& options) {
   }
   Result<CredentialsPtr> credentials =
       Credentials::load_client({convert_string(options.ca_file), convert_string(options.token_file),
-                                convert_string(options.token)});
+                                convert_string(options.token)},
+                               /*reload_interval=*/0s);
   if (!credentials) {
     return make_error(ErrorCode::kUnauthenticated, "{}", credentials.error().message);
   }

@@ -15,7 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 using TextsByName = std::map<std::string, std::string>;
 
-constexpr auto kReloadInterval = std::chrono::seconds(1);
 constexpr size_t kMaxFileBytes = kMiB;
 constexpr const char* kEtcdCaFileName = "etcd-ca.crt";
 constexpr const char* kEtcdCertificateFileName = "etcd-client.crt";
@@ -162,7 +161,8 @@ void ClientCredentialSources::add_defaults(const ClientCredentialSources& defaul
   token = defaults.token;
 }
 
-Result<CredentialsPtr> Credentials::load_client(ClientCredentialSources sources) {
+Result<CredentialsPtr> Credentials::load_client(ClientCredentialSources sources,
+                                                std::chrono::seconds reload_interval) {
   if (sources.ca_file.empty() && !sources.has_token()) return nullptr;
   if (sources.ca_file.empty()) {
     return make_error(ErrorCode::kUnauthenticated,
@@ -174,6 +174,7 @@ Result<CredentialsPtr> Credentials::load_client(ClientCredentialSources sources)
         "the token is missing: give --token-file, PAGESTORE_TOKEN_FILE or PAGESTORE_TOKEN");
   }
   CredentialsPtr credentials(new Credentials(std::move(sources), ""));
+  credentials->reload_interval_ = reload_interval;
   RETURN_IF_ERROR(credentials->reload());
   return credentials;
 }
@@ -186,7 +187,7 @@ Result<CredentialsPtr> Credentials::load_node(const std::string& directory) {
 }
 
 Status Credentials::reload() {
-  next_reload_time_ = std::chrono::steady_clock::now() + kReloadInterval;
+  next_reload_time_ = std::chrono::steady_clock::now() + reload_interval_;
   ASSIGN_OR_RETURN(TextsByName texts, read_files(sources_, node_directory_));
   if (texts == texts_by_name_) return {};
   auto set = std::make_shared<CredentialSet>();
@@ -206,7 +207,10 @@ Status Credentials::reload() {
 }
 
 std::shared_ptr<const CredentialSet> Credentials::get_current_set() {
-  if (const std::unique_lock lock(reload_mutex_, std::try_to_lock);
+  // Without an interval, the previous set is outdated also during another thread's reload.
+  if (const auto lock = reload_interval_.count() == 0
+                            ? std::unique_lock(reload_mutex_)
+                            : std::unique_lock(reload_mutex_, std::try_to_lock);
       lock && std::chrono::steady_clock::now() >= next_reload_time_) {
     const Status status = reload();
     const std::string message = status ? "" : status.error().message;

@@ -53,12 +53,15 @@ struct CredentialSet {
 // Safe for concurrent use.
 class Credentials {
  public:
+  static constexpr std::chrono::seconds kReloadInterval{1};
+
   // Returns nullptr if sources is empty. Errors name the file that is missing or invalid.
-  static Result<std::shared_ptr<Credentials>> load_client(ClientCredentialSources sources);
+  static Result<std::shared_ptr<Credentials>> load_client(
+      ClientCredentialSources sources, std::chrono::seconds reload_interval = kReloadInterval);
   // Also fails if others may read the key or the token, or if the files do not belong together.
   static Result<std::shared_ptr<Credentials>> load_node(const std::string& directory);
 
-  // Reads the files again if it has not done so for a second, so do not call it on an event loop.
+  // Reads the files again once the reload interval has passed, so do not call it on an event loop.
   // Keeps the previous set while they are invalid.
   [[nodiscard]] std::shared_ptr<const CredentialSet> get_current_set();
   // Verifies the token of a peer with the current keys and time.
@@ -80,6 +83,7 @@ class Credentials {
 
   const ClientCredentialSources sources_;
   const std::string node_directory_;
+  std::chrono::seconds reload_interval_ = kReloadInterval;
   std::mutex reload_mutex_;
   std::chrono::steady_clock::time_point next_reload_time_;
   std::map<std::string, std::string> texts_by_name_;  // From which set_ was built.

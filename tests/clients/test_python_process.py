@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from pagestore import ErrorCode, PagestoreError, cut_wal_chunks
+from pagestore import Client, Credentials, ErrorCode, PagestoreError, cut_wal_chunks
+from pagestore.messages import WalChunk
 
 from tests.support.cluster import REPOSITORY_DIRECTORY
 from tests.support.wal_generator import WalGenerator, make_key
@@ -163,3 +164,36 @@ def test_arguments_are_not_truncated(cluster, create_client):
     assert database.get_pages([], 0) == database.get_block_counts([], 0) == []
     with pytest.raises(PagestoreError, match="segment_size=0"):
         list(cut_wal_chunks(bytes(100), 1 << 24, 0))
+
+
+def test_invalid_argument_of_append_leaves_the_writer_usable(cluster, create_client):
+    writer, generator = create_client(cluster).open_database("db").open_writer(), WalGenerator()
+    with pytest.raises(ValueError, match="start_lsn=-1"):
+        writer.append(WalChunk(-1, b""))
+    with pytest.raises(TypeError):
+        writer.append(WalChunk(1 << 24, 100))  # bytes(100) would be zeros.
+    with pytest.raises(TypeError):
+        list(cut_wal_chunks(100, 1 << 24))
+    assert writer.append(generator.make_chunk()) == generator.end_lsn
+
+
+def test_credential_paths_do_not_follow_the_working_directory(cluster, monkeypatch, tmp_path):
+    monkeypatch.chdir(cluster.directory / "credentials")
+    client = Client(cluster.list_seed_addresses(), Credentials.load_files("ca.crt", "token"))
+    monkeypatch.chdir(tmp_path)
+    for _ in range(2):
+        with client:
+            assert client.open_database("db").get_commit_lsn() == 0
+
+
+def test_each_new_connection_reads_the_token_file(cluster, tmp_path):
+    directory, token_file = cluster.directory / "credentials", tmp_path / "token"
+    token = (directory / "token").read_text().strip()
+    token_file.write_text(token[:-20] + "A" * 20)
+    credentials = Credentials.load_files(directory / "ca.crt", token_file)
+    with Client(cluster.list_seed_addresses(), credentials) as client:
+        with pytest.raises(PagestoreError) as caught:
+            client.open_database("db")
+        assert caught.value.code == ErrorCode.UNAUTHENTICATED
+        token_file.write_text(token)
+        assert client.open_database("db").get_commit_lsn() == 0

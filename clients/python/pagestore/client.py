@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Sequence
+from pathlib import Path
 from typing import cast
 
 from .codec import decode_payload
@@ -45,7 +46,9 @@ class Client:
         texts = {"seed_addresses": ",".join(seed_addresses)}
         if credentials:
             os.stat(credentials.ca_file)  # Reports a wrong path now, and not in the first call.
-            texts |= vars(credentials)
+            paths = {"ca_file": credentials.ca_file, "token_file": credentials.token_file}
+            texts |= {name: str(Path(path).absolute()) for name, path in paths.items() if path}
+            texts["token"] = credentials.token
         for name, text in texts.items():
             setattr(self._options, name, check_text(name, os.fsencode(text or "")))
         self._handles_by_process_id: dict[int, Handle] = {}

@@ -7,7 +7,7 @@ from pathlib import Path
 
 @dataclass(frozen=True)
 class Credentials:
-    """A new connection reads the files again, at most once a second."""
+    """Each new connection reads the files again."""
 
     ca_file: str | os.PathLike[str]
     token: str = field(repr=False)

@@ -59,8 +59,9 @@ class Database:
         self._get_client_handle = get_client_handle
         self._name = check_text("name", name.encode(errors="surrogateescape"))
         self._database_id = check_unsigned("database_id", database_id)
-        self._client_handle = get_client_handle()
-        self._handle = _open_database(self._client_handle, self._name, database_id)
+        client_handle = get_client_handle()
+        # One attribute, so that concurrent calls cannot pair the handles of different clients.
+        self._handles = client_handle, _open_database(client_handle, self._name, database_id)
         self._database_id = self.get_route().database_id
 
     def get_route(self) -> DatabaseRoute:
@@ -106,7 +107,8 @@ class Database:
 
     def _get_handle(self) -> Handle:
         """Opens the same database again after close or fork."""
-        if (client_handle := self._get_client_handle()) is not self._client_handle:
-            self._handle = _open_database(client_handle, self._name, self._database_id)
-            self._client_handle = client_handle
-        return self._handle
+        former_client_handle, handle = self._handles
+        if (client_handle := self._get_client_handle()) is not former_client_handle:
+            handle = _open_database(client_handle, self._name, self._database_id)
+            self._handles = client_handle, handle
+        return handle

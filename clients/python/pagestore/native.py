@@ -144,6 +144,11 @@ def check_text(name: str, text: bytes) -> bytes:
     return text
 
 
+def convert_buffer(buffer: bytes) -> bytes:
+    """Copies any other bytes-like object. bytes() alone would turn an integer into zeros."""
+    return buffer if isinstance(buffer, bytes) else bytes(memoryview(buffer))
+
+
 def _catch_signal_exceptions(exceptions: list[BaseException]) -> Generator[bool, None, None]:
     """Yields whether a signal handler has raised an exception.
 

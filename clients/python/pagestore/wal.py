@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from .errors import PagestoreError
 from .messages import WalChunk
-from .native import Handle, call_function, check_unsigned, library
+from .native import Handle, call_function, check_unsigned, convert_buffer, library
 
 
 @dataclass(frozen=True)
@@ -36,7 +36,7 @@ def cut_wal_chunks(
     Otherwise the error INVALID_WAL follows the proven chunks. If only zero pages follow the WAL of
     a later timeline, Writer.append raises that error at the first unproven chunk.
     """
-    content = bytes(content)  # The cutter borrows it.
+    content = convert_buffer(content)  # The cutter borrows it.
     cutter = Handle(library.pagestore_free_wal_cutter)
     call_function(
         library.pagestore_create_wal_cutter,

@@ -5,7 +5,7 @@ import dataclasses
 
 from .errors import ErrorCode, PagestoreError
 from .messages import WalChunk, WalCursor
-from .native import Cursor, Handle, call_function, check_unsigned, library
+from .native import Cursor, Handle, call_function, check_unsigned, convert_buffer, library
 from .wal import UnprovenWalChunk
 
 
@@ -23,16 +23,16 @@ class Writer:
     def append(self, chunk: WalChunk) -> int:
         """Saves a chunk of cut_wal_chunks, and returns a committed LSN at or above its end.
 
-        The log stores it once, also if it is resent to a new leader. After any exception every
-        call fails: open a new writer, and continue from its cursor.
+        The log stores it once, also if it is resent to a new leader. After a PagestoreError or an
+        interrupt, every call fails: open a new writer, and continue from its cursor.
         """
         if self._failure:
             raise self._failure
+        start_lsn, saved_lsn = check_unsigned("start_lsn", chunk.start_lsn), ctypes.c_uint64()
+        content, digests = convert_buffer(chunk.content), convert_buffer(chunk.digests)
+        arguments = start_lsn, content, len(content), digests, len(digests), saved_lsn
         # Remains set if an exception such as KeyboardInterrupt ends the call.
         self._failure = PagestoreError(ErrorCode.TIMEOUT, "an earlier append was interrupted")
-        start_lsn, saved_lsn = check_unsigned("start_lsn", chunk.start_lsn), ctypes.c_uint64()
-        content, digests = bytes(chunk.content), bytes(chunk.digests)
-        arguments = start_lsn, content, len(content), digests, len(digests), saved_lsn
         try:
             if isinstance(chunk, UnprovenWalChunk):
                 raise PagestoreError(ErrorCode.INVALID_WAL, chunk.error_message)
