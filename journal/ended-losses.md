@@ -28,7 +28,7 @@ Paths are under `tests/`. Each file has a case that passes now, and that its aut
 | L6 | A replay error without evidence | Assumption: redo is correct |
 | L7, L8 | A cut-off replica or a cached FSM leaf misses a quarantine | `faults/test_quarantine_availability.py`. Before the finding, the same assumption |
 | L9 | `wal_level=minimal` under 0.1.0 | `compatibility/test_minimal_wal.py` |
-| L10 | `pd_lsn` under 0.1.0 | `compatibility/test_hint_logging.py` |
+| L10 | `pd_lsn` under 0.1.0 | `compatibility/test_hint_logging.py`: refused until accepted, not corrected |
 | L11 | An older copy of the object store | `faults/test_archive_read_back.py`. Beyond the journals, an assumption |
 | L12, L34 | A mount without its lease | `mount/test_remount_in_outage.py`, `mount/test_stalled_creation.py` |
 | L13 | A listing of a foreign S3 server | `faults/test_s3_receipts.py` |
@@ -47,7 +47,7 @@ Paths are under `tests/`. Each file has a case that passes now, and that its aut
 | L27 | A rolled-back etcd overwrites a layer | `faults/test_repeated_writer_term.py` |
 | L28 | A scrub report omits quarantines | `faults/test_scrub_report_with_many_findings.py` |
 | L29 | A false split conflict | `faults/test_split_across_recovery.py` |
-| L30 | Damage stored by earlier releases | `compatibility/test_validation_at_upgrade.py` for incomplete imports. Otherwise an assumption |
+| L30 | Damage stored by earlier releases | `compatibility/test_validation_at_upgrade.py` for incomplete imports. Otherwise an assumption, except three signs that [stay a manual step](database-validation.md#independent-test) |
 | L31 | False errors of `wal append` | `oracle/test_stale_standby_wal.py`, `oracle/test_append_of_ancestor_timeline.py` |
 | L32 | A damaged archive object under a long tail | `faults/test_archive_read_back.py` |
 | L33 | A name opens a deleted database | `clients/test_reused_name.py` |
