@@ -40,7 +40,7 @@ Other work on that disk is the likely cause, since the runs in memory do not sho
 
 Sharing a descriptor would have introduced a lost write. Linux reports a failed writeback once for each open file description, so one
 writer's sync can consume the error of another, whose own sync then succeeds. `SystemFile` therefore counts failed syncs, and a write fails if the
-count changes while it runs. That needs serialized syncs, so concurrent ones share a system call. This was found by reasoning, and has no test.
+count changes while it runs. That needs serialized syncs, so concurrent ones share a system call. This was found by reasoning; `local_file_test.cc` tests it.
 
 The shared layer created a file and then opened it. For a mode of 0400 that open would fail, so `FileSystem::create_file` can do both at once.
 
@@ -54,3 +54,22 @@ whole tree is shorter, but a rename that waits for the store would then stop eve
 `mount` derives its window from the run of local blocks before a read, so parallel workers and concurrent scans need no state. A compute evicts blocks,
 and follows one sequence of reads for each file. Giving that detector to `mount` would reset the window whenever two readers alternate.
 A detector of several sequences could serve both; it needs measurements of parallel scans of large tables.
+
+## Independent test
+
+By a model that did not write the code.
+
+**One failure, also in 0.2.1.** `open` failed with `ESTALE` on a path that always existed, while four threads replaced it by
+renames. A removed node had no path, and the kernel repeats a lookup only once. `fstat` of a removed directory failed for the same cause.
+Now a removal first opens the file, and the node keeps that descriptor until the kernel forgets it. That costs an `lstat`, an `open` and
+a `close`, and for an inherited file the read of its bitmap; the blocks are freed just after the reply instead of before it. The time was not measured.
+A removed symbolic link or special file, and a file that the mount could not open, still give `ESTALE`.
+
+| Tried without a failure | Size |
+|---|---|
+| Random operations against a local directory, on inherited and new files, while their directories are exchanged; then a kill | 4 threads, 2,400 operations |
+| Random creations, removals and the three kinds of rename on shared names, while remounts drop the unused dentries. Checks for hangs, `ESTALE`, `EIO`, leaked descriptors and the final tree. Run once, after the fix | 8 threads, 250,000 operations, 365 remounts |
+| `pwrite` and `msync` of one file, inherited or new, while the disk fails writeback three times. Run once, before the fix | 6 threads; all 1,439 acknowledged writes were on the disk, and 5,618 failed |
+| A lazy unmount by another process, with a later write through an open file | The command exits with 0 and keeps the write |
+
+Not tried: a mount by a user other than root, a failed directory sync after a rename, and a build with ThreadSanitizer.

@@ -42,12 +42,13 @@ NodeId NodeTable::add_reference(const EntryName& name) {
 
 void NodeTable::release_references(NodeId node_id, uint64_t reference_count) {
   if (node_id == fuse::kRootNodeId) return;
+  // Outlives the lock, because closing removed_file frees its blocks.
+  const std::shared_ptr<Node> node = get_node(node_id);
   const std::lock_guard lock(mutex_);
-  Node& node = *nodes_.at(node_id);
-  CHECK(node.reference_count >= reference_count);
-  node.reference_count -= reference_count;
-  if (node.reference_count != 0) return;
-  erase_name(node);
+  CHECK(node->reference_count >= reference_count);
+  node->reference_count -= reference_count;
+  if (node->reference_count != 0) return;
+  erase_name(*node);
   nodes_.erase(node_id);
 }
 

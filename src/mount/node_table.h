@@ -29,6 +29,8 @@ struct Node {
 
   std::mutex file_mutex;
   std::array<std::weak_ptr<const SharedFile>, 3> files;  // By access mode. Guarded by file_mutex.
+  // Serves the system calls that have resolved the name before its removal. Guarded by file_mutex.
+  std::shared_ptr<const SharedFile> removed_file;
 };
 
 // While it exists, no component of the path is renamed or removed.
@@ -53,6 +55,8 @@ class NodeTable {
 
   // The kernel must have a reference to node_id.
   [[nodiscard]] std::shared_ptr<Node> get_node(fuse::NodeId node_id);
+  // Returns a node outside the table if name has none.
+  std::shared_ptr<Node> find_child(const fuse::EntryName& name);
   // ESTALE if the node has been removed or replaced, after which the kernel repeats its lookup.
   // The components of held_path, which must outlive the result, are not locked again.
   SystemResult<LockedPath> lock_path(fuse::NodeId node_id, const LockedPath& held_path = {});
@@ -69,8 +73,6 @@ class NodeTable {
                                              Rename apply_change);
 
  private:
-  // Returns a node outside the table if name has none.
-  std::shared_ptr<Node> find_child(const fuse::EntryName& name);
   // Both require mutex_.
   void attach_node(const std::shared_ptr<Node>& node, const fuse::EntryName& name);
   void erase_name(const Node& node);

@@ -47,6 +47,36 @@ Handle share_file(Node& node, int access_mode, const SharedFile& file) {
   return shared;
 }
 
+SystemResult<Handle> open_node(Overlay& overlay, Node& node, const std::string& path,
+                               int access_mode) {
+  const auto open_with_mode = [&](int mode) {
+    return overlay.open_file(path, mode).map([&](const OverlayFile& file) {
+      return share_file(node, mode, {file, overlay.is_inherited_path(path)});
+    });
+  };
+  // O_RDWR serves every later handle, but the permissions may allow only access_mode.
+  const SystemResult<Handle> file = open_with_mode(O_RDWR);
+  return file || access_mode == O_RDWR ? file : open_with_mode(access_mode);
+}
+
+void set_removed_file(Node& node, Handle file) {
+  const std::lock_guard lock(node.file_mutex);
+  node.removed_file.swap(file);
+}
+
+bool has_removed_file(Node& node) {
+  const std::lock_guard lock(node.file_mutex);
+  return node.removed_file != nullptr;
+}
+
+// Precedes the removal of path. Afterwards, a node that could not be opened fails with ESTALE.
+void retain_file(Overlay& overlay, Node& node, const std::string& path) {
+  std::error_code error;
+  const fs::file_status status = fs::symlink_status(overlay.get_local_path(path), error);
+  if (!fs::is_regular_file(status) && !fs::is_directory(status)) return;
+  set_removed_file(node, open_node(overlay, node, path, O_RDONLY).value_or(nullptr));
+}
+
 // Archivers take missing blocks for zeros, and a new st_ctime for a change.
 void hide_fetches(Attributes& attributes) {
   attributes.st_blocks = (attributes.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
@@ -174,27 +204,34 @@ void OverlayFileSystem::release_references(NodeId node_id, uint64_t reference_co
 }
 
 Task<Reply<>> OverlayFileSystem::remove_entry(EntryName name) {
-  const std::error_code error = nodes_.remove_entry(name, [this](const std::string& path) {
+  const std::shared_ptr<Node> node = nodes_.find_child(name);
+  const std::error_code error = nodes_.remove_entry(name, [&](const std::string& path) {
+    retain_file(overlay_, *node, path);
     return check_system_call(std::remove(overlay_.get_local_path(path).c_str()));
   });
-  if (error) co_return make_failure(error);
-  co_return co_await sync_directory(name.parent_id);
+  Reply<> reply = make_reply(error);
+  if (reply) reply = co_await sync_directory(name.parent_id);
+  if (!reply) set_removed_file(*node, nullptr);
+  co_return reply;
 }
 
 Task<Reply<>> OverlayFileSystem::rename_entry(EntryName old_name, EntryName new_name,
                                               unsigned flags) {
+  const bool is_exchange = (flags & RENAME_EXCHANGE) != 0;
+  const std::shared_ptr<Node> target = nodes_.find_child(new_name);
   const auto rename_path = [&](const std::string& old_path, const std::string& new_path) {
     std::error_code error = overlay_.copy_subtree(old_path);
     if (!error) error = overlay_.copy_subtree(new_path);
     if (error) return error;
+    if (!is_exchange) retain_file(overlay_, *target, new_path);
     return check_system_call(::renameat2(AT_FDCWD, overlay_.get_local_path(old_path).c_str(),
                                          AT_FDCWD, overlay_.get_local_path(new_path).c_str(),
                                          flags));
   };
-  Reply<> reply = make_reply(
-      nodes_.rename_entry(old_name, new_name, (flags & RENAME_EXCHANGE) != 0, rename_path));
+  Reply<> reply = make_reply(nodes_.rename_entry(old_name, new_name, is_exchange, rename_path));
   if (reply) reply = co_await sync_directory(new_name.parent_id);
   if (reply) reply = co_await sync_directory(old_name.parent_id);
+  if (!reply) set_removed_file(*target, nullptr);
   co_return reply;
 }
 
@@ -297,20 +334,15 @@ SystemResult<Handle> OverlayFileSystem::open_shared_file(NodeId node_id, int acc
   if (Handle file = find_open_file(*node, {O_RDWR, access_mode})) return file;
   const auto locked = nodes_.lock_path(node_id);
   if (!locked) return tl::unexpected(locked.error());
-  const auto open_with_mode = [&](int mode) {
-    return overlay_.open_file(locked->path, mode).map([&](const OverlayFile& file) {
-      return share_file(*node, mode, {file, overlay_.is_inherited_path(locked->path)});
-    });
-  };
-  // O_RDWR serves every later handle, but the permissions may allow only access_mode.
-  const SystemResult<Handle> file = open_with_mode(O_RDWR);
-  return file || access_mode == O_RDWR ? file : open_with_mode(access_mode);
+  return open_node(overlay_, *node, locked->path, access_mode);
 }
 
 Task<Reply<fuse::OpenResult>> OverlayFileSystem::open_file(NodeId node_id, int flags) {
   // The kernel still has the name of a removed node if the sync of the removal has failed.
-  if (const auto locked = nodes_.lock_path(node_id); !locked)
+  if (const auto locked = nodes_.lock_path(node_id);
+      !locked && !has_removed_file(*nodes_.get_node(node_id))) {
     co_return make_failure(locked.error());
+  }
   const auto file = open_shared_file(node_id, std::min(flags & O_ACCMODE, O_RDWR));
   if (!file) co_return make_failure(file.error());
   co_return create_handle(*file);

@@ -3,11 +3,12 @@
 import os
 import resource
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tests.mount.disk_faults import evict_cached_pages
 from tests.mount.test_mount import mount, source
+from tests.support.cluster import wait_until
 
 __all__ = ["mount", "source"]
 
@@ -30,6 +31,21 @@ def test_handles_can_outnumber_the_descriptor_limit(source, mount):
     assert len(paths) > 4 * DESCRIPTOR_LIMIT
     for path in paths:
         path.open("rb").close()
+
+
+def test_removal_frees_the_descriptor(source, mount):
+    mount.start()
+    (mount.mount_point / source.get_table_path("untouched")).unlink()
+    (mount.mount_point / "pg_notify").rmdir()
+    (mount.mount_point / "pg_hba.conf").rename(mount.mount_point / "PG_VERSION")
+
+    def has_removed_file():
+        links = Path(f"/proc/{mount.get_pid()}/fd").iterdir()
+        with suppress(FileNotFoundError):  # A descriptor was closed during the listing.
+            return any(os.readlink(link).endswith(" (deleted)") for link in links)
+        return True
+
+    wait_until(lambda: not has_removed_file(), "the mount closes the removed files")
 
 
 def test_new_read_only_file_is_writable_through_its_first_handle(mount):
