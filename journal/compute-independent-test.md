@@ -63,7 +63,8 @@ After both suites came `pg_amcheck --all --heapallindexed --parent-check` and `p
 
 The first two also passed before the fixes; the third lacked only the fix for offset 4088. The dumps omit unlogged rows and sequence positions. An
 earlier wraparound run failed `tablespace`, because its imported configuration had `allow_in_place_tablespaces = on`. Two runs created one
-`unexplained` residual each, which did not last and was not examined.
+`unexplained` residual each, which did not last. A later run dumped both pages of its only one: the written page had the store's first half and zeros
+in the second, as when a new page is compared between the writebacks of its halves. The residual is then correct.
 
 ## Histories
 
