@@ -89,8 +89,8 @@ std::vector<MaterializedCopy> intersect_materialized_copies(const Parents& paren
   return copies;
 }
 
-void inherit_verification_state(Manifest& manifest, const LayerSet& parent, Lsn prepared_lsn) {
-  if (const Lsn lsn = parent.get_verified_lsn(prepared_lsn);
+void inherit_verification_state(Manifest& manifest, const LayerSet& parent) {
+  if (const Lsn lsn = parent.get_verified_lsn(manifest.oldest_lsn);
       find_layer_with_evidence(parent, lsn)) {
     manifest.verified_lsn = std::min(manifest.verified_lsn, lsn);
   }
@@ -184,7 +184,7 @@ Task<Result<ManifestPointer>> build_merged_shard(StorageContext& context, uint64
       .verified_lsn = pointer.position.lsn};
   for (const ParentLayers& parent : parents) {
     CO_RETURN_IF_ERROR(check_parent(parent, manifest.oldest_lsn, pointer.prepared_lsn));
-    inherit_verification_state(manifest, parent.layers, pointer.prepared_lsn);
+    inherit_verification_state(manifest, parent.layers);
   }
 
   uint64_t sequence = context.runtime.get_random() >> 1;

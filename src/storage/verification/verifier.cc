@@ -120,7 +120,9 @@ void Verifier::update_ranges() {
 
   last_unscanned_lsn_ = {};
   if (layers.is_loaded) {
-    const Lsn stored_lsn = layers.get_verified_lsn(state_.versions.get_prepared_lsn());
+    // Releases before 0.3.0 prepared unverified LSNs, which are readable down to retention_lsn.
+    const Lsn stored_lsn =
+        layers.get_verified_lsn(std::min(state_.versions.get_prepared_lsn(), state_.retention_lsn));
     if (stored_lsn > scanned_lsn_) {
       scanned_lsn_ = stored_lsn;
       if (index_.get_first_lsn() <= stored_lsn) rebuild_index(index_, stored_lsn);

@@ -577,6 +577,16 @@ TEST_F(VerifiedLsnTest, RetentionChecksTheEvidenceBeforeItExpires) {
   EXPECT_TRUE(is_quarantined(replica));
 }
 
+// Release 0.2.1 prepared LSNs without their checks, and a lease can keep those readable.
+TEST_F(VerifiedLsnTest, EvidenceBetweenRetentionLsnAndPreparedLsnIsChecked) {
+  replica.crash();
+  cluster.shards[ShardId{1}].pointer.prepared_lsn = get_last_lsn();
+  restart(replica);
+  EXPECT_TRUE(scrub(replica));
+  EXPECT_TRUE(is_quarantined(replica));
+  EXPECT_FALSE(try_read(replica, failed_key, failed_lsn));
+}
+
 TEST_F(VerifiedLsnTest, ScrubChecksAllEvidence) {
   EXPECT_TRUE(scrub(replica));
   EXPECT_TRUE(is_quarantined(replica));
