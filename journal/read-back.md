@@ -104,3 +104,18 @@ Outage of a directory store, with journals of 80 MiB that were recycling, one ru
 
 Erasure: a database of real WAL, with a split, a merge and restarts, was deleted while a log server and a shard server were paused, and a second log server restarted during its pass. A row's text was
 in no file of the cluster after 116 s. Not tried: S3, a full disk, and etcd's own history.
+
+## Second independent test
+
+By a third model, which read the controller's release.
+
+**A read that timed out counted as reading.** Only the last poll of 1 s before a failure counted as a stall, so an outage whose calls fail after 30 s never repeated the attempt, however long it lasted.
+A layer that one shard had read before the outage was removed during it, and its pages were lost (`ReleaseRepeatsItsReadBackAfterReadsHaveTimedOut`). Each failure now counts the time since the previous one, up to 2 minutes.
+The price: an early failure can repeat the reads, and a long read-back that fails more often than every 4 minutes retains the log until that ends, with `log_release_delayed`.
+Replies that report their bytes would be exact, and were not built. A FIFO in place of the layer did not reproduce it: the directory store treats that as damage.
+
+By reading only:
+
+- Each poll uses the current shards, so children and placed merged shards are read. A new primary reads again, a closed shard opens, and a new controller starts a new attempt. A database whose bound is unchanged costs no request.
+- A merged shard that is built but not placed is not read again. Its read-back is that of its build.
+- A pause of the controller, or a slow backup, between the reads and the deletion is not measured.

@@ -84,5 +84,9 @@ By a model that had not written the code, on real processes with altered stock W
 - Healthy WAL with GIN, hash and BRIN indexes, truncations by vacuum, `VACUUM FULL`, a database copy and `wal_consistency_checking` passed 5,913 checks through a split, a merge, four kills and a window of 6 s. Retention reached the end.
 - Two FSM tests of `test_unchecked_evidence.py` relied on a backlog that no longer delays the verifier. They now hold it.
 
-By the code, two limits remain. `scrub` trusts that a live stream is at the log's end, so it can succeed without the entries that a silently broken stream has not delivered; they are checked on arrival.
-After an upgrade, the scan starts at `prepared_lsn`, although a lease can keep earlier LSNs readable.
+A second model reproduced and fixed two suspicions from that reading:
+
+- `scrub` trusted that a live stream is at the log's end, and succeeded directly after a partition without the newest entries. It now waits for the commit LSN that the leader reports,
+  at one request for each primary and pass. The simulator reproduces it (`UndetectedOutageTest`); two attempts with real processes and dropped packets did not.
+- After an upgrade the scan started at `prepared_lsn`, so a wrong page between the retention LSN and that was served (`EvidenceBetweenRetentionLsnAndPreparedLsnIsChecked`, which edits the pointer).
+  It now starts at the lower of the two. A restart can repeat the checks of that range.

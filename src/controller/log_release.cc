@@ -10,16 +10,18 @@ namespace {
 constexpr Duration kCallTimeout = ReadBackLayersRequest::kMaxWait + 2s;
 // Failures that last less than this, such as those of a migration, repeat no read.
 constexpr Duration kMinStallDuration = 1s;
+// A read that times out looks like progress until it fails, for at most this long.
+constexpr Duration kMaxFailureDelay = 2min;
 constexpr Duration kWarningInterval = 1min;
 
-// Polls the shards until all have finished. Returns the duration of the rounds with a failure.
+// Polls the shards until all have finished. Returns the time that failed reads can have taken.
 Task<Result<Duration>> run_attempt(const TermContext& context, DatabaseId database_id,
                                    LogRelease release) {
   std::set<ShardId> finished_ids;
   Duration stall_duration{};
   Backoff backoff(context.runtime, 20ms, 2s);
+  TimePoint retry_time = context.runtime.get_time();
   for (Duration next_warning_duration = kMinStallDuration;;) {
-    const TimePoint start_time = context.runtime.get_time();
     const DatabaseRecord* const database = context.catalog.find_database(database_id);
     if (database == nullptr) co_return make_missing_database_error(database_id);
     std::vector<std::pair<ShardId, Future<Result<bool>>>> calls;
@@ -42,7 +44,8 @@ Task<Result<Duration>> run_attempt(const TermContext& context, DatabaseId databa
     }
     if (status) continue;
     co_await backoff.sleep();
-    stall_duration += context.runtime.get_time() - start_time;
+    const TimePoint now = context.runtime.get_time();
+    stall_duration += std::min<Duration>(now - std::exchange(retry_time, now), kMaxFailureDelay);
     if (stall_duration < next_warning_duration) continue;
     next_warning_duration += kWarningInterval;
     log_warning("log_release_delayed", {{"database_id", database_id}, {"error", status.error()}});

@@ -7,7 +7,7 @@
 namespace pagestore {
 
 // Returns when the primary of every shard has answered ReadBackLayersRequest for the entries from
-// first_index up to before end_index. Starts again if failures have lasted longer than the reads,
+// first_index up to before end_index. Starts again if failures can have outlasted the reads,
 // so the age of the oldest read is at most twice the duration of all reads, and one second. Fails
 // only if the database is deleted.
 Task<Status> read_back_shards(const TermContext& context, DatabaseId database_id,

@@ -315,11 +315,30 @@ class DefaultShardWorker : public ShardWorker {
     }
   }
 
+  Task<> load_commit_lsn(Database& database, Lsn& commit_lsn) {
+    for (Backoff backoff(context_.runtime, 20ms, 1s);; co_await backoff.sleep()) {
+      const Result<LogStatus> status = co_await database.get_log_status();
+      if (!status) continue;
+      commit_lsn = status->commit_position.lsn;
+      co_return;
+    }
+  }
+
   // The log after a primary's position can have evidence against its pages.
   Task<Status> wait_for_log_tail(const ShardReplica& replica, Duration timeout) {
     const TimePoint deadline = context_.runtime.get_time() + timeout;
-    for (Backoff backoff(context_.runtime, 1ms, 50ms);
-         replica.is_primary() && !replica.is_caught_up(); co_await backoff.sleep()) {
+    // A stream that has broken silently still counts as live, so the leader names the log's end.
+    Lsn commit_lsn = kMaxLsn;
+    TaskGroup tasks;
+    tasks.spawn(load_commit_lsn(replica.get_database().get_client(), commit_lsn));
+    const auto has_ingested_tail = [&] {
+      if (!replica.is_caught_up()) return false;
+      const ShardInfo& info = replica.get_info();
+      return info.state == ShardState::kAborted ||
+             replica.get_store()->get_position().lsn >= std::min(commit_lsn, info.end_lsn);
+    };
+    for (Backoff backoff(context_.runtime, 1ms, 50ms); replica.is_primary() && !has_ingested_tail();
+         co_await backoff.sleep()) {
       if (context_.runtime.get_time() < deadline) continue;
       co_return make_error(
           ErrorCode::kUnavailable,

@@ -5,8 +5,10 @@ import shutil
 import time
 
 import pytest
+from pagestore import PagestoreError
 
 from tests.faults import actions, test_unnoticed_damage
+from tests.faults.recovering import open_client
 from tests.faults.test_recovery_scrub import (
     inject_open_error,
     list_findings,
@@ -14,7 +16,9 @@ from tests.faults.test_recovery_scrub import (
     release_recovery_lease,
 )
 from tests.support.cluster import wait_until
+from tests.support.postgres import parse_lsn
 from tests.support.stored_objects import flip_bit, list_objects, parse_object_id
+from tests.support.wal_generator import count_wrong_pages
 
 database = test_unnoticed_damage.database
 
@@ -157,3 +161,28 @@ def test_second_damage_of_a_shared_layer_is_repaired_for_both_children(database)
     first_index = database.get_first_index()
     cluster.run("database", "release-lease", "db", f"--lsn={retention_lsn}")
     assert_release_loses_no_page(database, first_index, database.wal.pages)
+
+
+def test_damage_that_only_a_retiring_parent_has_found_is_repaired_for_its_children(database):
+    cluster = database.cluster
+    parent_lsn = cluster.run_json("shard", "status", "db")["replicas"][0]["published_lsn"]
+    cluster.run("shard", "split", "db", "--shard=1")
+    assert database.can_read_pages(database.append_new_pages(1))
+    for key in database.young_keys[:16]:  # Pages of both children.
+        damage_page(database, key, [database.young_layer])
+    actions.erase_shard_caches(cluster)
+    key = database.young_keys[0]
+    with open_client(cluster) as client:
+        reader = client.open_database("db")
+
+        def is_repaired_by_parent():
+            with contextlib.suppress(PagestoreError):
+                pages = {key: database.wal.pages[key]}
+                return count_wrong_pages(reader, pages, parse_lsn(parent_lsn)) == 0
+
+        wait_until(is_repaired_by_parent, "shard 1 has repaired its layer")
+    assert any(database.young_layer.name in entry["name"] for entry in list_findings(cluster))
+    database.release_log()
+    assert [shard["id"] for shard in cluster.show_database("db")["shards"]] == [2, 3]
+    actions.erase_shard_caches(cluster)
+    assert database.can_read_pages(database.wal.pages)

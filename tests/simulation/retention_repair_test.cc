@@ -1,9 +1,11 @@
 // Repairs of young layers and of manifests while retention passes copies and truncations. A second
 // database with the same WAL, its whole history and no damage gives the expected values.
+#include "base/metrics.h"
 #include "client/cluster_scrub.h"
 #include "postgres/wal_test_support.h"
 #include "protocol/retention_messages.h"
 #include "storage/format/manifest.h"
+#include "tests/hooks/hooks.h"
 #include "tests/simulation/corruption_injector.h"
 #include "tests/simulation/metadata_loss.h"
 #include "tests/simulation/small_cluster_fixture.h"
@@ -180,6 +182,91 @@ TEST_P(RetentionRepairTest, RecoveriesDuringRetentionKeepEveryPageAndSize) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, RetentionRepairTest, testing::Range(1, 7));
+
+class UndetectedOutageTest : public SmallClusterFixture {
+ protected:
+  UndetectedOutageTest() {
+    options.shard.storage.max_flush_age = 2s;
+    options.shard.storage.log_bytes_per_aged_flush = 0;
+    options.shard.storage.scan_fetch_bytes = 4 * kKiB;
+    options.log.max_archive_delay = 1s;
+    shard_server_ = &start_cluster();
+    database_ =
+        simulator
+            .run_task(client->create_database(
+                {.name = "a", .shard_count = 2, .stripe_size_pages = 1, .retention_seconds = 30}))
+            .value();
+    writer_ = simulator.run_task(database_->open_writer()).value();
+  }
+
+  void append_pages(BlockNumber count) {
+    const Lsn start_lsn = wal_writer_.get_cursor().end_lsn;
+    for (BlockNumber index = 0; index < count; ++index) {
+      std::string row(7000, 0);
+      for (char& byte : row) byte = static_cast<char>(random_.draw_bits());
+      append_record(wal_writer_, records::make_insert(block_count_++, 1, row));
+    }
+    CHECK(simulator.run_task(writer_->append(WalChunk{start_lsn, wal_writer_.take_chunk()})));
+  }
+
+  std::string get_scrub_errors() {
+    const auto results =
+        simulator.run_task(scrub_cluster(runtime, *endpoint, *client, {.starts_pass = true}));
+    std::string errors;
+    for (const auto& [worker, report] : results.value()) errors += report.value().error;
+    return errors;
+  }
+
+  RandomSource random_{1};
+  SimulatedServer* shard_server_ = nullptr;
+  postgres::WalWriter wal_writer_;
+  std::shared_ptr<Database> database_;
+  std::unique_ptr<Writer> writer_;
+  BlockNumber block_count_ = 0;
+};
+
+TEST_F(UndetectedOutageTest, ScrubFailsWithoutTheEntriesThatASilentStreamHasNotDelivered) {
+  append_pages(4);
+  simulator.run_for(1s);
+  for (const char* name : {"log1", "log2", "log3"})
+    simulator.get_network().partition("shard", name);
+  append_pages(4);
+  EXPECT_NE(get_scrub_errors().find("has not ingested"), std::string::npos);
+  simulator.get_network().heal();
+  EXPECT_EQ(get_scrub_errors(), "");
+}
+
+TEST_F(UndetectedOutageTest, ReleaseRepeatsItsReadBackAfterReadsHaveTimedOut) {
+  const ScopedTestHook hook("hold.storage.compaction");  // It would find the damage.
+  const auto& read_back_bytes = get_counter("storage_read_back_bytes_total", "");
+  const double initial_bytes = read_back_bytes.Value();
+  append_pages(41);  // The shard with fewer pages finishes its read-back first.
+  simulator.run_for(5s);
+  ObjectStoreState& store = simulator.get_object_store_state();
+  const auto first_objects = store.objects;
+  append_pages(1);
+  // The duplicates that the preparation of retention reads are smaller.
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return read_back_bytes.Value() > initial_bytes + 100 * kKiB; }, 20min));
+  store.faults.failure_delay = 30s;
+  store.faults.is_unavailable = true;
+  simulator.run_for(100s);
+  ASSERT_EQ(simulator.run_task(database_->get_log_status()).value().first_index, 1);
+  std::erase_if(store.objects, [&](const auto& object) {
+    return object.first.ends_with(".layer") && first_objects.contains(object.first);
+  });
+  store.faults.is_unavailable = false;
+  simulator.run_for(100s);
+  ASSERT_GT(simulator.run_task(database_->get_log_status()).value().first_index, 1);
+  shard_server_->crash(CrashKind::kProcessKill);
+  shard_server_->get_node().get_disk().wipe();
+  shard_server_->start();
+  for (BlockNumber block = 0; block < 41; ++block) {
+    const auto page = simulator.run_task(database_->get_page(
+        {records::kRelation, Fork::kMain, block}, wal_writer_.get_cursor().end_lsn));
+    ASSERT_TRUE(page) << to_string(page.error());
+  }
+}
 
 using CacheScrubTest = SmallClusterFixture;
 
