@@ -51,7 +51,7 @@ A log that has [adopted a damaged timeline](bug-damaged-page-timeline.md) is rea
 
 By a model. Plain, gzip, lz4 and zstd backups with a tablespace, under inserts and DDL, with and without WAL, were accepted and restored the source's sum. So were backups of a standby after an SLRU
 truncation. `database accept` survives `metadata recover`. A truncation after a standby's `minRecoveryPoint` causes [a refusal](bug-slru-truncation-after-min-recovery-point.md).
-Not tried: new kinds of incomplete backups, and an upgrade with a quarantine beyond `tests/compatibility/test_stored_state.py`. Verdicts on two decisions:
+Left to the second test below: new kinds of incomplete backups, and an upgrade with a quarantine beyond `tests/compatibility/test_stored_state.py`. Verdicts on two decisions:
 
 - **`wal_log_hints` of 0.1.0: the argument holds.** The served `pd_lsn` differs from stock recovery, and a correction would give one page two values at one LSN. A complete log does not change that. Opening
   such a database by itself would knowingly break the equality with recovery, so the operator must choose. `undecidable` here names that choice, not a missing fact.
@@ -63,3 +63,27 @@ Not tried: new kinds of incomplete backups, and an upgrade with a quarantine bey
 
 The test also found a defect of `restore`, now fixed. A truncation of `pg_commit_ts` can pass the last logged next transaction ID. The restored checkpoint then took the oldest
 timestamp's ID for a wrapped one, so `pg_xact_commit_timestamp` of an older row failed on the absent segment, where the standby returned NULL.
+
+### Second test
+
+By a model, on real processes with small databases.
+
+- **Mount and compute.** Both exit with status 1 on a pending and on a refused import, and serve the pending one after its WAL. `compute --replace-writer` on a refused import does not fence its follower.
+  Without a controller, a compute waits for the validation. Both start and commit on an import with SSL, archiving, synchronous standbys, preloaded libraries, `include_dir` and `data_directory`.
+- **Upgrade.** Of 50 imports by 0.2.1, the 48 with WAL became `valid`, and the other 2 readable after their WAL. Three reads of each of the 48 were unchanged, also after a kill of all nodes. A quarantined page stayed refused.
+- **Incomplete backups.** 26 kinds, each with and without WAL. With a manifest, the import refused all. **Without one, 13 kinds were restored**, after the import's warning:
+
+| The backup without a manifest lacks | The restored server | Stock recovery |
+|---|---|---|
+| The link of a tablespace, and later WAL moves a database out of it and drops it (a variant of the next row) | Lacks that database, as with 0.2.1 | PANIC on the missing directory |
+| The link of a tablespace, and later WAL inserts a row there | Returns 193 of 2,001 rows | The same |
+| The end of a tablespace's archive, from a member boundary on, truncated or zeroed | Not started | Not tried |
+| A database's directory or files, a relation map, an in-place tablespace or a table's file | Fails on access | Fails on access |
+| A two-phase file; a table's end from the middle of a page on | Lacks the prepared transaction; returns 226 of 2,000 rows | The same |
+
+So "no other omits a tablespace" under Decisions holds for `pg_basebackup`, but not for a later copy that skips symbolic links. The first row is the loss under Problem, for a plain backup.
+The checks of `pg_tablespace` and `pg_database` do not run without a `tablespace_map`; in a tar backup they did refuse a missing database. This test changed no code.
+
+The changed and deleted tests were compared with those of 0.2.1, by reading. They are as strict for the new rules, except that nothing replaces four assertions: the memory of an import with a large
+server log, a link within the backup, a stored configuration file larger than one import chunk (2.5 MB became 88 kB), and whether a restore has `server.crt`.
+Not tried: a mount or a compute on an `undecidable` or `blocked` database, and an upgrade under load.
