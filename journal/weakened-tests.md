@@ -20,5 +20,13 @@ besides those of 27 cluster markers and 36 worker markers, 681 in all. **Weaker,
 
 ## In 0.3.0
 
-Each fix that changed a test's expectation was checked by a model that had not written it. The verdicts are in the section "Independent test" of
+Models that had not written them checked the changes of tests' expectations. The verdicts are in the section "Independent test" of
 the fix's entry; [ended-losses.md](ended-losses.md) lists the entries.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `OverloadTest` | Its reference p99 takes 30 s instead of 5 s | The short one failed 1 of 20 seeds with and without read leases. The long one is 15% higher on average, but not at the test's seed. Kept |
+| `SlowObjectStoreReceivesEachEntryOnce` | Allows one read for each object, and 25% more writes and listings | Looser in requests, for the read-back. A new limit on uploaded bytes still detects a repeated upload |
+| The controller's repeated scrub pass | Deleted with the scrub | Its replacement has no case with 30 databases |
+
+Not checked by a second reader: the new setup of the test of an accepted store copy and the expected failure that it replaces, the `pg_receivewal` case of `test_wal_end.py`, and the first `ReadBackTest` cases.
