@@ -87,3 +87,7 @@ The checks of `pg_tablespace` and `pg_database` do not run without a `tablespace
 The changed and deleted tests were compared with those of 0.2.1, by reading. They are as strict for the new rules, except that nothing replaces four assertions: the memory of an import with a large
 server log, a link within the backup, a stored configuration file larger than one import chunk (2.5 MB became 88 kB), and whether a restore has `server.crt`.
 Not tried: a mount or a compute on an `undecidable` or `blocked` database, and an upgrade under load.
+
+**The first find is fixed for new imports.** The catalog checks ran only for a backup with a `tablespace_map`, and now also for one without a manifest
+(`test_plain_backup_without_a_manifest_needs_every_tablespace_and_database`). Plain backups that an earlier release has imported do not get them.
+A lost or shortened relation file leaves no evidence without a manifest, for stock recovery too. The cut tar archive is open.

@@ -89,7 +89,7 @@ Task<Result<CatalogRows>> BackupChecker::read_catalog(uint32_t catalog_oid) {
 Task<Result<BackupDefect>> BackupChecker::find_tablespace_defect() {
   CO_ASSIGN_OR_RETURN(const auto content,
                       co_await read_state_file(postgres::kTablespaceCheckKey.relation));
-  if (!content) co_return std::nullopt;  // The backup had no tablespace_map.
+  if (!content) co_return std::nullopt;  // The import has requested no check.
   CO_ASSIGN_OR_RETURN(const auto check, decode_versioned<postgres::TablespaceCheck>(
                                             postgres::kTablespaceCheckFormat, *content));
   for (const auto& [oid, name] : check.missing_tablespaces) {

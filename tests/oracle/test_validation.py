@@ -1,6 +1,7 @@
 """The controller validates an import once, whoever appends its WAL and whatever crashes."""
 
 import shlex
+import shutil
 
 import pytest
 from pagestore import PagestoreError, Relation, cut_wal_chunks
@@ -83,6 +84,25 @@ def test_drop_of_the_missing_tablespace_does_not_hide_the_loss(
         sources.cluster.read_metrics("controller-1")["pagestore_controller_unreadable_databases"]
         == 1
     )
+
+
+@pytest.mark.parametrize(("pattern", "name"), [("pg_tblspc/*", "linked"), ("base/50001", "other")])
+def test_plain_backup_without_a_manifest_needs_every_tablespace_and_database(
+    sources, create_client, pattern, name
+):
+    primary, directory = sources.start_primary(), sources.create_directory()
+    primary.run_sql(
+        f"""CREATE TABLESPACE linked LOCATION '{directory}';
+        CREATE DATABASE moved TABLESPACE linked; CREATE DATABASE other OID 50001;"""
+    )
+    backup = sources.take_backup(primary, "--no-manifest", f"-T{directory}={sources.make_path()}")
+    (path,) = backup.glob(pattern)
+    shutil.move(path, sources.make_path())
+    primary.run_sql("ALTER DATABASE moved SET TABLESPACE pg_default; DROP TABLESPACE linked")
+    sources.import_backup(backup)
+    append_with_library(create_client(sources.cluster).open_database(DATABASE_NAME), primary)
+    assert f'"{name}"' in read_restore_refusal(sources)
+    assert get_validation(sources)["state"] == "refused"
 
 
 def test_tar_backup_may_have_moved_dropped_and_invalid_databases(sources):
