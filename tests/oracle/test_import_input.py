@@ -47,7 +47,8 @@ def test_import_stores_no_password_and_no_file_outside_the_backup(sources):
     directory = sources.restore_database()
     for secret in (PASSWORD.encode(), token_path.read_bytes().strip()):
         assert not [p for p in directory.iterdir() if p.is_file() and secret in p.read_bytes()]
-    assert (directory / "replication.inc").read_text() == "work_mem = 7MB\n"
+    comment = "# pagestore has not imported the value of primary_conninfo."
+    assert (directory / "replication.inc").read_text() == f"{comment}\nwork_mem = 7MB\n"
 
 
 def test_removal_of_secrets_keeps_the_configuration_usable(sources):
