@@ -254,8 +254,11 @@ Failure ShardCall::make_deadline_error() const {
         deadlines_.call < attempt->send_time + context_.get_overdue_delay()) {
       return Failure(*replica->refusal);
     }
-    return make_error(ErrorCode::kTimeout, "no reply before the deadline: shard_id={} address={}",
-                      target_.shard_id, attempt->address);
+    const std::string refusal = replica != nullptr && replica->refusal
+                                    ? "; its last refusal: " + replica->refusal->message
+                                    : "";
+    return make_error(ErrorCode::kTimeout, "no reply before the deadline: shard_id={} address={}{}",
+                      target_.shard_id, attempt->address, refusal);
   }
   const RouteCache::AddressList addresses = context_.routes.get_replica_addresses(target_.shard_id);
   for (const Address* address : addresses) {
