@@ -163,7 +163,22 @@ start, its p99 was 87 to 98 ms. The slowest reads follow the cutover, when the c
 
 ## The main job after the fixes of 0.2.1
 
-[The manual](../docs/performance.md#main-job) has all six runs of 57e184a alternating with 840ad58. In five of them, the concurrent floors were 3 to 11 times those of the
+| Measure | Release 0.2.1 | Release 0.2.0 | Target |
+|---|---|---|---|
+| **Splitting shard: read p99** | **18; 14; 6.2** | 16; 12; 11 | 0.75 times the floor |
+| Its longest read | 26; 24; 12 | 35; 29; 25 | 20 |
+| All reads: p50 | 0.18; 0.15; 0.20 | 0.19; 0.15; 0.14 | |
+| All reads: p99 | 12; 7.3; 2.8 | 6.9; 9.2; 3.4 | |
+| Read floor; concurrent floor | 0.38-0.46; 4.2-19 | 0.32-0.49; 10-29 | |
+| Commit p50 | 40; 6.7; 1.8 | 3.7; 16; 1.3 | |
+| **Commit p99** | **186; 129; 16** | 76; 109; 69 | 2 times the floor |
+| Commit p99.9 | 219; 152; 25 | 141; 145; 133 | 3 |
+| Commit floor; concurrent floor | 0.96-1.0; 6.3-32 | 0.91-1.1; 21-55 | |
+| Split duration | 95; 94; 40 | 63; 61; 32 | 50 |
+| Server cores | 16.9; 17.3; 17.1 | 17.9; 17.1; 16.9 | 8 |
+| Wait for the host's CPUs, s | 0.6; 0.1; 0.6 | 3.2; 0.2; 0.1 | |
+
+These are all six runs of 57e184a alternating with 840ad58. In five of them, the concurrent floors were 3 to 11 times those of the
 earlier comparisons below, at little steal. 57e184a had the worse p99s in two of three pairs, and in each of those two runs its own concurrent floor was high. Its third run, with the usual floor, equals those of 4324f4a.
 A slower disk would explain that, since a commit now writes twice, but a cost of the later fixes is not excluded.
 
@@ -223,7 +238,17 @@ They replace this comparison of 0.2.0 ("Present") with 0.1.0:
 
 ## The whole log on one shard after the fixes of 0.2.1
 
-[The manual](../docs/performance.md#the-whole-log-on-one-shard) has all twelve runs of da3cc13 alternating with 840ad58. Without the kill, each run of 840ad58 had more steal than
+| Measure | Release 0.2.1 | Release 0.2.0 | Target |
+|---|---|---|---|
+| Failed reads | 0 | 0 | 0 |
+| Log, MB/s | 95; 108; 122 | 65; 53; 53 | 120 |
+| Splitting shard: read p99 | 199; 52; 95 | 116; 3,867; 1,786 | 2 times the floor of 0.39-1.1 |
+| Longest read | 302; 286; 390 | 293; 3,947; 2,540 | 20 |
+| Commit p99 (floor 0.94-2.1) | 6,554; 4,719; 1,807 | 7,959; 9,537; 7,572 | 1.25 times that without a split |
+| Split duration | 361; 432; 450 | 826; 5,149; 1,769 | 50 |
+| Steal, cores | 3.8; 0.4; 0.0 | 5.6; 5.2; 1.1 | |
+
+This table and [the manual](../docs/performance.md#faults-and-variants) have all twelve runs of da3cc13 alternating with 840ad58. Without the kill, each run of 840ad58 had more steal than
 the next run of da3cc13, so the table shows no gain. With the kill, da3cc13 was worse in all three pairs: its longest read took 0.5 to 1.9 s more, and its rate was 18 to 37% lower.
 Which fix costs that is not known. The runs replace these comparisons of 0.2.0 ("Present") with 0.1.0, without and with the kill:
 

@@ -55,6 +55,20 @@ whole tree is shorter, but a rename that waits for the store would then stop eve
 and follows one sequence of reads for each file. Giving that detector to `mount` would reset the window whenever two readers alternate.
 A detector of several sequences could serve both; it needs measurements of parallel scans of large tables.
 
+## Cost for a mount
+
+`bench.mount_speed --scale 10 --seconds 1`, followed by an `UPDATE` of 200,000 rows and a `CHECKPOINT`. Three alternating runs on an idle VM with 32 AMD EPYC vCPUs, without steal, and with disk writes of 0.23 to 0.33 ms.
+
+| Measure | Shared layer (a0bdefd2) | Release 0.2.1 | Restored directory |
+|---|---|---|---|
+| First query, s | 0.34; 0.38; 0.36 | 0.37; 0.37; 0.43 | 0.47-0.61 |
+| Cold scan, s | 0.53; 0.55; 0.52 | 0.49; 0.45; 0.53 | 0.06-0.07 |
+| `select-only`, 1,000/s | 53.8; 53.3; 52.9 | 53.0; 53.3; 50.3 | 47.6-55.2 |
+| `tpcb-like`, 1/s | 4,173; 4,057; 4,082 | 3,678; 4,094; 3,297 | 3,806-4,750 |
+| The update, s | 5.4; 5.4; 5.2 | 5.4; 4.8; 5.6 | 0.92-1.2 |
+
+The median cold scan takes 8% longer, which is at the edge of the spread. Nothing else is slower.
+
 ## Independent test
 
 By a model that did not write the code.

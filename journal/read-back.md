@@ -51,7 +51,7 @@ its frames without decompressing them. A cleaner that is behind reads four objec
 | Layer GETs, of up to 2 MiB | 0 | 52, of 103 MB |
 | All requests | 2,385 | 2,544 |
 
-Each preparation also asks the log's leader for its status, and publishes `prepared_lsn` after its images instead of with them. A commit and a page read run no new code. Latency was not measured.
+Each preparation also asks the log's leader for its status, and publishes `prepared_lsn` after its images instead of with them. A commit and a page read run no new code, but the archive's reads [slowed commits on a shared disk](read-back-on-one-disk.md).
 
 A journal no longer recycles during an outage of the object store. Its capacity for an outage falls by what it retains: 1.5 GiB, or up to half of its entries.
 
