@@ -30,3 +30,5 @@ the fix's entry; [ended-losses.md](ended-losses.md) lists the entries.
 | The controller's repeated scrub pass | Deleted with the scrub | Its replacement has no case with 30 databases |
 
 Not checked by a second reader: the new setup of the test of an accepted store copy and the expected failure that it replaces, the `pg_receivewal` case of `test_wal_end.py`, and the first `ReadBackTest` cases.
+
+Four assertions went with the import's former file filter and have no replacement: its memory with a large server log, a symbolic link within a backup, a stored file above 1 MiB, and `server.crt` in a restore.
