@@ -7,6 +7,7 @@
 #include "log/traffic_counters.h"
 #include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
+#include "log/trial.h"
 
 namespace pagestore {
 namespace {
@@ -158,6 +159,7 @@ Task<Status> Archive::write_object(DatabaseId database_id, LogPosition last_posi
         return assemble_object({{database_id, first_index}}, payloads, compression);
       });
   const Status status = co_await store_.put(name, content);
+  trace_trial_event("archived", content.size());
   if (status) archived_bytes.Increment(static_cast<double>(content.size()));
   // Freeing this much memory returns it to the kernel, which takes about a millisecond.
   scheduler_.offload([released = std::move(content)] {}, [] {});
@@ -316,6 +318,7 @@ Status Archive::check_content(DatabaseId database_id, ObjectRange range, const B
 Task<Status> Archive::read_back_object(DatabaseId database_id, ObjectRange range) {
   store_.close_object(range.name);
   CO_ASSIGN_OR_RETURN(Buffer content, co_await store_.get(range.name));
+  trace_trial_event("read_back", content.size());
   read_back_archive_bytes.Increment(static_cast<double>(content.size()));
   co_return co_await run_offloaded(
       scheduler_, [database_id, range = std::move(range), content = std::move(content)]() mutable {

@@ -3,6 +3,7 @@
 #include "log/journal_cleaner.h"
 #include "metadata/worker_catalog.h"
 #include "runtime/concurrency.h"
+#include "log/trial.h"
 
 namespace pagestore {
 namespace {
@@ -73,6 +74,7 @@ Task<> ArchiveVerifier::request_read_back(const Replica& replica, uint64_t last_
   if (index) {
     progress->verified_index = std::max(progress->verified_index, *index);
   } else {
+    trace_trial_event("failed_requests", 1);
     // Failed requests to one worker take at most a tenth of the cleaner's time.
     retry_times_[address] = now + 10 * (environment_.runtime.get_time() - now);
   }

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "log/legacy_hint_logging.h"
+#include "log/trial.h"
 
 namespace pagestore {
 namespace {
@@ -34,6 +35,9 @@ Task<LocalEntries> read_local_entries(Replica& replica, uint64_t first_index, ui
   }
   if (locations.empty()) co_return {std::move(entries)};
   const auto payloads = co_await environment.journal.read_payloads(std::move(locations));
+  size_t read_bytes = 0;
+  for (const auto& bytes : payloads) read_bytes += bytes ? bytes->size() : 0;
+  trace_trial_event("journal_reads", read_bytes);
   auto payload = payloads.begin();
   size_t verified_bytes = 0;
   for (StoredEntry& entry : entries) {

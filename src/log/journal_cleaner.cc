@@ -4,6 +4,7 @@
 #include "log/entry_reader.h"
 #include "protocol/stream_messages.h"
 #include "runtime/concurrency.h"
+#include "log/trial.h"
 
 namespace pagestore {
 namespace {
@@ -45,6 +46,10 @@ Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
 Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t last_index) {
   LogEnvironment& environment = replica->get_environment();
   const Semaphore::Permit permit = co_await environment.upload_permits.acquire();
+  if (first_index > replica->get_base_index() && last_index <= replica->get_commit_index() &&
+      replica->get_slot(first_index).cached_payload.expired()) {
+    trace_trial_event("archiver_misses", replica->count_bytes(first_index - 1, last_index));
+  }
   std::vector<Buffer> payloads;
   LogPosition last_position;
   while (last_position.index < last_index) {

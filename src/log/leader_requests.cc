@@ -9,6 +9,7 @@
 #include "log/leader.h"
 #include "log/legacy_backup.h"
 #include "postgres/abridged_chunk.h"
+#include "log/trial.h"
 
 namespace pagestore {
 namespace {
@@ -216,7 +217,8 @@ Task<Result<uint64_t>> Leader::validate_and_replicate(AppendEntry entry, bool ru
   }
   LogState state = make_next_state();
   state.tail.sequence = entry.sequence;
-  auto prepare = [tail = state.tail, compresses = environment_.is_link_limited(),
+  static const bool kCompresses = get_trial_setting("TRIAL_COMPRESS") != 0;
+  auto prepare = [tail = state.tail, compresses = kCompresses || environment_.is_link_limited(),
                   compressed = std::move(compressed),
                   log_entry = make_entry(state, std::move(entry))]() mutable
       -> Result<std::pair<LogTail, EncodedEntry>> {

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/log.h"
+#include "log/trial.h"
 
 namespace pagestore {
 namespace {
@@ -104,6 +105,7 @@ void SegmentPool::remove_file(SegmentFile segment) {
 
 Task<Result<SegmentFile>> SegmentPool::create_file() {
   Disk& disk = runtime_.get_disk();
+  trace_trial_event("new_segments", options_.segment_bytes);
   SegmentFile segment{fmt::format("{}/{}{:08}", directory_, kFilePrefix, next_file_number_++)};
   CO_ASSIGN_OR_RETURN(segment.file, co_await disk.open(segment.path, {.creates_file = true,
                                                                       .is_direct = true,

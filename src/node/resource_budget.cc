@@ -1,6 +1,7 @@
 #include "node/resource_budget.h"
 
 #include <algorithm>
+#include "log/trial.h"
 
 namespace pagestore {
 namespace {
@@ -43,6 +44,7 @@ void set_log_budgets(const WorkerResources& resources, LogOptions& log, StreamOp
   log.max_entry_count = memory_bytes / 4 / kIndexedEntryBytes;
   lower_limit(log.max_waiting_append_bytes, memory_bytes / 8);
   lower_limit(log.cache_bytes, memory_bytes / 16);
+  if (const size_t mib = get_trial_setting("TRIAL_CACHE_MIB")) log.cache_bytes = mib * kMiB;
   lower_limit(log.max_unsynced_bytes, memory_bytes / 16);
   lower_limit(log.max_uncommitted_bytes, memory_bytes / 32);
   lower_limit(log.replication_window_bytes, memory_bytes / 64);
