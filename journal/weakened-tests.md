@@ -32,3 +32,7 @@ the fix's entry; [ended-losses.md](ended-losses.md) lists the entries.
 Not checked by a second reader: the new setup of the test of an accepted store copy and the expected failure that it replaces, the `pg_receivewal` case of `test_wal_end.py`, and the first `ReadBackTest` cases.
 
 Four assertions went with the import's former file filter and have no replacement: its memory with a large server log, a symbolic link within a backup, a stored file above 1 MiB, and `server.crt` in a restore.
+
+`test_backup_from_before_a_log_release_loses_no_database[True]` failed 5 of 16 concurrent runs, and 1 of 16 with 15caa1a. Both causes are inferred from the code. In three,
+the recovery succeeded, because the first pointer copy was not collected yet; the test now removes superseded copies. In two, `scrub` returned while the backup that
+replaces an outdated one was still running; it now waits. All 20 runs then passed.

@@ -388,9 +388,8 @@ Task<Status> BackupWriter::discard_database(DatabaseId database_id) {
 Task<> BackupWriter::replace_outdated_backup(DatabaseId database_id, const DatabaseBackup& stored) {
   const Result<DatabaseRecord> record = stored.decode_database();
   const auto saved = saved_digests_.find(database_id);
-  if (saved == saved_digests_.end()) {
-    if (saving_ids_.contains(database_id)) co_return;  // The running backup replaces it.
-  } else if (record && saved->second == compute_digest(*record, stored.shards)) {
+  if (saved != saved_digests_.end() && record &&
+      saved->second == compute_digest(*record, stored.shards)) {
     co_return;
   }
   saved_digests_.erase(database_id);

@@ -12,6 +12,7 @@ from tests.faults.recovering import (
 )
 from tests.faults.test_recovery_sources import wait_for_retention
 from tests.support.cluster import wait_until
+from tests.support.stored_objects import parse_object_id
 
 
 @pytest.mark.parametrize("has_same_term", [False, True])
@@ -60,6 +61,10 @@ def test_backup_from_before_a_log_release_loses_no_database(start_cluster, is_ou
     wait_until(lambda: not archive_path.exists(), "the log is released")
     cluster.kill_all_nodes()
     if is_outdated:
+        # Until it is collected, the first pointer copy lets a recovery use the outdated backup.
+        copies = cluster.directory.glob("objects/databases/1/shards/*.pointer")
+        for path in sorted(copies, key=parse_object_id)[:-1]:
+            path.unlink()
         shutil.rmtree(backup_directory)
         shutil.copytree(outdated_directory, backup_directory)
 
