@@ -2,9 +2,17 @@
 
 #include <algorithm>
 
+#include "base/metrics.h"
 #include "router/frame_transfer.h"
 
 namespace pagestore {
+namespace {
+
+Counter& unprepared_commits =
+    get_counter("router_unprepared_commits_total",
+                "Entries whose routing for live subscribers started only at their commit.");
+
+}  // namespace
 
 SubscriberPtr DatabaseStreams::find_subscriber(const RpcChannel& channel, ShardId shard_id) const {
   const auto iterator = std::ranges::find_if(subscribers_, [&](const SubscriberPtr& subscriber) {
@@ -149,19 +157,36 @@ void DatabaseStreams::on_append(const LogEntryPtr& entry) {
   if (const auto* append = std::get_if<AppendEntry>(&entry->body)) {
     appended_end_.byte_count += count_content_bytes(append->content);
   }
+  uncommitted_entries_.erase(uncommitted_entries_.lower_bound(entry->position.index),
+                             uncommitted_entries_.end());
+  uncommitted_entries_.emplace(entry->position.index, entry);
+  prepare_uncommitted_entries();
+}
+
+// A change of subscribers discards the prepared entries. Unless they are prepared again, no later
+// entry is either, for as long as any append is in progress.
+void DatabaseStreams::prepare_uncommitted_entries() {
   update_live_targets();
-  if (!live_group_.get_subscribers().empty() &&
-      entry->position.index == live_position_.index + get_prepared_count() + 1) {
-    prepare_entry(entry);
+  while (!live_group_.get_subscribers().empty()) {
+    const auto next = uncommitted_entries_.find(live_position_.index + get_prepared_count() + 1);
+    if (next == uncommitted_entries_.end()) return;
+    prepare_entry(next->second);
   }
 }
 
 void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
   has_recent_commit_ = true;
   if (entries.empty()) {
+    uncommitted_entries_.clear();
     update_live_targets();
-    start_catch_up_of_live_subscribers();
+    return start_catch_up_of_live_subscribers();
   }
+  const LogPosition& commit_position = entries.back()->position;
+  uncommitted_entries_.erase(uncommitted_entries_.begin(),
+                             std::ranges::find_if(uncommitted_entries_, [&](const auto& item) {
+                               return item.first > commit_position.index &&
+                                      item.second->position.epoch >= commit_position.epoch;
+                             }));
   for (const LogEntryPtr& entry : entries) {
     update_live_targets();
     if (live_group_.get_subscribers().empty()) return;
@@ -172,7 +197,10 @@ void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
     if (get_prepared_count() > 0 && live_cursor_->get_first_position() != entry->position) {
       discard_live_cursor();  // Another leader has replaced the prepared entries.
     }
-    if (get_prepared_count() == 0) prepare_entry(entry);
+    if (get_prepared_count() == 0) {
+      unprepared_commits.Increment();
+      prepare_entry(entry);
+    }
     const Result<std::vector<RoutedBatch>> batches = live_cursor_->take_batches();
     if (!batches) {
       discard_live_cursor();
@@ -182,6 +210,7 @@ void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
     }
     send_live_entry(*entry, *batches);
   }
+  prepare_uncommitted_entries();
 }
 
 void DatabaseStreams::send_live_entry(const LogEntry& entry,

@@ -53,6 +53,7 @@ class DatabaseStreams : private CatchUpObserver {
     return live_cursor_ ? live_cursor_->get_entry_count() : 0;
   }
   void prepare_entry(const LogEntryPtr& entry);
+  void prepare_uncommitted_entries();
   void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches);
   void discard_live_cursor();
 
@@ -70,6 +71,7 @@ class DatabaseStreams : private CatchUpObserver {
 
   LogPosition live_position_;
   std::unique_ptr<LiveCursor> live_cursor_;  // Its entries follow live_position_.
+  absl::btree_map<uint64_t, LogEntryPtr> uncommitted_entries_;  // By index.
   bool has_recent_commit_ = false;
   CatchUpCursors catch_up_cursors_{context_, *this};
 };

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/metrics.h"
 #include "postgres/wal_test_support.h"
 #include "simulation/simulator.h"
 
@@ -171,6 +172,30 @@ TEST_F(StreamServerTest, SubscribersAtDifferentPositionsEachGetTheirOwnSuffix) {
   expect_stream(1, 30, 230);
   expect_stream(2, 3, 230);
   expect_stream(3, 17, 230);
+}
+
+TEST_F(StreamServerTest, RoutingOverlapsReplicationAgainAfterSubscribersChange) {
+  constexpr size_t kUncommittedCount = 4;
+  const Counter& unprepared_commits = get_counter("router_unprepared_commits_total", "");
+  const double initial_count = unprepared_commits.Value();
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  std::deque<LogEntryPtr> uncommitted_entries;
+  for (uint64_t index = 1; index <= 100 + kUncommittedCount; ++index) {
+    if (index == 20) ASSERT_TRUE(simulator.run_task(subscribe(2, 3)));
+    LogEntry entry = *log.make_wal_entry(writer, 2);
+    entry.position.index = index;
+    server.on_append(kDatabaseId,
+                     uncommitted_entries.emplace_back(std::make_shared<LogEntry>(entry)));
+    simulator.run_for(1ms);
+    if (uncommitted_entries.size() <= kUncommittedCount) continue;
+    log.entries.push_back(uncommitted_entries.front());
+    uncommitted_entries.pop_front();
+    log.status.commit_position = log.entries.back()->position;
+    server.on_commit(kDatabaseId, {log.entries.back()});
+  }
+  expect_stream(1, 0, 100);
+  expect_stream(2, 3, 100);
+  EXPECT_LE(unprepared_commits.Value() - initial_count, 1);
 }
 
 TEST_F(StreamServerTest, LaggingSubscribersShareOnePass) {
