@@ -31,6 +31,15 @@ std::vector<FrameHeader> find_frames(ByteSpan segment, const FrameHeader& identi
   return frames;
 }
 
+// A write that is torn in its padding leaves bytes of the file's earlier use inside the frame,
+// where no erasure would find them.
+bool has_zero_padding(ByteSpan segment, const FrameHeader& header) {
+  const ByteSpan padding =
+      segment.subspan(header.offset, header.get_frame_bytes())
+          .subspan(sizeof(header) + header.payload_bytes + header.directory_bytes);
+  return std::equal(padding.begin(), padding.end(), kZeroPadding.begin());
+}
+
 struct FrameContent {
   std::optional<std::vector<JournalRecord>> records;
   bool is_payload_valid = false;
@@ -120,7 +129,7 @@ ParsedSegment parse_segment(const Buffer& segment, const FrameHeader& identity,
     }
     FrameContent content = parse_frame(segment, header);
     if (content.is_undecodable) parsed.undecodable_version = header.version;
-    if (!was_durable && !content.is_payload_valid) break;
+    if (!was_durable && !(content.is_payload_valid && has_zero_padding(segment, header))) break;
     if (header.offset != parsed.end_offset || !content.records) parsed.items.emplace_back();
     parsed.end_offset = header.offset + header.get_frame_bytes();
     if (!content.records) continue;
