@@ -24,30 +24,44 @@ struct LocalEntries {
   bool has_io_error = false;
 };
 
+// Empties each payload that fails its CRC.
+Task<std::vector<StoredEntry>> verify_entries(LogEnvironment& environment,
+                                              std::vector<StoredEntry> entries) {
+  size_t byte_count = 0;
+  for (const StoredEntry& entry : entries) byte_count += entry.payload.size();
+  auto verify = [entries = std::move(entries)]() mutable {
+    for (StoredEntry& entry : entries) {
+      if (compute_crc32c(entry.payload) != entry.summary.payload_crc) entry.payload = {};
+    }
+    return std::move(entries);
+  };
+  if (byte_count <= environment.options.max_inline_bytes) co_return verify();
+  co_return co_await run_offloaded(environment.runtime, std::move(verify));
+}
+
 Task<LocalEntries> read_local_entries(Replica& replica, uint64_t first_index, uint64_t last_index) {
   LogEnvironment& environment = replica.get_environment();
   std::vector<StoredEntry> entries;
   std::vector<JournalLocation> locations;
+  std::vector<bool> cached_flags;
   for (uint64_t index = first_index; index <= last_index; ++index) {
-    entries.push_back({replica.get_summary(index), replica.get_cached_payload(index)});
-    if (entries.back().payload.empty()) locations.push_back(replica.get_slot(index).location);
+    const Replica::Slot& slot = replica.get_slot(index);
+    const auto payload = slot.cached_payload.lock();
+    entries.push_back({replica.get_summary(index), payload ? *payload : Buffer()});
+    cached_flags.push_back(payload != nullptr);
+    if (!payload) locations.push_back(slot.location);
   }
-  if (locations.empty()) co_return {std::move(entries)};
   const auto payloads = co_await environment.journal.read_payloads(std::move(locations));
-  auto payload = payloads.begin();
-  size_t verified_bytes = 0;
-  for (StoredEntry& entry : entries) {
-    if (!entry.payload.empty()) continue;
-    const Buffer bytes = (payload++)->value_or(Buffer());
-    if (co_await verify_payload(environment, bytes, entry.summary.payload_crc)) {
-      entry.payload = bytes;
-      replica.record_read_success(entry.summary.get_position());
-    }
-    verified_bytes += bytes.size();
-    if (verified_bytes > 2 * kMiB) {
-      verified_bytes = 0;
-      co_await yield_to_io(environment.runtime);
-    }
+  for (size_t index = 0, read_index = 0; index < entries.size(); ++index) {
+    if (!cached_flags[index]) entries[index].payload = payloads[read_index++].value_or(Buffer());
+  }
+  entries = co_await verify_entries(environment, std::move(entries));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const LogPosition& position = entries[index].summary.get_position();
+    const bool is_intact = !entries[index].payload.empty();
+    if (is_intact && !cached_flags[index]) replica.record_read_success(position);
+    // The next read takes the entry from the journal.
+    if (!is_intact && cached_flags[index]) replica.drop_corrupt_payload(position);
   }
   co_return {std::move(entries), std::ranges::any_of(payloads, [](const Result<Buffer>& bytes) {
                return !bytes && bytes.error().code == ErrorCode::kIoError;
@@ -304,9 +318,12 @@ Task<Result<Buffer>> read_payload_for_peer(ReplicaPtr replica, LogPosition posit
   if (replica->find_slot(position) == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "the log lacks position={}", position);
   }
-  const auto [entries, has_io_error] =
-      co_await read_local_entries(*replica, position.index, position.index);
-  if (!entries.front().payload.empty()) co_return entries.front().payload;
+  // The second read is for a payload that was corrupt in the cache.
+  for (int attempt = 0; attempt < 2 && replica->find_slot(position) != nullptr; ++attempt) {
+    const auto [entries, has_io_error] =
+        co_await read_local_entries(*replica, position.index, position.index);
+    if (!entries.front().payload.empty()) co_return entries.front().payload;
+  }
   co_return make_error(ErrorCode::kCorruption, "the entry at position={} is unreadable", position);
 }
 

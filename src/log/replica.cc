@@ -19,6 +19,11 @@ constexpr size_t kMaxNotifiedEntryCount = 4096;
 // Shorter read errors are transient. An entry is also read again this long after its last error.
 constexpr Duration kReadErrorTimeout = 20s;
 
+void report_corrupt_payload(DatabaseId database_id, uint64_t index) {
+  corrupt_cached_payloads.Increment();
+  log_error("cached_entry_corrupt", {{"database_id", database_id}, {"index", index}});
+}
+
 InstanceId make_instance_id(Scheduler& scheduler) { return InstanceId{scheduler.get_random() | 1}; }
 
 }  // namespace
@@ -121,9 +126,14 @@ Buffer Replica::get_cached_payload(uint64_t index) const {
   if (!payload) return {};
   if (compute_crc32c(*payload) == slot.payload_crc) [[likely]]
     return *payload;
-  corrupt_cached_payloads.Increment();
-  log_error("cached_entry_corrupt", {{"database_id", database_id_}, {"index", index}});
+  report_corrupt_payload(database_id_, index);
   return {};
+}
+
+void Replica::drop_corrupt_payload(const LogPosition& position) {
+  report_corrupt_payload(database_id_, position.index);
+  if (find_slot(position) == nullptr) return;
+  slots_[position.index - get_base_index() - 1].cached_payload.reset();
 }
 
 const Replica::Slot* Replica::find_slot(const LogPosition& position) const {

@@ -90,6 +90,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] EntrySummary get_summary(uint64_t index) const;
   // Returns an empty buffer unless the payload is in memory and matches its CRC.
   [[nodiscard]] Buffer get_cached_payload(uint64_t index) const;
+  // For a cached payload that has failed its CRC.
+  void drop_corrupt_payload(const LogPosition& position);
   // Returns nullptr unless the journal has the entry at position.
   [[nodiscard]] const Slot* find_slot(const LogPosition& position) const;
   // Returns the payload bytes of the entries in (after_index, last_index].
