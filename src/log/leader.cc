@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/trace.h"
 #include "log/backlog_archiver.h"
 #include "log/follower.h"
 
@@ -123,6 +124,7 @@ uint64_t Leader::replicate_entry(const LogState& state, const EncodedEntry& enco
       if (const auto self = weak_self.lock()) self->send_entries();
     });
   }
+  trace_event(TraceEvent::kEntryProposed, state.tail.position.index, state.tail.position.lsn.value);
   unsent_payloads_.push_back(encoded.uncompressed_payload);
   const LogState& previous = replica_->get_last_state();
   replica_->store_entry(
@@ -284,6 +286,7 @@ void Leader::advance_commit_index() {
   const uint64_t index = find_quorum_value(
       own_index, [](const FollowerStream& stream) { return stream.get_counted_index(); });
   if (index >= first_own_index_ && index > replica_->get_commit_index()) {
+    trace_event(TraceEvent::kEntryCommitted, index);
     update_delegation();
     replica_->advance_commit_index(index);
     schedule_streams();

@@ -3,6 +3,7 @@
 #include "base/error_reason.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "base/trace.h"
 #include "net/byte_stream.h"
 #include "postgres/page_verification.h"
 #include "shard/fsm_replay.h"
@@ -503,6 +504,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   using Response = typename Request::Response;
   const DurationObserver observer(read_durations, context_.runtime);
   constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
+  trace_read(TraceEvent::kReadReceived, request);
   CO_RETURN_IF_ERROR(check_keys(request));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
   if (const auto* admitted = std::get_if<ShardReplicaTable::ReplicaPtr>(&admission);
@@ -516,6 +518,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   }
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
+  trace_read(TraceEvent::kReadAdmitted, request);
   ReadSource source{replica, replica.get_store(), *channel, deadline};
   source.lsn = std::min(request.target.lsn, source.store->get_position().lsn);
   source.lease = replica.get_read_lease().get_snapshot();
@@ -575,11 +578,13 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     co_return Response(
         std::vector<KeyResult<typename Request::Item>>(request.keys.size(), results.error()));
   }
+  trace_read(TraceEvent::kReadStarted, request);
   auto read = read_item(source, request, request.keys.front());
   if (lacks_stored_layers(replica)) read = run_while_attached(request.target, std::move(read));
   std::vector<KeyResult<typename Request::Item>> results;
   results.push_back(make_key_result(co_await canceller.run_until(deadline, std::move(read))));
   CO_RETURN_IF_ERROR(finish_results(source, request, results));
+  trace_read(TraceEvent::kReadFinished, request);
   co_return Response(std::move(results));
 }
 
