@@ -18,8 +18,9 @@ constexpr Duration kFirstFetchProbeDelay = 1s;
 constexpr int kSoleCopyReadCount = 4;
 // An object store can report an unreadable source as its own outage.
 constexpr uint8_t kFailedUploadsPerVerification = 8;
-// Point reads wait behind it in the queue of the device.
-constexpr size_t kVerificationReadBytes = 256 * kKiB;
+// Above the 256 KiB that File::read copies on the event loop. Point reads wait behind it in the
+// queue of the device.
+constexpr size_t kVerificationReadBytes = 512 * kKiB;
 constexpr Duration kCapacityReductionDuration = 1min;
 constexpr Duration kCapacityStepInterval = 1s;
 // Writes that fail this soon after a reduction may have preceded the removal of its files.
@@ -446,7 +447,7 @@ Task<Status> DiskCache::verify_local_file(LayerFile& file) {
   for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
     const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_sole_copy(file, {offset, end}));
-    crc = compute_crc32c(bytes, crc);
+    crc = co_await run_offloaded(runtime_, [bytes, crc] { return compute_crc32c(bytes, crc); });
   }
   if (crc == file.crc_) co_return {};
   metrics_.disk_corruptions.Increment();
