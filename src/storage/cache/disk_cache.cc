@@ -476,12 +476,18 @@ void DiskCache::reduce_capacity() {
 }
 
 uint64_t DiskCache::get_capacity() const {
+  const uint64_t max_bytes =
+      options_.disk_cache_bytes - std::min(reserved_bytes_, options_.disk_cache_bytes);
   const Duration remaining_time = reduction_end_time_ - runtime_.get_time();
-  if (remaining_time <= 0s) return options_.disk_cache_bytes;
+  if (remaining_time <= 0s) return max_bytes;
   // A burst of errors leaves no room for even one fetch, so that a scan repeats it for each block.
   const uint64_t step_count = (kCapacityReductionDuration - remaining_time) / kCapacityStepInterval;
-  return std::min(reduced_capacity_bytes_ + step_count * options_.scan_fetch_bytes,
-                  options_.disk_cache_bytes);
+  return std::min(reduced_capacity_bytes_ + step_count * options_.scan_fetch_bytes, max_bytes);
+}
+
+void DiskCache::set_reserved_bytes(uint64_t byte_count) {
+  reserved_bytes_ = byte_count;
+  make_space(0);
 }
 
 bool DiskCache::make_space(uint64_t byte_count) {

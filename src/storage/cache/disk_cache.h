@@ -159,6 +159,8 @@ class DiskCache {
   // Deletes the released files that are obsolete or pinned and have no reference. Returns true if
   // it should be called again.
   bool remove_unused_files();
+  // Leaves byte_count of disk_cache_bytes to the worker's other local files.
+  void set_reserved_bytes(uint64_t byte_count);
 
   // Counts a failed local write, or a failed request to the object store or to etcd.
   void record_io_failure() { ++io_failure_count_; }
@@ -237,6 +239,7 @@ class DiskCache {
   uint64_t append_failure_count_ = 0;
   uint64_t used_bytes_ = 0;
   uint64_t pinned_bytes_ = 0;
+  uint64_t reserved_bytes_ = 0;
   uint64_t reduced_capacity_bytes_ = 0;  // Replaces disk_cache_bytes until reduction_end_time_.
   TimePoint reduction_end_time_;
   size_t pending_store_count_ = 0;
