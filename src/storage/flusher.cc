@@ -70,7 +70,7 @@ Task<Status> Flusher::flush_oldest_layer() {
     co_await state_.changed.wait_until(deadline);
     co_return {};
   }
-  const Semaphore::Permit permit = co_await context.flush_permits.acquire();
+  const Semaphore::Permit permit = co_await context.jobs.flush_permits.acquire();
   if (!needs_flush()) co_return {};
   CO_RETURN_IF_ERROR(co_await run_job({.memory_input = state_.get_layers()->memory_layers.front()},
                                       must_write_orphan()));
@@ -116,8 +116,8 @@ Task<Status> Flusher::upload_and_unpin_file(LayerFile& file) {
 
 Task<Status> Flusher::rewrite_orphans() {
   StorageContext& context = state_.context;
-  Semaphore& permits =
-      has_small_orphans(state_) ? context.orphan_rewrite_permits : context.local_merge_permits;
+  Semaphore& permits = has_small_orphans(state_) ? context.jobs.orphan_rewrite_permits
+                                                 : context.jobs.local_merge_permits;
   const Semaphore::Permit permit = co_await permits.acquire();
   if (!can_rewrite_orphans()) co_return {};
   const Status status = co_await run_job({.stored_inputs = list_orphans(*state_.get_layers())},
@@ -154,7 +154,7 @@ Task<Status> Flusher::merge_one_window() {
   };
   has_new_layer_ = !choose_inputs().empty();
   if (!has_new_layer_) co_return {};
-  const Semaphore::Permit permit = co_await context.local_merge_permits.acquire();
+  const Semaphore::Permit permit = co_await context.jobs.local_merge_permits.acquire();
   MergeJob job{.stored_inputs = choose_inputs(), .creates_images = false};
   if (job.stored_inputs.empty()) co_return {};
   co_return co_await run_job(std::move(job), must_write_orphan());

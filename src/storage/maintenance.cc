@@ -330,8 +330,8 @@ Semaphore& Maintenance::get_merge_permits(double byte_count) const {
   StorageContext& context = state_.context;
   const StorageOptions& options = context.options;
   return byte_count > 2.0 * options.compaction_fanout * options.flush_threshold_bytes
-             ? context.large_merge_permits
-             : context.small_merge_permits;
+             ? context.jobs.large_merge_permits
+             : context.jobs.small_merge_permits;
 }
 
 absl::AnyInvocable<Duration(uint64_t)> Maintenance::make_merge_pacer(const Layer& oldest_input,
@@ -345,7 +345,7 @@ absl::AnyInvocable<Duration(uint64_t)> Maintenance::make_merge_pacer(const Layer
     const TimePoint now = context.runtime.get_time();
     const double seconds = (total_bytes - std::exchange(previous_bytes, total_bytes)) / rate;
     time = std::max(now, time + Duration(static_cast<int64_t>(seconds * 1e9)));
-    if (context.waiting_merge_count > 0 ||
+    if (context.jobs.waiting_merge_count > 0 ||
         state_.get_layers()->layers.size() > context.options.max_layer_count) {
       time = now;
     }
@@ -365,7 +365,7 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double 
     co_await sleep_for(context.runtime, kFirstRetryDelay);
   Status status;
   {
-    std::optional<ScopedIncrement<size_t>> waiter(std::in_place, context.waiting_merge_count);
+    std::optional<ScopedIncrement<size_t>> waiter(std::in_place, context.jobs.waiting_merge_count);
     const Semaphore::Permit permit = co_await get_merge_permits(byte_count).acquire();
     waiter.reset();
     if (state_.versions.is_writer(term)) status = co_await compact_layers(inputs, term, byte_count);

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "storage/read/version_reader.h"
+#include "storage/storage_context.h"
 #include "storage/version/version_set.h"
 
 namespace pagestore::storage {

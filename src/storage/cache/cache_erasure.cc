@@ -26,7 +26,7 @@ std::map<DatabaseId, LocalNames> group_by_database(LocalNames names) {
 
 }  // namespace
 
-Task<> erase_deleted_databases(StorageContext& context, StorageEngine::DeletionCheck is_deleted) {
+Task<> erase_deleted_databases(CacheContext& context, StorageEngine::DeletionCheck is_deleted) {
   Disk& disk = context.runtime.get_disk();
   const std::string& manifest_directory = context.manifest_cache.get_directory();
   LocalNames all_names;

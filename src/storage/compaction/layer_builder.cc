@@ -289,13 +289,13 @@ class LayerBuilder {
   // Returns false if a flush should go on without the remaining bases.
   Task<bool> wait_for_base(BaseLoad& load, TimePoint deadline) {
     const TimePoint now = context_.runtime.get_time();
-    if (now < context_.slow_bases_end_time) {
+    if (now < context_.jobs.slow_bases_end_time) {
       co_return co_await load.progress.wait_until(std::min(deadline, now + kMaxRepeatedBaseWait));
     }
     const TimePoint check_time = std::min(deadline, now + kMaxPressuredBaseWait);
     if (co_await load.progress.wait_until(check_time)) co_return true;
     if (check_time < deadline && !context_.write_buffer.is_nearly_full()) co_return true;
-    context_.slow_bases_end_time = check_time + kSlowBasesDuration;
+    context_.jobs.slow_bases_end_time = check_time + kSlowBasesDuration;
     co_return false;
   }
 

@@ -59,14 +59,15 @@ class GroupSearch {
   // One search at a time replays a group's pages, so that the others find its results.
   struct ReplayTurn {
     std::optional<Semaphore::Permit> background_permit;
-    std::optional<StorageContext::StoreKeyMutexes::Lock> lock;
+    std::optional<StoreKeyMutexes::Lock> lock;
   };
 
   Task<> begin_turn(ReplayTurn& turn) {
     if (is_background_) {
-      turn.background_permit.emplace(co_await state_.context.background_replay_permits.acquire());
+      turn.background_permit.emplace(
+          co_await state_.context.jobs.background_replay_permits.acquire());
     }
-    turn.lock.emplace(co_await state_.context.slot_group_mutexes.acquire_lock(
+    turn.lock.emplace(co_await state_.context.jobs.slot_group_mutexes.acquire_lock(
         {state_.get_store_id(), range_.group}));
   }
 
@@ -76,7 +77,7 @@ class GroupSearch {
       Runtime& runtime = state_.context.runtime;
       co_await sleep_for(runtime,
                          page_count * kPausePerBackgroundPage +
-                             state_.context.fsm_replay_budget.get_delay(runtime.get_time()));
+                             state_.context.jobs.fsm_replay_budget.get_delay(runtime.get_time()));
     }
   }
 

@@ -109,8 +109,8 @@ Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
   if (!layers->is_loaded || lsn > state.get_position().lsn) co_return {};
   Result<Chain> chain = co_await state.reader.load_chain(*layers, key, lsn);
   if (!chain) co_return {};
-  state.context.fsm_replay_budget.add_reads(state.context.runtime.get_time(),
-                                            chain->device_read_count);
+  state.context.jobs.fsm_replay_budget.add_reads(state.context.runtime.get_time(),
+                                                 chain->device_read_count);
   batch.chain_bytes += count_owned_bytes(*chain);
   job.chain = std::move(*chain);
   job.payload_owners = layers->memory_layers;
@@ -122,7 +122,7 @@ Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
 
 Task<> load_and_run_jobs(StoreState& state, std::vector<ReplayJob>& jobs) {
   Runtime& runtime = state.context.runtime;
-  const Semaphore::Permit permit = co_await state.context.fsm_replay_permits.acquire();
+  const Semaphore::Permit permit = co_await state.context.jobs.fsm_replay_permits.acquire();
   for (size_t remaining_count = jobs.size(); remaining_count > 0;) {
     JobBatch batch{std::span(jobs).last(remaining_count)};
     (void)co_await run_concurrently(runtime, remaining_count, kConcurrentLoadCount,

@@ -64,7 +64,7 @@ Task<Status> Publisher::claim_term() {
 // A split child shares files with its parent. An upload reads the local file, so it must not
 // overlap another one, after which that file can be evicted.
 Task<Status> Publisher::upload_file(LayerFile& file) {
-  const auto lock = co_await state_.context.upload_mutexes.acquire_lock(file.get_id());
+  const auto lock = co_await state_.context.jobs.upload_mutexes.acquire_lock(file.get_id());
   co_return co_await state_.context.disk_cache.upload_file(file);
 }
 

@@ -38,7 +38,7 @@ void CacheRoller::add_key(const PageKey& key, const StorageOptions& options) {
   }
 }
 
-Task<> CacheRoller::roll_pages(StorageContext& context, VersionReader& reader,
+Task<> CacheRoller::roll_pages(ReadContext& context, VersionReader& reader,
                                const LayerSet& layers) {
   const std::shared_ptr<MemoryLayer>& layer = layers.memory_layers.front().layer;
   const Lsn lsn = layer->get_max_lsn();

@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "storage/read/read_context.h"
 #include "storage/version/layer_set.h"
 
 namespace pagestore::storage {
@@ -17,7 +18,7 @@ class CacheRoller {
   void add_key(const PageKey& key, const StorageOptions& options);
   // Brings the cached pages of the keys to the end of the oldest in-memory layer of layers, which
   // is frozen. Can be cancelled at any time.
-  Task<> roll_pages(StorageContext& context, VersionReader& reader, const LayerSet& layers);
+  Task<> roll_pages(ReadContext& context, VersionReader& reader, const LayerSet& layers);
 
  private:
   // For each key, the consecutive flushes that have not changed it.

@@ -71,7 +71,7 @@ Result<std::vector<Piece>> find_last_pieces(const Buffer& blocks, KeySelection s
 
 }  // namespace
 
-PieceScanner::PieceScanner(StorageContext& context, const LayerSet& layers, KeySelection selection,
+PieceScanner::PieceScanner(ReadContext& context, const LayerSet& layers, KeySelection selection,
                            Lsn after_lsn, Lsn lsn)
     : scheduler_(context.runtime), selection_(selection), after_lsn_(after_lsn), lsn_(lsn) {
   for (const StoredLayerEntry& entry : layers.layers) {
@@ -98,7 +98,7 @@ Task<Result<std::vector<Piece>>> PieceScanner::read_next_pieces() {
   co_return pieces;
 }
 
-Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const LayerSet& layers,
+Task<Result<std::vector<ForkId>>> list_forks(ReadContext& context, const LayerSet& layers,
                                              const ShardIdentity& shard, Lsn lsn) {
   const HashRange range = shard.range;
   if (lsn < layers.oldest_lsn) {

@@ -9,8 +9,8 @@ namespace pagestore::storage {
 // Visits the selected pieces of the stored layers that can hold an LSN in (after_lsn, lsn].
 class PieceScanner {
  public:
-  PieceScanner(StorageContext& context, const LayerSet& layers, KeySelection selection,
-               Lsn after_lsn, Lsn lsn);
+  PieceScanner(ReadContext& context, const LayerSet& layers, KeySelection selection, Lsn after_lsn,
+               Lsn lsn);
 
   // Returns the last piece in (after_lsn, lsn] of each of the next keys, without its payload, or
   // nothing at the end. A key can recur.
@@ -26,7 +26,7 @@ class PieceScanner {
 
 // Returns, in ascending order, a superset of the forks that exist at lsn and whose size key is in
 // range.
-Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const LayerSet& layers,
+Task<Result<std::vector<ForkId>>> list_forks(ReadContext& context, const LayerSet& layers,
                                              const ShardIdentity& shard, Lsn lsn);
 
 }  // namespace pagestore::storage

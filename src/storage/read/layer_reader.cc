@@ -33,7 +33,7 @@ std::optional<size_t> find_file(const Layer& layer, const KeyQuery& query) {
   return successor - 1 - files.begin();
 }
 
-const IndexBlockPtr* find_cached_index(StorageContext& context, const LayerFile& file,
+const IndexBlockPtr* find_cached_index(ReadContext& context, const LayerFile& file,
                                        const BlockReference& block) {
   return context.index_cache.find({file.get_id(), block.offset});
 }
@@ -46,7 +46,7 @@ PageCacheKey make_block_cache_key(const LayerFile& file, std::span<const IndexEn
 }
 
 // Returns an empty buffer unless the page cache has an intact copy.
-Buffer find_cached_blocks(StorageContext& context, const LayerFile& file,
+Buffer find_cached_blocks(ReadContext& context, const LayerFile& file,
                           std::span<const IndexEntry> blocks) {
   const PageCacheKey cache_key = make_block_cache_key(file, blocks);
   const CachedValue* const cached = context.page_cache.find(cache_key);
@@ -61,7 +61,7 @@ Buffer find_cached_blocks(StorageContext& context, const LayerFile& file,
 // pages, of which each use saves several device reads. Their blocks get separate queues.
 constexpr DatabaseId kColdBlockOwner = DatabaseId::kNone;
 
-bool competes_with_pages(const StorageContext& context, const Layer& layer) {
+bool competes_with_pages(const ReadContext& context, const Layer& layer) {
   constexpr double kReadsSavedByPage = 3;
   const double lookups_per_byte =
       static_cast<double>(layer.delta_lookup_count) /
@@ -73,8 +73,8 @@ bool competes_with_pages(const StorageContext& context, const Layer& layer) {
          lookups_per_byte >= kReadsSavedByPage * page_uses_per_byte;
 }
 
-void cache_blocks(StorageContext& context, const LayerFile& file,
-                  std::span<const IndexEntry> blocks, ByteSpan bytes, DatabaseId database_id) {
+void cache_blocks(ReadContext& context, const LayerFile& file, std::span<const IndexEntry> blocks,
+                  ByteSpan bytes, DatabaseId database_id) {
   context.page_cache.insert(make_block_cache_key(file, blocks),
                             {.blocks = std::make_shared<const Bytes>(bytes)}, bytes.size(),
                             {static_cast<uint64_t>(database_id), context.runtime.get_time()});
@@ -105,8 +105,8 @@ std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& 
   return {first, last + 1};
 }
 
-Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
-                                       BlockReference block, ReadPattern pattern) {
+Task<Result<IndexBlockPtr>> load_index(ReadContext& context, LayerFile& file, BlockReference block,
+                                       ReadPattern pattern) {
   const IndexCacheKey cache_key{file.get_id(), block.offset};
   if (const IndexBlockPtr* cached = context.index_cache.peek(cache_key)) co_return *cached;
   context.metrics.index_reads.Increment();
@@ -118,7 +118,7 @@ Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
   co_return index;
 }
 
-LeafLookup find_cached_leaf(StorageContext& context, const Layer& layer, const KeyQuery& query) {
+LeafLookup find_cached_leaf(ReadContext& context, const Layer& layer, const KeyQuery& query) {
   const std::optional<size_t> file_index = find_file(layer, query);
   if (!file_index) return {};
   LayerFile& file = *layer.files[*file_index];
@@ -146,7 +146,7 @@ Status PieceCursor::extract_pieces(const KeyQuery& query, std::vector<Piece>& pi
   return {};
 }
 
-Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer, KeyQuery query,
+Task<Result<LayerVersions>> read_layer(ReadContext& context, const Layer& layer, KeyQuery query,
                                        IndexBlockPtr first_leaf) {
   LayerVersions versions;
   while (const std::optional<size_t> file_index = find_file(layer, query)) {
@@ -282,7 +282,7 @@ Task<Status> LayerScanner::prefetch_blocks() {
   }
 }
 
-Task<Status> prefetch_layer_set(StorageContext& context, std::vector<StoredLayerEntry> layers,
+Task<Status> prefetch_layer_set(ReadContext& context, std::vector<StoredLayerEntry> layers,
                                 HashRange range) {
   const Semaphore::Permit permit = co_await context.prefetch_permits.acquire();
   // Newest first, because the disk budget can end the prefetch.

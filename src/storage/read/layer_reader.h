@@ -1,8 +1,8 @@
 // Point lookups and scans of one stored layer.
 #pragma once
 
-#include "storage/read/chain_budget.h"
 #include "storage/read/miss_queue.h"
+#include "storage/read/read_context.h"
 #include "storage/version/layer_set.h"
 
 namespace pagestore::storage {
@@ -35,11 +35,10 @@ struct LeafLookup {
   }
 };
 
-[[nodiscard]] LeafLookup find_cached_leaf(StorageContext& context, const Layer& layer,
+[[nodiscard]] LeafLookup find_cached_leaf(ReadContext& context, const Layer& layer,
                                           const KeyQuery& query);
 // Returns a root or a leaf, and caches it.
-Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
-                                       BlockReference block,
+Task<Result<IndexBlockPtr>> load_index(ReadContext& context, LayerFile& file, BlockReference block,
                                        ReadPattern pattern = ReadPattern::kPoint);
 
 // Returns true if pieces that query needs can precede the block of entry.
@@ -81,13 +80,13 @@ struct LayerVersions {
 
 // Returns the key's pieces in (after_lsn, lsn] from the last base piece among them onwards.
 // first_leaf is that of find_cached_leaf, or null.
-Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer, KeyQuery query,
+Task<Result<LayerVersions>> read_layer(ReadContext& context, const Layer& layer, KeyQuery query,
                                        IndexBlockPtr first_leaf = nullptr);
 
 // Visits, in order, the data blocks of a layer that can hold selected keys.
 class LayerScanner {
  public:
-  LayerScanner(StorageContext& context, LayerPtr layer, KeySelection selection)
+  LayerScanner(ReadContext& context, LayerPtr layer, KeySelection selection)
       : context_(context), layer_(std::move(layer)), selection_(selection) {}
 
   // Returns about scan_read_bytes of verified, compressed blocks, or nothing at the end.
@@ -102,7 +101,7 @@ class LayerScanner {
   Task<Result<bool>> load_next_leaf();
   [[nodiscard]] LayerFile& get_file() const { return *layer_->files[next_file_index_ - 1]; }
 
-  StorageContext& context_;
+  ReadContext& context_;
   LayerPtr layer_;
   KeySelection selection_;
   size_t next_file_index_ = 0;
@@ -113,7 +112,7 @@ class LayerScanner {
 };
 
 // Brings the indexes and the blocks of range into the caches, within the disk budget.
-Task<Status> prefetch_layer_set(StorageContext& context, std::vector<StoredLayerEntry> layers,
+Task<Status> prefetch_layer_set(ReadContext& context, std::vector<StoredLayerEntry> layers,
                                 HashRange range);
 
 }  // namespace pagestore::storage

@@ -14,7 +14,7 @@ constexpr size_t kMaxExtentBytes = 240 * kKiB;
 constexpr size_t kMaxConcurrentReadCount = 64;
 constexpr int kIndexDepth = 2;
 
-Task<Status> cache_index(StorageContext& context, LayerFile& file, BlockReference block) {
+Task<Status> cache_index(ReadContext& context, LayerFile& file, BlockReference block) {
   const IndexEntry entry{.block = block};
   if (context.disk_cache.has_blocks(file, {&entry, 1})) {
     CO_RETURN_IF_ERROR(co_await load_index(context, file, block));

@@ -9,7 +9,7 @@ namespace pagestore::storage {
 // The other keys, and all failures, are left to read_layer.
 class BlockRuns {
  public:
-  BlockRuns(StorageContext& context, LayerSetPtr layers, std::vector<KeyQuery> queries)
+  BlockRuns(ReadContext& context, LayerSetPtr layers, std::vector<KeyQuery> queries)
       : context_(context), layers_(std::move(layers)), queries_(std::move(queries)) {}
 
   Task<> load_blocks();
@@ -54,7 +54,7 @@ class BlockRuns {
   Task<> plan_runs();
   Task<Status> read_run(Run& run);
 
-  StorageContext& context_;
+  ReadContext& context_;
   LayerSetPtr layers_;
   std::vector<KeyQuery> queries_;
   std::vector<KeyPlan> plans_;  // One for each query.

@@ -116,7 +116,7 @@ ValuePtr inject_page_fault(Scheduler& scheduler, ValuePtr value) {
 
 }  // namespace
 
-VersionReader::VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
+VersionReader::VersionReader(ReadContext& context, ShardStoreHost& host, DatabaseId database_id,
                              uint32_t stripe_size_pages)
     : context_(context),
       host_(host),
@@ -653,7 +653,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
     CO_RETURN_IF_ERROR(
         co_await complete_chain(layers, key, lsn, chain, nullptr, /*is_metered=*/true));
   }
-  std::optional<StorageContext::StoreKeyMutexes::Lock> lock;
+  std::optional<StoreKeyMutexes::Lock> lock;
   std::unique_ptr<ChainBudget::Permit> permit;
   if (chain.is_partial || (is_dependent(key) && std::ranges::any_of(chain.pieces, is_truncation,
                                                                     &Piece::kind))) [[unlikely]] {

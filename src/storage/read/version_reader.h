@@ -11,7 +11,7 @@ namespace pagestore::storage {
 // result. They return kLsnTooOld below layers.oldest_lsn, and kNotFound if an object is missing.
 class VersionReader {
  public:
-  VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
+  VersionReader(ReadContext& context, ShardStoreHost& host, DatabaseId database_id,
                 uint32_t stripe_size_pages);
   VersionReader(const VersionReader&) = delete;
   ~VersionReader();
@@ -118,7 +118,7 @@ class VersionReader {
                                     Chain& chain, CachedValue& cached);
   Task<Result<ValuePtr>> replay_long_chain(const LayerSet& layers, PageKey key, Chain chain);
 
-  StorageContext& context_;
+  ReadContext& context_;
   ShardStoreHost& host_;
   DatabaseId database_id_;
   uint32_t stripe_size_pages_;

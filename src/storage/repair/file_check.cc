@@ -50,7 +50,7 @@ Task<Status> verify_stored_file(StorageContext& context, LayerFile& file, FileIn
   for (uint64_t offset = 0; offset < info.byte_count; offset += step_bytes) {
     const size_t byte_count = std::min<uint64_t>(step_bytes, info.byte_count - offset);
     std::optional<Semaphore::Permit> permit;
-    if (!is_scrub) permit.emplace(co_await context.read_back_permits.acquire());
+    if (!is_scrub) permit.emplace(co_await context.jobs.read_back_permits.acquire());
     co_await pacer.wait_for_budget(byte_count);
     CO_ASSIGN_OR_RETURN(Buffer stored,
                         co_await context.object_store.get_range(info.name, offset, byte_count));

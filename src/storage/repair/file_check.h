@@ -7,7 +7,7 @@ namespace pagestore::storage {
 
 enum class FileCheck : uint8_t {
   kScrub,     // Also compares the cached chunks with the object, and replaces those that differ.
-  kReadBack,  // Reads larger ranges, each under one of StorageContext::read_back_permits.
+  kReadBack,  // Reads larger ranges, each under one of JobBudgets::read_back_permits.
 };
 
 // Reads the whole object, and computes its CRC on the thread pool. Returns kCorruption or kNotFound

@@ -37,8 +37,8 @@ bool is_read_back(const StoredFile& stored, uint64_t attempt_id) {
 }
 
 Task<Status> read_back_file(StorageContext& context, StoredFile stored, uint64_t attempt_id) {
-  CO_RETURN_IF_ERROR(co_await verify_stored_file(context, *stored.file, *stored.info,
-                                                 context.read_back_pacer, FileCheck::kReadBack));
+  CO_RETURN_IF_ERROR(co_await verify_stored_file(
+      context, *stored.file, *stored.info, context.jobs.read_back_pacer, FileCheck::kReadBack));
   context.metrics.read_back_bytes.Increment(static_cast<double>(stored.info->byte_count));
   stored.file->set_read_back_id(attempt_id);
   co_return {};
@@ -86,7 +86,7 @@ Task<Status> read_back_files(
     // The upload of a shared file can finish without a notification.
     if (files.empty()) co_await state.changed.wait_until(runtime.get_time() + 1s);
     CO_RETURN_IF_ERROR(co_await run_concurrently(
-        runtime, files.size(), StorageContext::kConcurrentReadBackCount,
+        runtime, files.size(), JobBudgets::kConcurrentReadBackCount,
         [&](size_t index) { return read_back_or_start_repair(state, files[index], attempt_id); }));
   }
 }
@@ -141,7 +141,7 @@ Task<Status> read_back_output(StoreState& state, LayerPtr output) {
     std::erase_if(files, [](const StoredFile& stored) { return is_read_back(stored, 0); });
     if (files.empty()) co_return {};
     CO_RETURN_IF_ERROR(co_await run_concurrently(
-        context.runtime, files.size(), StorageContext::kConcurrentReadBackCount,
+        context.runtime, files.size(), JobBudgets::kConcurrentReadBackCount,
         [&](size_t index) { return read_back_file(context, files[index], 0); }));
   }
 }

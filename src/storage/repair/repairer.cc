@@ -110,7 +110,7 @@ Task<Status> Repairer::repair_damage(uint64_t term) {
 Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
   StorageContext& context = state_.context;
   const DatabaseId database_id = state_.identity.database_id;
-  const Semaphore::Permit permit = co_await context.repair_permits.acquire();
+  const Semaphore::Permit permit = co_await context.jobs.repair_permits.acquire();
   CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
   // As for a compaction: the output could not be rewritten if it became an orphan.
   if (layer->info.end_index > state_.get_pointer().position.index) {

@@ -84,7 +84,7 @@ Task<Status> Repairer::rebuild_keys(uint64_t term) {
 }
 
 Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t term) {
-  const Semaphore::Permit permit = co_await state_.context.repair_permits.acquire();
+  const Semaphore::Permit permit = co_await state_.context.jobs.repair_permits.acquire();
   Lsn first_lsn = kMaxLsn;
   for (const FailedKey& failure : failures) {
     first_lsn = std::min(first_lsn, failure.first_lsn);

@@ -53,7 +53,7 @@ void Verifier::add_evidence(const Piece& piece) {
   if (!kVerifiesReplay || is_dependent(piece.key)) return;
   if (has_image_evidence(piece)) return index_.add_version(make_pending_version(piece));
   if (piece.digests && state_.versions.is_primary() && charged_count_ < kMaxSampleCount &&
-      state_.context.queued_verification_count < kMaxQueuedSampleCount) {
+      state_.context.jobs.queued_verification_count < kMaxQueuedSampleCount) {
     digest_samples_.push_back({piece.key, piece.lsn});
     update_task();
   }
@@ -112,7 +112,7 @@ void Verifier::update_ranges() {
     rebuild_index(index_, position_lsn);
   } else if (position_lsn > ingested_lsn_) {
     extend_scan_range(position_lsn);
-  } else if (charged_count_ > kRoundSize && state_.context.queued_verification_count >
+  } else if (charged_count_ > kRoundSize && state_.context.jobs.queued_verification_count >
                                                 state_.context.options.max_indexed_image_count) {
     extend_scan_range(state_.versions.get_flushed_position().lsn);
   }
@@ -162,7 +162,7 @@ Task<Status> Verifier::scan_next_layer() {
   scan_.last_lsn = last_lsn;
   EvidenceScanner scanner(state_, layer, scan_.after_lsn, last_lsn, scan_.first_hash);
   while (!scanner.is_finished()) {
-    const Semaphore::Permit permit = co_await state_.context.evidence_scan_permits.acquire();
+    const Semaphore::Permit permit = co_await state_.context.jobs.evidence_scan_permits.acquire();
     state_.is_recently_used = true;
     Result<std::vector<PendingVersion>> versions = co_await scanner.read_next_versions();
     if (!versions) {
@@ -269,7 +269,7 @@ Task<Status> Verifier::verify_versions(std::vector<PendingVersion> versions) {
 bool Verifier::has_background_work() const { return !suspects_.empty() || charged_count_ > 0; }
 
 void Verifier::report_backlog(size_t version_count, uint64_t lag_bytes) {
-  state_.context.queued_verification_count +=
+  state_.context.jobs.queued_verification_count +=
       version_count - std::exchange(charged_count_, version_count);
   if (lag_bytes == reported_lag_bytes_) return;
   state_.context.metrics.verification_lag_bytes.Increment(
@@ -313,17 +313,17 @@ std::vector<PendingVersion> Verifier::take_round() {
 
 Task<> Verifier::wait_for_round(size_t version_count) {
   StorageContext& context = state_.context;
-  const auto queued_count = static_cast<int64_t>(context.queued_verification_count);
+  const auto queued_count = static_cast<int64_t>(context.jobs.queued_verification_count);
   const Duration version_interval =
       std::min(Duration(1s) / context.options.verified_versions_per_second,
                context.options.verification_backlog_duration / std::max<int64_t>(queued_count, 1));
   const TimePoint now = context.runtime.get_time();
-  context.next_verification_time = std::max(context.next_verification_time, now) +
-                                   version_interval * static_cast<int64_t>(version_count);
-  Duration delay = context.next_verification_time - now;
+  context.jobs.next_verification_time = std::max(context.jobs.next_verification_time, now) +
+                                        version_interval * static_cast<int64_t>(version_count);
+  Duration delay = context.jobs.next_verification_time - now;
   // Only the samples are optional.
   if (index_.get_versions().empty()) {
-    delay = std::max(delay, context.verification_budget.get_delay(now));
+    delay = std::max(delay, context.jobs.verification_budget.get_delay(now));
   }
   round_size_ = version_count;
   update_task();
@@ -389,8 +389,8 @@ Task<Status> Verifier::verify_round(std::vector<PendingVersion> versions) {
     };
     Result<VersionCheck> check = co_await state_.read_layers<VersionCheck>(load_check);
     if (check) {
-      context.verification_budget.add_reads(context.runtime.get_time(),
-                                            check->chain.device_read_count);
+      context.jobs.verification_budget.add_reads(context.runtime.get_time(),
+                                                 check->chain.device_read_count);
       batch_bytes += count_owned_bytes(check->chain) + count_owned_bytes(check->next_chain);
       checks.push_back(std::move(*check));
       checked_versions.push_back(version);

@@ -115,7 +115,7 @@ class Verifier {
   ScanProgress scan_;
   Semaphore scan_mutex_;
   size_t round_size_ = 0;     // Of the round that waits for its turn.
-  size_t charged_count_ = 0;  // The store's part of StorageContext::queued_verification_count.
+  size_t charged_count_ = 0;  // The store's part of JobBudgets::queued_verification_count.
   uint64_t reported_lag_bytes_ = 0;
   size_t unpublished_read_count_ = 0;  // For stored evidence above the manifest's verified_lsn.
   bool has_task_ = false;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "runtime/concurrency.h"
+
 namespace pagestore::storage {
 namespace {
 
-Task<Result<LayerPtr>> open_layer(StorageContext& context, LayerInfo info, LayerSetPtr previous) {
+Task<Result<LayerPtr>> open_layer(CacheContext& context, LayerInfo info, LayerSetPtr previous) {
   const std::shared_ptr<Layer> layer = make_unopened_layer(context, std::move(info));
   for (const StoredLayerEntry& entry : previous->layers) {
     if (entry.layer->info.get_name() == layer->info.get_name()) co_return entry.layer;
@@ -67,7 +69,7 @@ Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes) {
                     bytes.size());
 }
 
-std::shared_ptr<Layer> make_unopened_layer(StorageContext& context, LayerInfo info) {
+std::shared_ptr<Layer> make_unopened_layer(CacheContext& context, LayerInfo info) {
   auto layer = std::make_shared<Layer>(Layer{std::move(info)});
   layer->info.visit_files([&](const FileInfo& file) {
     layer->files.push_back(context.disk_cache.get_file(file.name, file.byte_count));
@@ -156,14 +158,14 @@ LayerSetPtr copy_without_memory_layers(const LayerSet& layers) {
   return copy;
 }
 
-Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer pointer,
+Task<Result<LayerSet>> load_layer_set(CacheContext& context, ManifestPointer pointer,
                                       LayerSetPtr previous) {
   CO_ASSIGN_OR_RETURN(Manifest manifest,
                       co_await load_manifest(context.runtime, context.object_store, pointer));
   co_return co_await open_layer_set(context, std::move(manifest), std::move(previous));
 }
 
-Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest,
+Task<Result<LayerSet>> open_layer_set(CacheContext& context, Manifest manifest,
                                       LayerSetPtr previous) {
   std::vector<Task<Result<LayerPtr>>> tasks;
   tasks.reserve(manifest.layers.size());
@@ -191,7 +193,7 @@ Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest
   co_return set;
 }
 
-void discard_layer(StorageContext& context, const LayerPtr& layer) {
+void discard_layer(CacheContext& context, const LayerPtr& layer) {
   if (!layer) return;
   for (const LayerFilePtr& file : layer->files) context.disk_cache.release_file(*file, true);
 }

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "storage/cache/cache_context.h"
 #include "storage/format/manifest.h"
-#include "storage/storage_context.h"
 #include "storage/version/memory_layer.h"
 
 namespace pagestore::storage {
@@ -16,7 +16,7 @@ struct Layer {
   // What reads have spent because the newer layers are not merged into this one, as the bytes that
   // a merge could have rewritten at the same cost.
   mutable uint64_t merge_savings_bytes = 0;
-  // The lookups of its blocks of deltas, and StorageContext::page_use_count at the first of them.
+  // The lookups of its blocks of deltas, and CacheContext::page_use_count at the first of them.
   mutable uint64_t delta_lookup_count = 0;
   mutable uint64_t first_page_use_count = 0;
 
@@ -113,17 +113,17 @@ using LayerSetPtr = std::shared_ptr<const LayerSet>;
 
 // Returns the layers of the manifest that pointer names, without in-memory layers. Those that
 // `previous` has too are shared with it.
-Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer pointer,
+Task<Result<LayerSet>> load_layer_set(CacheContext& context, ManifestPointer pointer,
                                       LayerSetPtr previous);
 
-Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest,
+Task<Result<LayerSet>> open_layer_set(CacheContext& context, Manifest manifest,
                                       LayerSetPtr previous);
 // Returns a layer without its barriers.
-[[nodiscard]] std::shared_ptr<Layer> make_unopened_layer(StorageContext& context, LayerInfo info);
+[[nodiscard]] std::shared_ptr<Layer> make_unopened_layer(CacheContext& context, LayerInfo info);
 Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes);
 
 // Releases the local files of a layer, which may be null, that will not be installed.
-void discard_layer(StorageContext& context, const LayerPtr& layer);
+void discard_layer(CacheContext& context, const LayerPtr& layer);
 
 [[nodiscard]] Manifest make_manifest(const LayerSet& layers);
 

@@ -1,31 +1,27 @@
-#include "storage/storage_context.h"
+#include "storage/cache/cache_context.h"
 
 #include <algorithm>
+
+#include "runtime/concurrency.h"
 
 namespace pagestore::storage {
 namespace {
 
 constexpr size_t kTypicalIndexBlockBytes = 4 * kKiB;
-constexpr size_t kConcurrentFlushCount = 4;
-constexpr size_t kConcurrentMergeCount = 2;
 constexpr Duration kCleanupDelay = 100ms;
 
 }  // namespace
 
-StorageContext::StorageContext(Runtime& runtime, ObjectStore& object_store, StorageOptions options)
+CacheContext::CacheContext(Runtime& runtime, ObjectStore& object_store, StorageOptions options)
     : runtime(runtime),
       object_store(object_store),
       options(std::move(options)),
       disk_cache(runtime, object_store, this->options, metrics, findings),
       index_cache(this->options.block_cache_bytes, kTypicalIndexBlockBytes),
       page_cache(this->options.page_cache_bytes, sizeof(Value)),
-      flush_permits(runtime, kConcurrentFlushCount),
-      small_merge_permits(runtime, kConcurrentMergeCount),
-      large_merge_permits(runtime, kConcurrentMergeCount),
-      prefetch_permits(runtime, 1),
       cleanup_timer_(runtime) {}
 
-void StorageContext::retire(std::shared_ptr<const void> object) {
+void CacheContext::retire(std::shared_ptr<const void> object) {
   if (object.use_count() == 1) {
     destroy_on_thread_pool(runtime, std::move(object));
   } else if (std::ranges::count(retired_objects_, object) == 0) {
@@ -34,7 +30,7 @@ void StorageContext::retire(std::shared_ptr<const void> object) {
   schedule_cleanup();
 }
 
-void StorageContext::trim_caches() {
+void CacheContext::trim_caches() {
   const bool is_short = options.is_short_of_memory();
   if (!is_short && cache_trimmer_.get_fraction() == 1) return;
   const TimePoint now = runtime.get_time();
@@ -46,18 +42,12 @@ void StorageContext::trim_caches() {
                            now);
 }
 
-// Holders that lack only CPU time finish by themselves. Those that wait for a read may not.
-bool StorageContext::should_renew_chain_permit() const {
-  return options.is_short_of_memory() && disk_cache.get_fetch_count() == 0 &&
-         disk_cache.get_pending_io_duration() < ChainBudget::kPermitLifetime;
-}
-
-void StorageContext::schedule_cleanup() {
+void CacheContext::schedule_cleanup() {
   if (std::exchange(is_cleanup_scheduled_, true)) return;
   cleanup_timer_.start(kCleanupDelay, [this] { run_cleanup(); });
 }
 
-void StorageContext::run_cleanup() {
+void CacheContext::run_cleanup() {
   is_cleanup_scheduled_ = false;
   for (std::shared_ptr<const void>& object : retired_objects_) {
     if (object.use_count() == 1) destroy_on_thread_pool(runtime, std::move(object));

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "integrity/scrub_pacer.h"
+#include "storage/read/device_read_budget.h"
+#include "storage/read/read_context.h"
+
+namespace pagestore::storage {
+
+// Limits the concurrency and the rates of the background jobs of one worker's stores.
+struct JobBudgets {
+  static constexpr size_t kConcurrentReadBackCount = 4;
+
+  Runtime& runtime;
+  const StorageOptions& options;
+
+  Semaphore flush_permits{runtime, 4};
+  // Until then, flushes hardly wait for the bases of images, because such a wait has timed out.
+  TimePoint slow_bases_end_time{};
+  // Separate, so that merges of many gigabytes never delay those of new layers.
+  Semaphore small_merge_permits{runtime, 2};
+  Semaphore large_merge_permits{runtime, 2};
+  size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
+  // For unpublished layers. In an outage, compactions hold their permits while they wait to upload.
+  Semaphore local_merge_permits{runtime, 2};
+  Semaphore orphan_rewrite_permits{runtime, 2};
+  MutexTable<uint64_t> upload_mutexes{runtime};  // By LayerFile::get_id.
+
+  // Of the slot groups whose heap pages are being replayed.
+  StoreKeyMutexes slot_group_mutexes{runtime};
+  // Each is held for one batch of heap pages. A background batch holds both.
+  Semaphore fsm_replay_permits{runtime, 4};
+  Semaphore background_replay_permits{runtime, 1};
+  DeviceReadBudget fsm_replay_budget{};
+
+  // Of all Verifiers.
+  DeviceReadBudget verification_budget{};
+  size_t queued_verification_count = 0;
+  TimePoint next_verification_time{};
+  Semaphore evidence_scan_permits{runtime, 2};
+
+  Semaphore repair_permits{runtime, 2};
+  Semaphore read_back_permits{runtime, kConcurrentReadBackCount};
+  ScrubPacer read_back_pacer{runtime, options.read_back_bytes_per_second};
+};
+
+}  // namespace pagestore::storage
