@@ -6,6 +6,14 @@ from pathlib import Path
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 # Tests and programs are linked last, so they may include any component.
 LEAF_FILE_PATTERN = re.compile(r"_(test|main|fuzz)\.cc$|/testing/")
+# Paths below src/storage, lowest level first. All other files form the highest level.
+STORAGE_LEVELS = [
+    ("storage_options.", "storage_metrics.", "format/"),
+    ("value.", "version/chain.", "verification/evidence.", "verification/replay_defect."),
+    ("cache/", "shard_store."),
+    ("version/", "snapshot_tracker."),
+    ("read/",),
+]
 
 
 def list_documented_components():
@@ -36,6 +44,32 @@ def list_forward_includes(components):
         for included in list_included_components(path.read_text())
         if included not in components[: index + 1]
     ]
+
+
+def get_storage_level(path, levels):
+    return next((index for index, level in enumerate(levels) if path.startswith(level)), len(levels))
+
+
+def list_upward_storage_includes(levels):
+    """Returns (file, header) for each include of a higher level within src/storage."""
+    directory = REPOSITORY_DIRECTORY / "src/storage"
+    return [
+        (name, header)
+        for path in sorted(directory.rglob("*"))
+        if path.suffix in (".h", ".cc")
+        and not LEAF_FILE_PATTERN.search("/" + (name := str(path.relative_to(directory))))
+        for header in re.findall(r'^#include "storage/(.*)"', path.read_text(), re.MULTILINE)
+        if get_storage_level(header, levels) > get_storage_level(name, levels)
+    ]
+
+
+def test_storage_files_include_no_higher_level():
+    assert list_upward_storage_includes(STORAGE_LEVELS) == []
+
+
+def test_include_of_a_higher_storage_level_is_reported():
+    includes = list_upward_storage_includes([("version/",), ("format/",)])
+    assert ("version/layer_set.h", "format/manifest.h") in includes
 
 
 def test_every_component_is_documented_and_has_a_readme():

@@ -182,8 +182,8 @@ std::shared_ptr<Value> Merger::compute_image(const Segment& segment, std::span<c
   }
   if (!value) return nullptr;
   if (status && apply_pieces(pieces, *value) &&
-      (!rules_.quarantine ||
-       rules_.quarantine->check_value(segment.key.get_page_key(), image_lsn, *value))) {
+      (!rules_.quarantine || rules_.quarantine->check_history(segment.key.get_page_key(), image_lsn,
+                                                              value->history_start_lsn))) {
     return value;
   }
   ++statistics_.image_failure_count;

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "storage/format/barrier.h"
 #include "storage/format/manifest.h"
 #include "storage/storage_options.h"
-#include "storage/version/barrier_set.h"
 
 namespace pagestore::storage {
 

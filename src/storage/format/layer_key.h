@@ -7,7 +7,7 @@
 namespace pagestore::storage {
 
 // The other classes are small, so they can be enumerated without reading kPage. A key of kFsmEntry
-// is not a page: see fsm/fsm_entry.h.
+// is not a page: see format/fsm_entry.h.
 enum class KeyClass : uint8_t { kSize = 0, kFsmPage = 1, kPage = 2, kFsmEntry = 3 };
 
 [[nodiscard]] constexpr KeyClass get_key_class(const PageKey& key) {

@@ -245,10 +245,6 @@ std::vector<PageKey> Quarantine::list_released_keys(const Quarantine& next) cons
   return keys;
 }
 
-Status Quarantine::check_value(const PageKey& key, Lsn lsn, const Value& value) const {
-  return check_history(key, lsn, value.history_start_lsn);
-}
-
 Status Quarantine::check_history(const PageKey& key, Lsn lsn, Lsn history_start_lsn) const {
   for (const FailedKey& entry : std::ranges::equal_range(failed_keys, key, {}, &FailedKey::key)) {
     RETURN_IF_ERROR(check_entry(entry, entry.cause, key, lsn, history_start_lsn));

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "protocol/finding.h"
+#include "protocol/shard_messages.h"
 #include "storage/format/layer_format.h"
-#include "storage/value.h"
 
 namespace pagestore::storage {
 
@@ -70,9 +70,8 @@ struct Quarantine {
   void finish_rebuild(const FailedKey& failure, bool is_repaired);
   // Returns the keys whose entries `next` lacks. Their cached values can be wrong.
   [[nodiscard]] std::vector<PageKey> list_released_keys(const Quarantine& next) const;
-  // Returns kCorruption if value, the state of key at lsn, derives from a failed version.
-  Status check_value(const PageKey& key, Lsn lsn, const Value& value) const;
-  // The same for a state with this Value::history_start_lsn.
+  // Returns kCorruption if the state of key at lsn, which has this Value::history_start_lsn,
+  // derives from a failed version.
   Status check_history(const PageKey& key, Lsn lsn, Lsn history_start_lsn) const;
   // Returns kCorruption if pieces of key in (base_lsn, lsn] may be lost.
   Status check_pieces(const LayerKey& key, Lsn base_lsn, Lsn lsn) const;

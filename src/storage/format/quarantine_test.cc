@@ -17,7 +17,7 @@ FailedKey make_failure(BlockNumber block, uint32_t relation_number = 1, Fork for
 
 bool is_served(const Quarantine& quarantine, const PageKey& key, Lsn lsn = Lsn{300},
                Lsn history_start_lsn = {}) {
-  return quarantine.check_value(key, lsn, {.history_start_lsn = history_start_lsn}).has_value();
+  return quarantine.check_history(key, lsn, history_start_lsn).has_value();
 }
 
 // Has a failure for every second block.

@@ -3,9 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "router/router.h"
+#include "storage/format/fsm_entry.h"
 #include "storage/format/layer_encoder.h"
-#include "storage/fsm/fsm_entry.h"
 #include "storage/read/layer_reader.h"
+#include "storage/storage_context.h"
 #include "storage/testing/image_factory.h"
 #include "storage/testing/store_fixture.h"
 #include "tools/generator/compute.h"

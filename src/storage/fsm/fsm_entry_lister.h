@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "storage/fsm/fsm_entry.h"
+#include "storage/format/fsm_entry.h"
 
 namespace pagestore::storage {
 

@@ -58,7 +58,8 @@ Status run_job(ReplayJob& job, OutlineTable& table) {
   std::vector<FsmUpdate> updates;
   if (value->fsm_update) updates.push_back(*value->fsm_update);
   RETURN_IF_ERROR(apply_pieces(chain.pieces, *value, &updates));
-  if (job.quarantine) RETURN_IF_ERROR(job.quarantine->check_value(key, lsn, *value));
+  if (job.quarantine)
+    RETURN_IF_ERROR(job.quarantine->check_history(key, lsn, value->history_start_lsn));
   job.result = make_result(std::move(updates), chain.after_lsn, *value, lsn);
   for (const Piece& piece : chain.pieces) {
     if (!has_fsm_entry(piece)) continue;
@@ -186,14 +187,16 @@ Result<ReplayedUpdates> redo_without_evidence(const PageVersion& version, const 
   for (const Piece& piece : chain.pieces) {
     value->fsm_update.reset();
     if (const Status status = redo_piece(piece, *value); !status) {
-      if (quarantine) RETURN_IF_ERROR(quarantine->check_value(version.key, version.lsn, *value));
+      if (quarantine)
+        RETURN_IF_ERROR(
+            quarantine->check_history(version.key, version.lsn, value->history_start_lsn));
       return Failure(status.error());
     }
     if (value->fsm_update) updates.push_back(*value->fsm_update);
   }
   if (quarantine) {
     RETURN_IF_ERROR(select_unconfirmed_free_space(quarantine->select_failures({&version.key, 1}))
-                        .check_value(version.key, version.lsn, *value));
+                        .check_history(version.key, version.lsn, value->history_start_lsn));
   }
   ReplayedUpdates result = make_result(std::move(updates), chain.after_lsn, *value, version.lsn);
   result.is_quarantined = true;

@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "postgres/heap_outline.h"
-#include "storage/fsm/fsm_entry.h"
+#include "storage/format/fsm_entry.h"
 
 namespace pagestore::storage {
 

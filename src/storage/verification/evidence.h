@@ -3,7 +3,7 @@
 #pragma once
 
 #include "storage/format/quarantine.h"
-#include "storage/read/chain.h"
+#include "storage/version/chain.h"
 
 namespace pagestore::storage {
 

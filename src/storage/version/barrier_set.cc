@@ -14,15 +14,6 @@ constexpr size_t kMaxUnpackedCount = 32;
 
 }  // namespace
 
-uint32_t Barrier::compute_checksum() const {
-  uint64_t hash = compute_key_hash(key);
-  for (const uint64_t field : {lsn.value, static_cast<uint64_t>(kind),
-                               uint64_t{source.tablespace_oid} << 32 | source.database_oid}) {
-    hash = mix_bits(hash ^ field);
-  }
-  return hash;
-}
-
 const Barrier& BarrierSet::get_checked_barrier(size_t index) const {
   const Barrier& barrier = barriers_[index];
   CHECK(barrier.compute_checksum() == checksums_[index],
@@ -34,18 +25,6 @@ const std::vector<Barrier>& BarrierSet::get_checked_barriers() const {
   for (size_t index = 0; index < barriers_.size(); ++index)
     std::ignore = get_checked_barrier(index);
   return barriers_;
-}
-
-Result<Barrier> parse_barrier(const Piece& piece) {
-  Barrier barrier{piece.kind, piece.key, piece.lsn};
-  if (!barrier.is_copy()) return barrier;
-  const Result<DirectoryId> source = decode<DirectoryId>(Buffer(nullptr, piece.payload));
-  if (!source || *source == piece.key.relation.directory) {
-    return make_error(ErrorCode::kCorruption, "invalid source of a directory copy: key={} lsn={}",
-                      piece.key, piece.lsn);
-  }
-  barrier.source = *source;
-  return barrier;
 }
 
 void BarrierSet::Builder::add_barrier(const Barrier& barrier) {

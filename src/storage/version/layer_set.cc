@@ -136,7 +136,7 @@ bool LayerSet::is_copy_source(const PageKey& key, Lsn first_lsn, Lsn last_lsn) c
 }
 
 Status LayerSet::check_value_and_sources(const PageKey& key, Lsn lsn, const Value& value) const {
-  RETURN_IF_ERROR(quarantine->check_value(key, lsn, value));
+  RETURN_IF_ERROR(quarantine->check_history(key, lsn, value.history_start_lsn));
   for (const CopySource& source : list_copy_sources(key, value)) {
     RETURN_IF_ERROR(quarantine->check_history(source.key, source.lsn, source.history_start_lsn));
   }

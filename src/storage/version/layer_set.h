@@ -79,7 +79,7 @@ struct LayerSet {
   [[nodiscard]] Lsn get_verified_lsn(Lsn prepared_lsn) const {
     return std::max({verified_lsn, prepared_lsn, oldest_lsn});
   }
-  // As Quarantine::check_value, for key and for each key from which value has been copied.
+  // As Quarantine::check_history, for key and for each key from which value has been copied.
   Status check_value(const PageKey& key, Lsn lsn, const Value& value) const {
     return quarantine ? check_value_and_sources(key, lsn, value) : Status();
   }

@@ -6,8 +6,9 @@
 
 #include "protocol/log_entry.h"
 #include "storage/format/layer_key.h"
-#include "storage/fsm/fsm_update_log.h"
-#include "storage/read/chain.h"
+#include "storage/version/barrier_set.h"
+#include "storage/version/chain.h"
+#include "storage/version/fsm_update_log.h"
 
 namespace pagestore::storage {
 

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <vector>
 
-#include "storage/fsm/fsm_entry.h"
+#include "storage/format/fsm_entry.h"
 
 namespace pagestore::storage {
 

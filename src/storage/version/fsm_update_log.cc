@@ -1,4 +1,4 @@
-#include "storage/fsm/fsm_update_log.h"
+#include "storage/version/fsm_update_log.h"
 
 namespace pagestore::storage {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/fsm/fsm_entry.h"
+#include "storage/format/fsm_entry.h"
 
 namespace pagestore::storage {
 

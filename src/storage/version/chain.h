@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "storage/format/barrier.h"
 #include "storage/value.h"
-#include "storage/version/barrier_set.h"
 
 namespace pagestore::storage {
 

@@ -1,4 +1,4 @@
-#include "storage/read/chain.h"
+#include "storage/version/chain.h"
 
 #include <algorithm>
 
