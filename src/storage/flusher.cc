@@ -138,7 +138,7 @@ Task<Status> Flusher::merge_one_window() {
   const auto choose_inputs = [&]() -> std::vector<StoredLayerEntry> {
     const LayerSet& layers = *state_.get_layers();
     // A repair replaces layers by itself.
-    if (!state_.versions.is_primary() || layers.quarantine || state_.has_damage) return {};
+    if (!state_.versions.is_primary() || layers.quarantine || state_.damage.has_damage()) return {};
     const auto is_candidate = [&](const StoredLayerEntry& entry) {
       return entry.is_orphan == must_write_orphan() &&
              entry.layer->info.range == state_.identity.range &&

@@ -287,7 +287,7 @@ Task<Status> LayeredStore::prefetch_layers() {
 bool LayeredStore::is_quiescent() const {
   const Verifier* const verifier = state_.find_verifier();
   return state_.versions.is_primary() && !maintenance_.has_tasks() &&
-         (verifier == nullptr || !verifier->has_tasks()) && !state_.has_damage &&
+         (verifier == nullptr || !verifier->has_tasks()) && !state_.damage.has_damage() &&
          !state_.get_layers()->quarantine && !state_.versions.has_unpublished_edits();
 }
 

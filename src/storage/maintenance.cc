@@ -410,7 +410,7 @@ Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, u
 
 bool Maintenance::has_repair_work() const {
   return repairer_ ? repairer_->needs_repair()
-                   : state_.has_damage || state_.get_layers()->quarantine;
+                   : state_.damage.has_damage() || state_.get_layers()->quarantine;
 }
 
 Task<Status> Maintenance::run_repairs() {
@@ -434,7 +434,7 @@ Task<Status> Maintenance::scan_evidence() {
 // The gauge and the API report only the entries of a loaded manifest.
 bool Maintenance::needs_quarantine() const {
   return !state_.get_layers()->is_loaded && state_.versions.is_primary() &&
-         !state_.is_manifest_damaged && has_quarantine_mark(state_.get_pointer());
+         !state_.damage.is_manifest_damaged() && has_quarantine_mark(state_.get_pointer());
 }
 
 bool Maintenance::needs_polling() const {

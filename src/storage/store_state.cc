@@ -185,22 +185,22 @@ void StoreState::report_repairs(const Layer& replaced, const LayerSet& layers,
 }
 
 void StoreState::check_damage() {
-  if (has_damage ||
+  if (damage.has_damage() ||
       std::ranges::none_of(get_layers()->layers, &Layer::is_damaged, &StoredLayerEntry::layer))
     return;
-  has_damage = true;
+  damage.report_layer_damage();
   notify_change();
 }
 
 size_t StoreState::count_damaged_objects() const {
-  if (!has_damage) return 0;
-  return (is_manifest_damaged ? 1 : 0) +
+  if (!damage.has_damage()) return 0;
+  return (damage.is_manifest_damaged() ? 1 : 0) +
          std::ranges::count_if(get_layers()->layers, &Layer::is_damaged, &StoredLayerEntry::layer);
 }
 
 void StoreState::report_manifest_damage() {
-  if (!versions.is_primary() || std::exchange(is_manifest_damaged, true)) return;
-  has_damage = true;
+  if (!versions.is_primary() || damage.is_manifest_damaged()) return;
+  damage.report_manifest_damage();
   notify_change();
 }
 
@@ -221,7 +221,7 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
   const bool needs_images = error.code == ErrorCode::kLsnTooOld ||
                             (error.code == ErrorCode::kUnavailable && lacks_retention_images());
   if (error.code == ErrorCode::kNotFound || needs_images ||
-      (error.code == ErrorCode::kCorruption && has_damage && !versions.is_primary())) {
+      (error.code == ErrorCode::kCorruption && damage.has_damage() && !versions.is_primary())) {
     CO_RETURN_IF_ERROR(co_await refresh_pointer());
     // The adoption can have turned an inherited layer that is missing into an orphan.
     if (has_lost_layer()) rewind_to_pointer();
@@ -243,7 +243,8 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
              return entry.layer->is_damaged() && contains_layer(get_layers()->layers, entry);
            });
   };
-  while (versions.is_primary() && has_damage && !is_repair_failing && !is_repaired()) {
+  while (versions.is_primary() && damage.has_damage() && !damage.is_repair_failing() &&
+         !is_repaired()) {
     if (!co_await changed.wait_until(repair_deadline)) break;
   }
   co_return !is_unchanged();
@@ -539,7 +540,7 @@ void StoreState::unload_if_idle() {
   is_idle_timer_running_ = false;
   if (get_layers()->layers.empty()) return;
   if (std::exchange(is_recently_used, false) || running_job_count > 0 || buffered_bytes_ > 0 ||
-      (has_damage && versions.is_primary()) || versions.has_orphan_layer() ||
+      (damage.has_damage() && versions.is_primary()) || versions.has_orphan_layer() ||
       versions.has_unpublished_edits() || get_layers()->quarantine) {
     start_idle_timer();
     return;

@@ -5,12 +5,22 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "storage/read/version_reader.h"
+#include "storage/repair/damage_state.h"
 #include "storage/storage_context.h"
 #include "storage/version/version_set.h"
 
 namespace pagestore::storage {
 
 class Verifier;
+
+// The progress of verification/recheck.h.
+struct QuarantineCheck {
+  enum class Stage : uint8_t { kUnchecked, kConfirmed, kRechecked };  // It only advances.
+
+  Stage stage = Stage::kUnchecked;
+  Lsn expired_lsn;  // The history below it had expired at the last recheck.
+  Lsn folded_lsn;   // Of the oldest layer at the last recheck.
+};
 
 class StoreState {
  public:
@@ -66,7 +76,7 @@ class StoreState {
   void quarantine_key(FailedKey failure);
   // As ShardStore::add_failures.
   void add_failures(const Quarantine& reported);
-  // Sets has_damage, which starts a primary's repair, if a read has found a layer to be damaged.
+  // Updates `damage`, which starts a primary's repair, if a read has found a layer to be damaged.
   void check_damage();
   [[nodiscard]] size_t count_damaged_objects() const;
   // The pointer's manifest or one of its barrier files is corrupt or missing.
@@ -106,19 +116,10 @@ class StoreState {
   bool is_settled = false;
   bool is_sealed = false;  // See ShardStore::seal.
   bool is_recently_used = false;
-  bool has_damage = false;
-  bool is_manifest_damaged = false;
-  // The last attempt at a repair has failed, so reads do not wait for the next.
-  bool is_repair_failing = false;
-  bool is_repair_impossible = false;          // That attempt has found no source of the data.
-  bool has_transient_repair_failure = false;  // For any object of that attempt.
-  bool is_quarantine_rechecked = false;
-  bool are_failures_confirmed = false;  // See confirm_failures.
-  uint32_t unrepaired_count = 0;     // Layers and manifests that the last attempt has not repaired.
-  Lsn rechecked_expired_lsn;         // The history below it had expired at the last recheck.
-  Lsn rechecked_folded_lsn;          // Of the oldest layer at the last recheck.
+  DamageState damage;
   uint32_t image_discard_count = 0;  // Each such repair restarts a running prepare_retention.
   size_t running_job_count = 0;      // Of tasks that need the manifest to stay loaded.
+  QuarantineCheck quarantine_check;
 
  private:
   static constexpr Duration kMaxDroppedTailDuration = 30s;
@@ -139,8 +140,8 @@ class StoreState {
   // A client retries kUnavailable until its deadline, and then reports no cause. Requires that
   // refresh_pointer has succeeded after the miss, and that the store still references the object.
   [[nodiscard]] ErrorCode get_missing_object_code() const {
-    return is_repair_impossible && versions.has_term() ? ErrorCode::kCorruption
-                                                       : ErrorCode::kUnavailable;
+    return damage.is_repair_impossible() && versions.has_term() ? ErrorCode::kCorruption
+                                                                : ErrorCode::kUnavailable;
   }
   // Returns true if the store has rewound below index, and has reached it again by deadline.
   Task<bool> wait_for_reingestion(uint64_t index, TimePoint deadline);

@@ -45,6 +45,14 @@ Task<Status> mark_missing_files(StorageContext& context, const LayerSet& layers)
   co_return {};
 }
 
+DamageState::RepairOutcome classify_attempt(const Status& status, bool has_transient_failure) {
+  using enum DamageState::RepairOutcome;
+  if (status) return kSucceeded;
+  const ErrorCode code = status.error().code;
+  if (code != ErrorCode::kCorruption && code != ErrorCode::kLsnTooOld) return kFailed;
+  return has_transient_failure ? kPartlyImpossible : kImpossible;
+}
+
 }  // namespace
 
 void Repairer::wait_before_next_attempt(Duration delay) {
@@ -63,16 +71,13 @@ void Repairer::wait_before_next_attempt(Duration delay) {
 Task<Status> Repairer::run_repairs() {
   const Publisher::Reservation job(publisher_);  // Also keeps the manifest loaded.
   const uint64_t term = state_.versions.get_writer_term();
-  const bool has_damage = state_.has_damage;
+  const bool has_damage = state_.damage.has_damage();
   has_transient_failure_ = false;
   unrepaired_count_ = 0;
   const Status status = has_damage ? co_await repair_damage(term) : co_await rebuild_keys(term);
-  state_.is_repair_failing = has_damage && !status;
-  state_.is_repair_impossible =
-      state_.is_repair_failing && (status.error().code == ErrorCode::kCorruption ||
-                                   status.error().code == ErrorCode::kLsnTooOld);
-  state_.unrepaired_count = static_cast<uint32_t>(unrepaired_count_);
-  state_.has_transient_repair_failure = has_transient_failure_;
+  state_.damage.finish_attempt(has_damage ? classify_attempt(status, has_transient_failure_)
+                                          : DamageState::RepairOutcome::kSucceeded,
+                               static_cast<uint32_t>(unrepaired_count_));
   if (status) {
     retry_delay_ = {};
   } else {
@@ -86,7 +91,7 @@ Task<Status> Repairer::run_repairs() {
 }
 
 Task<Status> Repairer::repair_damage(uint64_t term) {
-  if (!state_.get_layers()->is_loaded || state_.is_manifest_damaged) {
+  if (!state_.get_layers()->is_loaded || state_.damage.is_manifest_damaged()) {
     if (const Status status = co_await repair_manifest(term); !status) {
       has_transient_failure_ = is_transient(status.error().code);
       unrepaired_count_ = state_.count_damaged_objects();
@@ -102,7 +107,7 @@ Task<Status> Repairer::repair_damage(uint64_t term) {
     ++unrepaired_count_;
     if (first_failure) first_failure = status;
   }
-  state_.has_damage = state_.is_manifest_damaged;
+  state_.damage.finish_layer_repairs();
   state_.check_damage();
   co_return first_failure;
 }
@@ -167,7 +172,7 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
   StorageContext& context = state_.context;
   const ManifestPointer pointer = state_.get_pointer();
   const Status status = co_await state_.load_layers();
-  if (!state_.is_manifest_damaged) co_return status;
+  if (!state_.damage.is_manifest_damaged()) co_return status;
   std::string source = "memory";
   Result<Manifest> manifest =
       co_await load_manifest(context.runtime, context.object_store, pointer);
@@ -211,7 +216,7 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
     }
   }
   CO_RETURN_IF_ERROR(state_.apply_edit(term, {.rewrites_manifest = true}));
-  state_.is_manifest_damaged = false;
+  state_.damage.finish_manifest_repair();
   image_loss_time_ = TimePoint::max();
   context.findings.report_repair(FindingTarget::kManifest, state_.identity.database_id,
                                  pointer.object_name, source);

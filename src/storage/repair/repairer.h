@@ -18,7 +18,7 @@ class Repairer {
         key_rebuild_timer_(state.context.runtime) {}
 
   [[nodiscard]] bool needs_repair() const {
-    return !is_waiting_ && (state_.has_damage || needs_quarantine_recheck(state_) ||
+    return !is_waiting_ && (state_.damage.has_damage() || needs_quarantine_recheck(state_) ||
                             (!is_key_rebuild_deferred_ && has_key_to_rebuild()));
   }
   // A compaction would mix rebuilt layers with others.

@@ -122,7 +122,8 @@ Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey f
   state_.reader.erase_cached_value(failure.key);
   state_.check_damage();
   if (!value) {
-    if (is_transient(value.error().code) || state_.has_damage) co_return Failure(value.error());
+    if (is_transient(value.error().code) || state_.damage.has_damage())
+      co_return Failure(value.error());
     co_return std::optional<std::string>();
   }
   Bytes image;

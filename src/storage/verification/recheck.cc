@@ -9,6 +9,8 @@
 namespace pagestore::storage {
 namespace {
 
+using enum QuarantineCheck::Stage;
+
 bool has_evidence_at(const Chain& chain, Lsn lsn) {
   return std::ranges::any_of(chain.pieces, [&](const Piece& piece) {
     return piece.lsn == lsn && has_image_evidence(piece);
@@ -104,7 +106,7 @@ Task<Result<size_t>> remove_false_alarms(StoreState& state, uint64_t term) {
     // The failed versions are stored until a compaction, and the manifest must refuse their LSNs.
     const VersionEdit edit{.oldest_lsn = has_ended.value_or(false) ? cutoff_lsn : Lsn{},
                            .key_rebuilds = {{failure, true}}};
-    if (has_ended && !*has_ended && !state.is_quarantine_rechecked &&
+    if (has_ended && !*has_ended && state.quarantine_check.stage != kRechecked &&
         failure.traits->contradicts_image) {
       has_ended = co_await is_false_alarm(state, state.get_layers(), failure);
     }
@@ -122,7 +124,7 @@ Task<Result<size_t>> remove_false_alarms(StoreState& state, uint64_t term) {
 
 bool has_unconfirmed_failures(const StoreState& state) {
   const QuarantinePtr& quarantine = state.get_layers()->quarantine;
-  return quarantine && !state.is_quarantine_rechecked && !state.are_failures_confirmed &&
+  return quarantine && state.quarantine_check.stage == kUnchecked &&
          std::ranges::any_of(quarantine->failed_keys, [&](const FailedKey& failure) {
            return failure.traits->contradicts_image &&
                   !state.versions.get_unpublished_failures().includes(failure);
@@ -133,13 +135,13 @@ Task<Status> confirm_failures(StoreState& state) {
   if (!has_unconfirmed_failures(state)) co_return {};
   const QuarantinePtr quarantine = state.get_layers()->quarantine;
   for (const FailedKey& failure : quarantine->failed_keys) {
-    if (state.is_quarantine_rechecked || state.are_failures_confirmed) co_return {};
+    if (state.quarantine_check.stage != kUnchecked) co_return {};
     if (!failure.traits->contradicts_image) continue;
     const Result<bool> is_false = co_await is_false_alarm(state, state.get_layers(), failure);
     if (!is_false && is_transient(is_false.error().code)) co_return Failure(is_false.error());
     if (is_false.value_or(false)) co_return {};
   }
-  state.are_failures_confirmed = true;
+  state.quarantine_check.stage = std::max(state.quarantine_check.stage, kConfirmed);
   state.host.on_failures_changed();
   co_return {};
 }
@@ -148,8 +150,9 @@ bool needs_quarantine_recheck(const StoreState& state) {
   const LayerSet& layers = *state.get_layers();
   if (!layers.quarantine || !state.versions.is_primary()) return false;
   return !layers.quarantine->failed_keys.empty() &&
-         (!state.is_quarantine_rechecked || state.rechecked_expired_lsn < get_expired_lsn(state) ||
-          state.rechecked_folded_lsn < get_folded_lsn(layers));
+         (state.quarantine_check.stage != kRechecked ||
+          state.quarantine_check.expired_lsn < get_expired_lsn(state) ||
+          state.quarantine_check.folded_lsn < get_folded_lsn(layers));
 }
 
 Task<Status> recheck_quarantine(StoreState& state, uint64_t term) {
@@ -162,9 +165,11 @@ Task<Status> recheck_quarantine(StoreState& state, uint64_t term) {
   for (size_t removed_count = 1; removed_count > 0;) {
     CO_ASSIGN_OR_RETURN(removed_count, co_await remove_false_alarms(state, term));
   }
-  if (!std::exchange(state.is_quarantine_rechecked, true)) state.host.on_failures_changed();
-  state.rechecked_expired_lsn = expired_lsn;
-  state.rechecked_folded_lsn = folded_lsn;
+  if (std::exchange(state.quarantine_check.stage, kRechecked) != kRechecked) {
+    state.host.on_failures_changed();
+  }
+  state.quarantine_check.expired_lsn = expired_lsn;
+  state.quarantine_check.folded_lsn = folded_lsn;
   if (previous == state.get_layers()->quarantine) co_return {};
   state.notify_change();
   co_return co_await restore_dependent_images(state, term);
