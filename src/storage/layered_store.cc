@@ -12,6 +12,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kInsertPrefetchDistance = 12;
+constexpr size_t kReadsPerMergeCheck = 256;
 
 }  // namespace
 
@@ -31,24 +32,26 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     fsm_image_builder_.release_memory();
     load_sample_ = {};
   };
-  state_.reader.on_suspect_version = [this](const PageKey& key, Lsn lsn) {
-    state_.get_verifier().add_suspect({key, lsn});
-  };
-  state_.reader.on_failed_version = [this](FailedKey failure, Lsn first_wrong_lsn) {
-    state_.get_verifier().add_failure(std::move(failure), first_wrong_lsn);
-  };
-  state_.reader.on_long_dependent_chain = [this](const PageKey& key) {
-    fsm_image_builder_.request_image(key, state_.get_position().lsn);
-  };
-  state_.reader.on_resolved_truncation = std::bind_front(&StoreState::add_image, &state_);
-  state_.reader.on_merge_savings = [this] {
+  state_.event_sink = this;
+}
+
+void LayeredStore::report_event(ReadEvent event) {
+  if (const auto* savings = std::get_if<MergeSavingsEvent>(&event)) {
+    savings->layer->merge_savings_bytes += savings->byte_count;
+    unplanned_savings_bytes_ += savings->byte_count;
+    if (unplanned_savings_bytes_ <= kReadsPerMergeCheck * kDeviceReadCostBytes) return;
+    unplanned_savings_bytes_ = 0;
     maintenance_.request_compaction_check();
     maintenance_.start_tasks();
-  };
-  state_.reader.find_current_layers = [this](Lsn lsn) {
-    const LayerSetPtr& layers = state_.get_layers();
-    return layers->is_loaded && lsn <= state_.get_position().lsn ? layers : nullptr;
-  };
+  } else if (const auto* suspect = std::get_if<SuspectVersionEvent>(&event)) {
+    state_.get_verifier().add_suspect({suspect->key, suspect->lsn});
+  } else if (auto* failed = std::get_if<FailedVersionEvent>(&event)) {
+    state_.get_verifier().add_failure(std::move(failed->failure), failed->first_wrong_lsn);
+  } else if (const auto* chain = std::get_if<LongDependentChainEvent>(&event)) {
+    fsm_image_builder_.request_image(chain->key, state_.get_position().lsn);
+  } else if (auto* truncation = std::get_if<ResolvedTruncationEvent>(&event)) {
+    state_.add_image(truncation->key, truncation->lsn, std::move(truncation->value));
+  }
 }
 
 void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
@@ -228,7 +231,8 @@ Task<Result<std::vector<VersionDescription>>> LayeredStore::explain(PageKey key,
       [this, key, lsn](const LayerSet& layers) {
         if (lsn > state_.get_position().lsn)
           return state_.refuse_future_lsn<std::vector<VersionDescription>>(lsn);
-        return describe_versions(state_.reader, layers, key, lsn);
+        return describe_versions(state_.reader, layers, key, lsn,
+                                 state_.read_version(layers, key, lsn, false));
       });
 }
 

@@ -12,7 +12,7 @@
 
 namespace pagestore::storage {
 
-class LayeredStore final : public ShardStore {
+class LayeredStore final : public ShardStore, private ReadEventSink {
  public:
   // parsed_pieces is scratch space, which the stores of a worker share.
   LayeredStore(StorageContext& context, std::vector<ParsedPiece>& parsed_pieces,
@@ -68,6 +68,7 @@ class LayeredStore final : public ShardStore {
  private:
   class Batch;
 
+  void report_event(ReadEvent event) override;
   void record_read(const PageKey& key);
   [[nodiscard]] bool awaits_verification(const PageKey& key, Lsn lsn) const {
     const Verifier* const verifier = state_.find_verifier();
@@ -83,6 +84,7 @@ class LayeredStore final : public ShardStore {
 
   std::vector<ParsedPiece>& parsed_pieces_;
   uint64_t ingested_bytes_ = 0;
+  uint64_t unplanned_savings_bytes_ = 0;  // Of MergeSavingsEvents since merges were last planned.
   std::array<uint64_t, kPieceKindCount> piece_counts_{};
   LoadSample load_sample_;
   StoreState state_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "storage/fsm/dependent_reader.h"
 #include "storage/verification/evidence_scanner.h"
 #include "storage/verification/recheck.h"
 #include "storage/verification/verifier.h"
@@ -60,7 +61,7 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       identity(identity),
       host(host),
       versions(std::move(pointer), std::bind_front(&StoreState::on_layers_replaced, this)),
-      reader(context, host, identity.database_id, identity.stripe_size_pages),
+      reader(context, *this, identity.database_id, identity.stripe_size_pages),
       changed(context.runtime),
       store_id_(store_id),
       load_mutex_(context.runtime, 1),
@@ -207,7 +208,7 @@ void StoreState::report_manifest_damage() {
 Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
                                              TimePoint repair_deadline) {
   const bool is_loaded = layers->is_loaded;
-  if (reader.take_corrupt_image_flag() || has_lost_layer()) rewind_to_pointer();
+  if (std::exchange(has_corrupt_image_, false) || has_lost_layer()) rewind_to_pointer();
   if (is_damage(error)) check_damage();
   if (error.code == ErrorCode::kCorruption && layers->quarantine) {
     // The read that has loaded the manifest also starts the recheck.
@@ -361,7 +362,7 @@ Task<Status> StoreState::load_layers() {
 
 Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn, TimePoint deadline) {
   is_recently_used = true;
-  if (get_layers()->is_loaded && lsn <= get_position().lsn) {
+  if (can_read_at(lsn)) {
     if (ValuePtr value = reader.find_current_value(*get_layers(), key, lsn)) {
       return return_value(std::move(value));
     }
@@ -372,6 +373,17 @@ Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn, TimePoint de
     return reconstruct_in_turn(key, lsn, deadline);
   }
   return reconstruct_value(key, lsn, deadline);
+}
+
+Task<Result<ValuePtr>> StoreState::read_version(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                bool is_entry_end, ReadOptions options) {
+  if (!is_dependent(key)) return reader.read_value(layers, key, lsn);
+  return read_dependent_value(*this, layers, key, lsn, is_entry_end, options);
+}
+
+void StoreState::report_event(ReadEvent event) {
+  has_corrupt_image_ |= std::holds_alternative<CorruptImageEvent>(event);
+  if (event_sink != nullptr) event_sink->report_event(std::move(event));
 }
 
 bool StoreState::needs_stored_layers(const PageKey& key, Lsn lsn) {
@@ -390,7 +402,7 @@ Task<Result<ValuePtr>> StoreState::reconstruct_value(PageKey key, Lsn lsn, TimeP
   return read_layers<ValuePtr>(
       [this, key, lsn, deadline](const LayerSet& layers) {
         if (lsn > get_position().lsn) return refuse_future_lsn<ValuePtr>(lsn);
-        return reader.read_value(layers, key, lsn, lsn == get_position().lsn, {deadline});
+        return read_version(layers, key, lsn, lsn == get_position().lsn, {deadline});
       },
       /*omits_memory_layers=*/is_dependent(key));
 }

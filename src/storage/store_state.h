@@ -22,12 +22,12 @@ struct QuarantineCheck {
   Lsn folded_lsn;   // Of the oldest layer at the last recheck.
 };
 
-class StoreState {
+class StoreState final : public ReadEventSink {
  public:
   StoreState(StorageContext& context, const ShardIdentity& identity, ManifestPointer pointer,
              ShardStoreHost& host, uint64_t store_id);
   StoreState(const StoreState&) = delete;
-  ~StoreState();
+  ~StoreState() override;
 
   [[nodiscard]] uint64_t get_store_id() const { return store_id_; }
   [[nodiscard]] const LayerSetPtr& get_layers() const { return versions.get_layers(); }
@@ -45,6 +45,16 @@ class StoreState {
   template <typename T, typename Read>
   Task<Result<T>> read_layers(Read read, bool omits_memory_layers = false);
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline = kNoDeadline);
+  // One attempt of read_value on `layers`. is_entry_end tells that lsn ends a log entry, so that a
+  // dependent key's value may be cached.
+  Task<Result<ValuePtr>> read_version(const LayerSet& layers, PageKey key, Lsn lsn,
+                                      bool is_entry_end, ReadOptions options = {});
+  // Returns true if the present layers are loaded and hold all pieces up to lsn.
+  [[nodiscard]] bool can_read_at(Lsn lsn) const {
+    return get_layers()->is_loaded && lsn <= get_position().lsn;
+  }
+  // Background tasks also report the versions that fail their checks.
+  void report_event(ReadEvent event) override;
   // Returns false if the page cache and the in-memory layers suffice for read_value.
   [[nodiscard]] bool needs_stored_layers(const PageKey& key, Lsn lsn);
   template <typename T>
@@ -109,6 +119,7 @@ class StoreState {
   Signal changed;
   Callback on_change;
   Callback on_unload;
+  ReadEventSink* event_sink = nullptr;  // Null if the store has no background tasks.
 
   Lsn retention_lsn;
   Lsn target_lsn;
@@ -168,6 +179,7 @@ class StoreState {
   TimePoint drop_time_ = TimePoint::min();
   bool awaits_manifest_ = false;  // To end the effect of drop_tail before kMaxDroppedTailDuration.
   uint8_t repeated_drop_count_ = 0;
+  bool has_corrupt_image_ = false;  // The next prepare_retry rewinds.
   bool is_idle_timer_running_ = false;
   std::vector<ReplacedFile> replaced_files_;
   Semaphore load_mutex_;

@@ -112,7 +112,7 @@ void ImageBuilder::add_images(const Job& job) {
     state_.reader.cache_value(job.key, job.images.back());
   } else {
     metrics.image_failures.Increment();
-    state_.reader.on_suspect_version(job.key, job.lsns[job.images.size()]);
+    state_.report_event(SuspectVersionEvent{job.key, job.lsns[job.images.size()]});
   }
   keys_in_progress_.erase(job.key);
 }

@@ -375,7 +375,7 @@ class LayerBuilder {
     context_.metrics.merge_images.Increment(statistics.image_count);
     context_.metrics.image_failures.Increment(statistics.image_failure_count);
     for (const auto& [key, lsn] : statistics.suspect_versions) {
-      state_.reader.on_suspect_version(key, lsn);
+      state_.report_event(SuspectVersionEvent{key, lsn});
     }
     if (layer_.files.empty()) return nullptr;
     layer_.files.insert(layer_.files.begin() + layer_.info.files.size(), duplicate_files_.begin(),

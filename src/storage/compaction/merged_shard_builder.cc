@@ -143,9 +143,8 @@ Task<Result<LayerPtr>> run_job(StorageContext& context, uint64_t store_id, const
   UnplacedHost host;
   StoreState state(context, identity, pointer, host, store_id);
   state.on_change = [] {};
-  // Such versions are copied unchanged, so the merged shard checks them as its parent would.
-  state.reader.on_suspect_version = [](const PageKey& /*key*/, Lsn /*lsn*/) {};
-  state.reader.on_merge_savings = [] {};
+  // It has no event_sink: suspect versions are copied unchanged, so the merged shard checks them as
+  // its parent would.
   ++state.running_job_count;
   state.versions.install_manifest(
       {.layers = job.stored_inputs, .is_loaded = true, .oldest_lsn = job.cutoff_lsn});

@@ -202,7 +202,7 @@ class Preparation {
                           !layers->is_materialized(*chain.barrier, target_lsn_);
     if (!inherits && !(is_dependent(key) && has_pieces)) co_return {};
 
-    Result<ValuePtr> value = co_await state_.reader.read_value(*layers, key, target_lsn_, true);
+    Result<ValuePtr> value = co_await state_.read_version(*layers, key, target_lsn_, true);
     CO_RETURN_IF_ERROR(check_role());
     // The key or its source can have failed during the read.
     if (const Status status =

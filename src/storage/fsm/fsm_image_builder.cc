@@ -76,8 +76,8 @@ Task<Status> FsmImageBuilder::build_image(PageKey key, Lsn lsn) {
                                             if (lsn > state_.get_position().lsn) {
                                               return state_.refuse_future_lsn<ValuePtr>(lsn);
                                             }
-                                            return state_.reader.read_value(
-                                                layers, key, lsn, true, {.is_background = true});
+                                            return state_.read_version(layers, key, lsn, true,
+                                                                       {.is_background = true});
                                           },
                                           /*omits_memory_layers=*/true));
   state_.add_image(key, lsn, std::move(value));

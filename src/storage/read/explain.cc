@@ -43,7 +43,8 @@ std::string find_barrier_source(const Barrier& barrier, const LayerSet& layers,
 
 Task<Result<std::vector<VersionDescription>>> describe_versions(VersionReader& reader,
                                                                 const LayerSet& layers, PageKey key,
-                                                                Lsn lsn) {
+                                                                Lsn lsn,
+                                                                Task<Result<ValuePtr>> value_read) {
   std::vector<const Layer*> buffer_layers;
   LayerSet unchecked_layers = layers;
   unchecked_layers.quarantine = nullptr;
@@ -65,7 +66,7 @@ Task<Result<std::vector<VersionDescription>>> describe_versions(VersionReader& r
                         find_piece_source(piece, chain, buffer_layers)});
   }
   if (!layers.quarantine) co_return versions;
-  const Result<ValuePtr> value = co_await reader.read_value(layers, key, lsn, false);
+  const Result<ValuePtr> value = co_await value_read;
   if (value || value.error().code != ErrorCode::kCorruption) co_return versions;
   if (versions.empty()) versions.push_back({.lsn = lsn, .kind = PieceKind::kImage});
   versions.back().quarantine = value.error().message;

@@ -10,8 +10,6 @@ namespace {
 // A read gathers or replays this many pieces without yielding, in about 200 microseconds. The reads
 // of a longer chain take turns, so that each starts from the page that the previous one has cached.
 constexpr size_t kStepPieceCount = 1024;
-constexpr size_t kCopiesBetweenYields = 64;
-constexpr size_t kReadsPerMergeCheck = 256;
 // Longer chains are replayed on the thread pool.
 constexpr size_t kMaxInlinePieceCount = 4096;
 // A shorter replay is not worth a second entry in the page cache.
@@ -23,12 +21,6 @@ PageCacheKey make_older_version_key(PageCacheKey cache_key) {
   cache_key.hash = mix_bits(cache_key.hash);
   cache_key.file_id = 1;
   return cache_key;
-}
-
-Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
-  if (lsn >= layers.oldest_lsn) return {};
-  return make_error(ErrorCode::kLsnTooOld, "history has been dropped: key={} lsn={} oldest_lsn={}",
-                    key, lsn, layers.oldest_lsn);
 }
 
 KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain& chain) {
@@ -43,14 +35,6 @@ Lsn get_version_lsn(const Chain& chain) {
   return chain.barrier ? chain.barrier->lsn : chain.after_lsn;
 }
 
-// A key without an image of a copy's materialization has inherited nothing. layers must be those
-// from which chain was gathered, because a deposed primary discards an unpublished materialization.
-void convert_materialized_copy_to_drop(const LayerSet& layers, Lsn lsn, Chain& chain) {
-  if (chain.barrier && chain.barrier->is_copy() && layers.is_materialized(*chain.barrier, lsn)) {
-    chain.barrier->kind = PieceKind::kDropDirectory;
-  }
-}
-
 // Returns kCorruption if the finished chain of key at lsn may lack a lost piece or image.
 Status check_lost_ranges(const LayerSet& layers, const LayerKey& key, Lsn lsn, const Chain& chain) {
   const Quarantine& quarantine = *layers.quarantine;
@@ -63,14 +47,6 @@ Status check_lost_ranges(const LayerSet& layers, const LayerKey& key, Lsn lsn, c
       chain.pieces, [](const Piece& candidate) { return candidate.kind != PieceKind::kImage; });
   if (piece == chain.pieces.end()) return {};
   return quarantine.check_images(key, piece->lsn, lsn, /*is_copied=*/false);
-}
-
-// As LayerSet::check_value for the result of chain, without its replay. A quarantined FSM key gets
-// no image, so that replay can need the expired history of other keys.
-Status check_chain_base(const LayerSet& layers, const PageKey& key, Lsn lsn, const Chain& chain) {
-  const std::shared_ptr<Value> base = make_initial_value(key, chain).value_or(nullptr);
-  const bool is_valid = base && (!chain.base_piece || redo_piece(*chain.base_piece, *base));
-  return is_valid ? layers.check_value(key, lsn, *base) : Status();  // Replay reports the others.
 }
 
 // Returns the first piece of key above lsn, unless a stored layer or a barrier can precede it.
@@ -116,10 +92,16 @@ ValuePtr inject_page_fault(Scheduler& scheduler, ValuePtr value) {
 
 }  // namespace
 
-VersionReader::VersionReader(ReadContext& context, ShardStoreHost& host, DatabaseId database_id,
+Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  if (lsn >= layers.oldest_lsn) return {};
+  return make_error(ErrorCode::kLsnTooOld, "history has been dropped: key={} lsn={} oldest_lsn={}",
+                    key, lsn, layers.oldest_lsn);
+}
+
+VersionReader::VersionReader(ReadContext& context, ReadEventSink& events, DatabaseId database_id,
                              uint32_t stripe_size_pages)
     : context_(context),
-      host_(host),
+      events_(events),
       database_id_(database_id),
       stripe_size_pages_(stripe_size_pages),
       corrupts_cached_pages_(is_test_hook_active("fault.storage.corrupt_cached_pages")),
@@ -333,14 +315,6 @@ ValuePtr VersionReader::try_read_value(BlockRuns& runs, size_t key_index) {
   return value;
 }
 
-void VersionReader::add_merge_savings(const Layer& layer, uint32_t byte_count) {
-  layer.merge_savings_bytes += byte_count;
-  unreported_savings_bytes_ += byte_count;
-  if (unreported_savings_bytes_ <= kReadsPerMergeCheck * kDeviceReadCostBytes) return;
-  unreported_savings_bytes_ = 0;
-  on_merge_savings();
-}
-
 void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& key,
                                         uint64_t key_hash, Lsn lsn, Chain& chain) const {
   const std::optional<Barrier> barrier = layers.find_barrier(key, chain.after_lsn, lsn);
@@ -354,6 +328,7 @@ void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& k
 Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, Lsn lsn,
                                            Chain& chain, std::vector<const Layer*>* buffer_layers,
                                            bool is_metered) {
+  CHECK(!layers.omits_memory_layers, "key={} lsn={}", key, lsn);
   ChainBudget::Account account(context_.chain_budget);
   KeyQuery query = make_query(key, lsn);
   if (is_metered) query.account = &account;
@@ -402,8 +377,9 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       }
       chain.block_read_count += results[index]->block_read_count;
       chain.device_read_count += results[index]->device_read_count;
-      add_merge_savings(*read_layers[index],
-                        std::min(newer_cost_bytes, results[index]->cost_bytes));
+      if (const uint32_t saved_bytes = std::min(newer_cost_bytes, results[index]->cost_bytes)) {
+        events_.report_event(MergeSavingsEvent{read_layers[index], saved_bytes});
+      }
       newer_cost_bytes = std::max(newer_cost_bytes, results[index]->cost_bytes);
       for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
       for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
@@ -463,66 +439,22 @@ Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& ke
   if (status) return {};
   // A base, or a version that has matched its own digest, is right at its LSN.
   const bool was_right = piece->digests || version_lsn == value.history_start_lsn + 1;
-  on_failed_version({key, value.history_start_lsn + 1, piece->lsn - 1, status.error().message,
-                     false, get_failure_traits(status.error())},
-                    was_right ? version_lsn + 1 : version_lsn);
+  events_.report_event(
+      FailedVersionEvent{{key, value.history_start_lsn + 1, piece->lsn - 1, status.error().message,
+                          false, get_failure_traits(status.error())},
+                         was_right ? version_lsn + 1 : version_lsn});
   status.error().reason = ErrorReason::kFailedVerification;
   return status;
 }
 
-Task<Result<VersionReader::CopyLink>> VersionReader::find_copy_link(const LayerSet& layers,
-                                                                    PageKey key, Lsn lsn) {
-  const LayerSetPtr current_layers =
-      layers.omits_memory_layers ? find_current_layers(lsn) : nullptr;
-  const LayerSet& source = current_layers ? *current_layers : layers;
-  const std::optional<Barrier> barrier = source.find_barrier(key, {}, lsn);
-  if (source.omits_memory_layers || !barrier || !barrier->is_copy() ||
-      source.is_materialized(*barrier, lsn) || find_cached_lsn(source, key, lsn) >= barrier->lsn) {
+Task<Result<CopyLink>> VersionReader::find_copy_link(const LayerSet& layers, PageKey key, Lsn lsn) {
+  const std::optional<Barrier> barrier = layers.find_barrier(key, {}, lsn);
+  if (!barrier || !barrier->is_copy() || layers.is_materialized(*barrier, lsn) ||
+      find_cached_lsn(layers, key, lsn) >= barrier->lsn) {
     co_return CopyLink{};
   }
-  CO_ASSIGN_OR_RETURN(const Chain chain, co_await gather_chain(source, key, lsn));
-  co_return CopyLink{chain.barrier, !chain.pieces.empty() || find_next_piece(source, key, lsn)};
-}
-
-// A recursion would have one frame for each copy of a copy, and its cancellation would overflow the
-// stack.
-Task<Result<ValuePtr>> VersionReader::read_copy_source(const LayerSet& layers, PageKey key,
-                                                       Lsn lsn) {
-  std::vector<std::pair<DirectoryId, Lsn>> versions;  // Each derives from the next.
-  for (size_t copy_count = 1;; ++copy_count) {
-    CO_ASSIGN_OR_RETURN(const CopyLink link, co_await find_copy_link(layers, key, lsn));
-    if (!link.copy || link.needs_replay) versions.emplace_back(key.relation.directory, lsn);
-    if (!link.copy) break;
-    if (layers.quarantine) {
-      CO_RETURN_IF_ERROR(layers.quarantine->check_history(key, lsn, link.copy->lsn - 1));
-    }
-    key.relation.directory = link.copy->source;
-    lsn = link.copy->lsn;
-    if (copy_count % kCopiesBetweenYields == 0) co_await yield_to_io(context_.runtime);
-  }
-  ValuePtr value;
-  for (; !versions.empty(); versions.pop_back()) {
-    std::tie(key.relation.directory, lsn) = versions.back();
-    CO_ASSIGN_OR_RETURN(value, co_await read_value(layers, key, lsn, false, {}, value));
-    if (versions.size() % kCopiesBetweenYields == 0) co_await yield_to_io(context_.runtime);
-  }
-  co_return value;
-}
-
-Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Chain& chain,
-                                         ValuePtr source) {
-  if (!chain.barrier || !chain.barrier->is_copy()) co_return {};
-  const Barrier copy = *chain.barrier;
-  key.relation.directory = copy.source;
-  if (!source) {
-    CO_ASSIGN_OR_RETURN(source, co_await read_copy_source(layers, key, copy.lsn));
-  }
-  auto value = std::make_shared<Value>(*source);
-  value->fsm_update.reset();
-  value->source_start_lsn = std::min(source->source_start_lsn, source->history_start_lsn);
-  value->history_start_lsn = copy.lsn - 1;
-  chain.set_base_value(std::move(value), copy.lsn - 1);
-  co_return {};
+  CO_ASSIGN_OR_RETURN(const Chain chain, co_await gather_chain(layers, key, lsn));
+  co_return CopyLink{chain.barrier, !chain.pieces.empty() || find_next_piece(layers, key, lsn)};
 }
 
 Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey key, Lsn lsn) {
@@ -539,44 +471,8 @@ Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey ke
   }
   release_sparse_blocks(chain);
   convert_materialized_copy_to_drop(layers, lsn, chain);
-  CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, chain));
+  CO_RETURN_IF_ERROR(co_await resolve_copy(context_.runtime, *this, layers, key, chain));
   co_return chain;
-}
-
-Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn lsn,
-                                                             const Chain& chain,
-                                                             ReadOptions options) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
-  std::span<const Piece> pieces = chain.pieces;
-  if (!pieces.empty() && pieces.front().kind == PieceKind::kImage) {
-    CO_RETURN_IF_ERROR(apply_pieces(pieces.first(1), *value));
-    pieces = pieces.subspan(1);
-  }
-  // The background continues if this read is cancelled.
-  if (pieces.size() >= 2 * context_.options.dependent_image_piece_count ||
-      std::ranges::count_if(pieces, is_truncation, &Piece::kind) > 1) {
-    on_long_dependent_chain(key);
-  }
-  // A truncation reads other keys at its LSN. Their images then end those reads.
-  for (auto truncation = std::ranges::find_if(pieces, is_truncation, &Piece::kind);
-       truncation != pieces.end();
-       truncation = std::ranges::find_if(pieces, is_truncation, &Piece::kind)) {
-    const std::span<const Piece> prefix(pieces.begin(), truncation + 1);
-    const Lsn truncation_lsn = truncation->lsn;
-    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, prefix, truncation_lsn,
-                                                             {options.deadline}, *value));
-    seal_value(*value);
-    const ValuePtr image = std::make_shared<const Value>(*value);
-    cache_value(key, {image, truncation_lsn, truncation_lsn});
-    on_resolved_truncation(key, truncation_lsn, image);
-    context_.metrics.resolved_truncations.Increment();
-    pieces = pieces.subspan(prefix.size());
-  }
-  if (!pieces.empty()) {
-    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, pieces, lsn, options, *value));
-  }
-  seal_value(*value);
-  co_return value;
 }
 
 Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
@@ -588,36 +484,6 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
   Chain chain{.max_piece_count = kStepPieceCount * (is_dependent(key) ? 4 : 1)};
   if (cached.value) chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
   return chain;
-}
-
-Task<Status> VersionReader::load_dependent_chain(const LayerSet& layers, PageKey key, Lsn lsn,
-                                                 bool is_long, Chain& chain, CachedValue& cached) {
-  const TimePoint start_time = context_.runtime.get_time();
-  // The replay of this chain needs other reads, so the permit ends before it.
-  std::unique_ptr<ChainBudget::Permit> permit;
-  if (is_long) permit = co_await context_.chain_budget.acquire_permit();
-  while (true) {
-    // A long chain has waited for its lock, whose previous holder can have added images to a new
-    // layer.
-    const LayerSetPtr current_layers =
-        is_long || layers.omits_memory_layers ? find_current_layers(lsn) : nullptr;
-    const LayerSet& source = current_layers ? *current_layers : layers;
-    if (source.omits_memory_layers) {
-      co_return make_error(ErrorCode::kUnavailable, "the store has rewound: key={} lsn={}", key,
-                           lsn);
-    }
-    CO_RETURN_IF_ERROR(check_history(source, key, lsn));
-    chain = start_chain(source, key, lsn, cached);
-    Task<Status> completion =
-        is_long ? complete_chain_in_steps(source, key, lsn, chain)
-                : complete_chain(source, key, lsn, chain, nullptr, /*is_metered=*/true);
-    const std::optional<Status> status =
-        co_await context_.snapshots.run_read(source, start_time, std::move(completion));
-    if (!status) continue;
-    convert_materialized_copy_to_drop(source, lsn, chain);
-    if (*status && !is_long && !chain.is_partial) detach_payloads(chain);
-    co_return *status;
-  }
 }
 
 Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, PageKey key,
@@ -639,92 +505,98 @@ Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, 
   co_return value;
 }
 
-Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey key, Lsn lsn,
-                                                 bool is_entry_end, ReadOptions options,
-                                                 ValuePtr copy_source) {
-  CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
-  CachedValue cached;
-  Chain chain;
-  if (is_dependent(key)) {
-    CO_RETURN_IF_ERROR(
-        co_await load_dependent_chain(layers, key, lsn, /*is_long=*/false, chain, cached));
-  } else {
-    chain = start_chain(layers, key, lsn, cached);
-    CO_RETURN_IF_ERROR(
-        co_await complete_chain(layers, key, lsn, chain, nullptr, /*is_metered=*/true));
+Task<Status> VersionReader::gather_versions(const LayerSet& layers, bool is_long,
+                                            VersionRead& read) {
+  read.chain = start_chain(layers, read.key, read.lsn, read.cached);
+  if (is_long) return complete_chain_in_steps(layers, read.key, read.lsn, read.chain);
+  return complete_chain(layers, read.key, read.lsn, read.chain, nullptr, /*is_metered=*/true);
+}
+
+ValuePtr VersionReader::prepare_replay(const LayerSet& layers, VersionRead& read) {
+  const Chain& chain = read.chain;
+  const CachedValue& cached = read.cached;
+  const Lsn version_lsn = get_version_lsn(chain);
+  CHECK(!chain.is_partial && chain.after_lsn <= version_lsn && version_lsn <= read.lsn,
+        "key={} after_lsn={} version_lsn={} lsn={}", read.key, chain.after_lsn, version_lsn,
+        read.lsn);
+  read.has_cached_base = cached.value && chain.base_value == cached.value;
+  (read.has_cached_base ? context_.metrics.update_blocks : context_.metrics.miss_blocks)
+      .Increment(chain.block_read_count);
+  if (read.has_cached_base && chain.device_read_count > 0 && !is_dependent(read.key)) {
+    if (!cache_roller) cache_roller = std::make_unique<CacheRoller>();
+    cache_roller->add_key(read.key, context_.options);
   }
+  if (read.has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
+    context_.metrics.cache_hits.Increment();
+    cache_value(read.key, {cached.value, cached.first_lsn, read.lsn});
+    return cached.value;
+  }
+  (read.has_cached_base ? context_.metrics.cache_updates : context_.metrics.cache_misses)
+      .Increment();
+  read.piece_count = chain.pieces.size();
+  context_.metrics.replayed_pieces.Increment(read.piece_count);
+  read.first_lsn = std::max(version_lsn, layers.oldest_lsn);
+  return nullptr;
+}
+
+Result<ValuePtr> VersionReader::finish_read(const LayerSet& layers, const VersionRead& read,
+                                            Result<ValuePtr> value) {
+  if (!value && read.chain.base_value && !is_intact(*read.chain.base_value)) [[unlikely]] {
+    evict_corrupt_value(read.key);
+    if (read.has_cached_base) return nullptr;
+    events_.report_event(CorruptImageEvent{});
+    return make_error(ErrorCode::kUnavailable, "{}", value.error().message);
+  }
+  if (!value) {
+    events_.report_event(SuspectVersionEvent{read.key, read.lsn});
+    return value;
+  }
+  RETURN_IF_ERROR(layers.check_value(read.key, read.lsn, **value));
+  RETURN_IF_ERROR(check_next_piece(layers, read.key, read.first_lsn, read.lsn, **value));
+  if (read.is_cacheable) {
+    cache_replayed_value(read.key, {*value, read.first_lsn, read.lsn}, read.piece_count);
+  }
+  return value;
+}
+
+Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, PageKey key,
+                                                        Lsn lsn, ValuePtr copy_source) {
+  CHECK(!is_dependent(key), "key={}", key);
+  CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
+  VersionRead read{key, lsn};
+  Chain& chain = read.chain;
+  CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/false, read));
   std::optional<StoreKeyMutexes::Lock> lock;
   std::unique_ptr<ChainBudget::Permit> permit;
-  if (chain.is_partial || (is_dependent(key) && std::ranges::any_of(chain.pieces, is_truncation,
-                                                                    &Piece::kind))) [[unlikely]] {
-    // Concurrent readers of one page would each replay it, and delay the images that they lack.
+  if (chain.is_partial) [[unlikely]] {
     chain = {};
-    lock.emplace(co_await context_.replay_mutexes.acquire_lock({cache_id_, key}));
-    if (is_dependent(key)) {
-      CO_RETURN_IF_ERROR(
-          co_await load_dependent_chain(layers, key, lsn, /*is_long=*/true, chain, cached));
-    } else {
-      permit = co_await context_.chain_budget.acquire_permit();
-      chain = start_chain(layers, key, lsn, cached);
-      CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
-    }
+    lock.emplace(co_await acquire_replay_lock(key));
+    permit = co_await context_.chain_budget.acquire_permit();
+    CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/true, read));
     // The source can in turn be a copy of an earlier version of this key.
     if (chain.barrier && chain.barrier->is_copy()) {
       permit.reset();
       lock.reset();
     }
   }
-  const bool has_cached_base = cached.value && chain.base_value == cached.value;
-  (has_cached_base ? context_.metrics.update_blocks : context_.metrics.miss_blocks)
-      .Increment(chain.block_read_count);
-  if (has_cached_base && chain.device_read_count > 0 && !is_dependent(key)) {
-    if (!cache_roller) cache_roller = std::make_unique<CacheRoller>();
-    cache_roller->add_key(key, context_.options);
+  if (ValuePtr value = prepare_replay(layers, read)) co_return value;
+  if (chain.barrier) {
+    convert_materialized_copy_to_drop(layers, lsn, chain);
+    CO_RETURN_IF_ERROR(
+        co_await resolve_copy(context_.runtime, *this, layers, key, chain, copy_source));
   }
-  if (has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
-    context_.metrics.cache_hits.Increment();
-    cache_value(key, {cached.value, cached.first_lsn, lsn});
-    co_return cached.value;
-  }
-  (has_cached_base ? context_.metrics.cache_updates : context_.metrics.cache_misses).Increment();
-  const size_t piece_count = chain.pieces.size();
-  context_.metrics.replayed_pieces.Increment(piece_count);
-  // A dependent piece can take effect at any later LSN of its log entry.
-  const bool has_dependent_pieces =
-      is_dependent(key) && !chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage;
-  const Lsn first_lsn =
-      has_dependent_pieces ? lsn : std::max(get_version_lsn(chain), layers.oldest_lsn);
-  if (!is_dependent(key)) convert_materialized_copy_to_drop(layers, lsn, chain);
-  if (chain.barrier) CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, chain, copy_source));
-
-  const ValuePtr base_value = chain.base_value;
   Result<ValuePtr> value;
-  if (is_dependent(key)) {
-    if (layers.quarantine) CO_RETURN_IF_ERROR(check_chain_base(layers, key, lsn, chain));
-    value = co_await replay_dependent_chain(key, lsn, chain, options);
-  } else if (chain.pieces.size() > kStepPieceCount) {
-    value = co_await replay_long_chain(layers, key, std::move(chain));
+  if (chain.pieces.size() > kStepPieceCount) {
+    value = co_await replay_long_chain(layers, key,
+                                       std::exchange(chain, Chain{.base_value = chain.base_value}));
   } else {
     value = replay_chain(key, chain);
   }
   permit.reset();
   lock.reset();
-  if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
-    evict_corrupt_value(key);
-    if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end, options);
-    has_corrupt_image_ = true;
-    co_return make_error(ErrorCode::kUnavailable, "{}", value.error().message);
-  }
-  if (!value) {
-    on_suspect_version(key, lsn);
-    co_return value;
-  }
-  CO_RETURN_IF_ERROR(layers.check_value(key, lsn, **value));
-  CO_RETURN_IF_ERROR(check_next_piece(layers, key, first_lsn, lsn, **value));
-  if (is_entry_end || !has_dependent_pieces) {
-    cache_replayed_value(key, {*value, first_lsn, lsn}, piece_count);
-  }
-  co_return value;
+  value = finish_read(layers, read, std::move(value));
+  if (!value || *value) co_return value;
+  co_return co_await read_value(layers, key, lsn);
 }
 
 }  // namespace pagestore::storage

@@ -118,7 +118,7 @@ Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey f
     layers.quarantine = share_quarantine({.lost_ranges = layers.quarantine->lost_ranges});
   }
   state_.reader.erase_cached_value(failure.key);
-  const Result<ValuePtr> value = co_await state_.reader.read_value(layers, failure.key, lsn, false);
+  const Result<ValuePtr> value = co_await state_.read_version(layers, failure.key, lsn, false);
   state_.reader.erase_cached_value(failure.key);
   state_.check_damage();
   if (!value) {

@@ -39,7 +39,7 @@ class Verifier {
   }
   // A read or a merge has found a reason to doubt this version. Has priority over the others.
   void add_suspect(const PendingVersion& version);
-  // As VersionReader::on_failed_version. Quarantines the key from first_wrong_lsn, and queues a
+  // Handles a FailedVersionEvent. Quarantines the key from first_wrong_lsn, and queues a
   // search for its earlier wrong versions.
   void add_failure(FailedKey failure, Lsn first_wrong_lsn);
   // Call it after a change of the store's role.

@@ -65,7 +65,7 @@ struct LayerSet {
   std::vector<MemoryLayerEntry> memory_layers;
   // If false, layers and the following fields lack the content of the published manifest.
   bool is_loaded = false;
-  // memory_layers has been cleared. Only VersionReader::read_value of a dependent key accepts this.
+  // memory_layers has been cleared. Only read_dependent_value accepts this.
   bool omits_memory_layers = false;
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
