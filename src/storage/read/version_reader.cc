@@ -117,6 +117,11 @@ void VersionReader::set_cache_id(uint64_t cache_id) {
   cache_hash_ = mix_bits(cache_id);
 }
 
+MissQueue& VersionReader::get_miss_queue() {
+  if (!miss_queue) miss_queue = std::make_unique<MissQueue>(context_.runtime);
+  return *miss_queue;
+}
+
 void VersionReader::inherit_cache(VersionReader& parent) {
   if (parent.child_cache_id_ == 0) {
     parent.child_cache_id_ = parent.cache_id_;
@@ -336,19 +341,36 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
   uint32_t newer_cost_bytes = 0;  // The highest of the layers that have been read.
   // One layer can fill a step of a long chain, so a step reads 1, 2, 4 and so on in its rounds.
   size_t read_layer_count = 0;
+  ChainSource* const source = chain.accepts_source ? chain_source_ : nullptr;
+  bool has_read_source = false;
+  uint32_t source_read_count = 0;  // Of the device.
+  Lsn source_lsn;                  // The source replaces the layers that end at or below it.
   // Each round concurrently reads the layers down to the first that probably has a base.
   for (size_t remaining_count = layers.layers.size(); remaining_count > 0;) {
     std::vector<Task<Result<LayerVersions>>> reads;
     absl::InlinedVector<const Layer*, 8> read_layers;
+    if (source != nullptr && !has_read_source) {
+      query.after_lsn = chain.after_lsn;
+      source_lsn = source->get_covered_lsn(layers, query);
+      CHECK(source_lsn <= lsn, "source_lsn={} lsn={}", source_lsn, lsn);
+    }
     size_t probe_count = 0;
     for (bool has_base = false; remaining_count > 0 && !has_base;) {
       const StoredLayerEntry& entry = layers.layers[--remaining_count];
       if (!entry.overlaps(chain.after_lsn, lsn)) continue;
+      if (entry.layer->info.max_lsn <= source_lsn) {
+        if (std::exchange(has_read_source, true)) continue;
+        KeyQuery source_query = limit_query(query, {}, chain);
+        source_query.lsn = source_lsn;
+        source_query.miss_queue = &get_miss_queue();
+        reads.push_back(source->read_versions(source_query));
+        read_layers.push_back(nullptr);
+        continue;
+      }
       ++probe_count;
       const LeafLookup lookup = find_cached_leaf(context_, *entry.layer, query);
       if (!lookup.may_have_key(query)) continue;
-      if (!miss_queue) miss_queue = std::make_unique<MissQueue>(context_.runtime);
-      query.miss_queue = miss_queue.get();
+      query.miss_queue = &get_miss_queue();
       IndexBlockPtr leaf = lookup.leaf != nullptr ? *lookup.leaf : nullptr;
       has_base = leaf && leaf->may_have_base(query.key_hash);
       if (leaf) leaf->prefetch_lookup(query.key_hash);
@@ -369,24 +391,35 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       co_return {};
     }
     for (size_t index = 0; index < results.size(); ++index) {
+      const Layer* const layer = read_layers[index];  // Null for the source.
       // A newer layer's base can make the failure of an older layer irrelevant.
-      if (read_layers[index]->info.max_lsn <= chain.after_lsn) continue;
+      if (layer != nullptr && layer->info.max_lsn <= chain.after_lsn) continue;
+      if (!results[index] && layer == nullptr) {
+        source_lsn = {};
+        remaining_count = layers.layers.size();
+        continue;
+      }
       if (!results[index]) {
         co_return wrap_error(results[index].error(), "cannot read key={} at lsn={}: {}", key, lsn,
                              results[index].error().message);
       }
+      if (layer == nullptr) source_read_count = results[index]->device_read_count;
       chain.block_read_count += results[index]->block_read_count;
       chain.device_read_count += results[index]->device_read_count;
-      if (const uint32_t saved_bytes = std::min(newer_cost_bytes, results[index]->cost_bytes)) {
-        events_.report_event(MergeSavingsEvent{read_layers[index], saved_bytes});
+      if (const uint32_t saved_bytes = std::min(newer_cost_bytes, results[index]->cost_bytes);
+          saved_bytes > 0 && layer != nullptr) {
+        events_.report_event(MergeSavingsEvent{layer, saved_bytes});
       }
       newer_cost_bytes = std::max(newer_cost_bytes, results[index]->cost_bytes);
       for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
       for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
-      if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), read_layers[index]);
+      if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), layer);
     }
   }
   if (chain.device_read_count > 0) miss_queue->record_miss(chain.device_read_count);
+  if (source != nullptr && chain.device_read_count > source_read_count) {
+    source->record_miss(query, chain.device_read_count - source_read_count);
+  }
   finish_chain(chain);
   if (layers.quarantine) co_return check_lost_ranges(layers, query.key, lsn, chain);
   co_return {};
@@ -481,7 +514,8 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
       find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
   cached = entry != nullptr ? *entry : CachedValue{};
   // A dependent piece is small, and its key is imaged only at the end of a batch.
-  Chain chain{.max_piece_count = kStepPieceCount * (is_dependent(key) ? 4 : 1)};
+  Chain chain{.max_piece_count = kStepPieceCount * (is_dependent(key) ? 4 : 1),
+              .accepts_source = !is_dependent(key)};
   if (cached.value) chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
   return chain;
 }

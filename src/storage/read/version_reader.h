@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/read/cache_roller.h"
+#include "storage/read/chain_source.h"
 #include "storage/read/copy_resolver.h"
 #include "storage/read/read_ahead.h"
 #include "storage/read/read_event.h"
@@ -38,6 +39,9 @@ class VersionReader final : public CopySourceReader {
   // Takes over the pages that parent had cached before its first call of this. parent starts with
   // an empty cache, so that each cached page has one store, which knows its quarantine.
   void inherit_cache(VersionReader& parent);
+
+  // source outlives the reads. read_value and load_chain use it, and gather_chain never does.
+  void set_chain_source(ChainSource& source) { chain_source_ = &source; }
 
   // As ShardStore::prefetch_value.
   void prefetch_value(const LayerSet& layers, const PageKey& key, size_t distance);
@@ -97,6 +101,7 @@ class VersionReader final : public CopySourceReader {
     return {key_hash ^ cache_hash_, cache_id_, key};
   }
   void set_cache_id(uint64_t cache_id);
+  MissQueue& get_miss_queue();
   [[nodiscard]] KeyQuery make_query(const PageKey& key, Lsn lsn) const;
   // Returns the cache's entry if it can be the base of a read at lsn.
   CachedValue* find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key, Lsn lsn);
@@ -124,6 +129,7 @@ class VersionReader final : public CopySourceReader {
 
   ReadContext& context_;
   ReadEventSink& events_;
+  ChainSource* chain_source_ = nullptr;
   DatabaseId database_id_;
   uint32_t stripe_size_pages_;
   bool corrupts_cached_pages_;
