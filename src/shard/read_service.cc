@@ -42,7 +42,6 @@ constexpr bool kNeedsLease =
 struct Metrics {
   Counter& keys = get_counter("shard_read_keys_total", "Keys read");
   Counter& failed_keys = get_counter("shard_failed_keys_total", "Keys whose read failed");
-  Counter& refusals = get_counter("shard_refusals_total", "Reads of keys that are owned elsewhere");
   Counter& abandoned =
       get_counter("shard_abandoned_reads_total",
                   "Queued reads dropped after their deadline or their connection's end");
@@ -76,19 +75,6 @@ Status check_keys(const Request& request) {
   return {};
 }
 
-// Returns the LSN up to which a replica must have replayed to answer for keys.
-Lsn get_replay_lsn(const ShardReplica& replica, const ReadTarget& target,
-                   std::span<const PageKey> keys) {
-  // Records change the map forks without naming them and without advancing a page's LSN, so a
-  // client cannot know when they were last modified.
-  if (target.not_modified_since == Lsn{} || keys.empty() ||
-      std::ranges::any_of(keys, is_map_fork, &PageKey::fork)) {
-    return target.lsn;
-  }
-  const Lsn retention_lsn = replica.get_database().get_route().retention_lsn;
-  return std::min(target.lsn, std::max(target.not_modified_since, retention_lsn));
-}
-
 Duration get_max_replay_wait(const ShardReplica& replica, const ReadTarget& target) {
   // The client repeats such a read with no wait left, and would otherwise poll.
   if (target.max_replay_wait_ms == 0 && !target.is_hedge && replica.is_recovering_to(target.lsn)) {
@@ -106,15 +92,9 @@ bool was_delayed(Scheduler& scheduler, const ReadTarget& target, TimePoint deadl
 }
 
 // What the reads of one request's keys share.
-struct ReadSource {
-  ShardReplica& replica;
-  std::shared_ptr<ShardStore> store;
+struct ReadSource : ReadSnapshot {
   RpcChannel& channel;
   TimePoint deadline;
-  // Below the request's LSN if its hint allows that. The store never learns of the higher LSN, so a
-  // wrong hint cannot reach its cache.
-  Lsn lsn;
-  ReadLease::Snapshot lease;
   bool is_delayed = false;                      // See was_delayed.
   const ReplyLimiter* reply_limiter = nullptr;  // Set if the request has a reservation.
   bool (*is_short_of_memory)() = nullptr;
@@ -156,7 +136,7 @@ Task<Result<ForkSize>> read_item(const ReadSource& source, const GetSizesRequest
   CO_ASSIGN_OR_RETURN(const ValuePtr value,
                       co_await source.store->read_value(key, source.lsn, source.deadline));
   co_return co_await resolve_fork_size(
-      {source.replica.get_database().get_client(), {source.deadline}}, key.get_fork_id(),
+      {source.replica->get_database().get_client(), {source.deadline}}, key.get_fork_id(),
       value->size, value->candidate_block_count, source.lsn);
 }
 
@@ -229,15 +209,15 @@ void defer_pending_finding(ShardReplica& replica, std::optional<PageKey> key, Er
 template <typename Request>
 Status finish_results(const ReadSource& source, const Request& request,
                       std::vector<KeyResult<typename Request::Item>>& results) {
-  RETURN_IF_ERROR(check_deferred_damage(source.replica, results));
+  RETURN_IF_ERROR(check_deferred_damage(*source.replica, results));
   bool has_value = false;
   for (size_t index = 0; index < results.size(); ++index) {
     Error* const error = std::get_if<Error>(&results[index]);
     has_value |= error == nullptr;
-    if (error != nullptr) defer_pending_finding(source.replica, request.keys[index], *error);
+    if (error != nullptr) defer_pending_finding(*source.replica, request.keys[index], *error);
   }
   if (!kNeedsLease<Request> || !has_value) return {};
-  return source.replica.get_read_lease().check_reply(source.lease);
+  return source.replica->get_read_lease().check_reply(source.lease);
 }
 
 template <typename Request>
@@ -257,7 +237,7 @@ bool needs_fsm_permit(const ReadSource& source, const Request& request) {
 
 Task<Status> acquire_fsm_permit(const ReadSource& source, StoreOutageDetector& detector,
                                 std::optional<Semaphore::Permit>& output) {
-  HostedDatabase& database = source.replica.get_database();
+  HostedDatabase& database = source.replica->get_database();
   FsmReadLimiter& limiter = database.get_fsm_read_limiter(source.is_delayed);
   return limiter.acquire_permit(source.deadline, detector, database.get_client(), output);
 }
@@ -417,35 +397,6 @@ Task<Result<T>> ReadService::run_while_attached(const ReadTarget& target, Task<R
   co_return std::move(*result);
 }
 
-std::optional<Refusal> ReadService::check_ownership(const ShardReplica& replica,
-                                                    const ReadTarget& target,
-                                                    std::span<const PageKey> keys) const {
-  const ShardMap& map = replica.get_database().get_map();
-  const ShardInfo& shard = replica.get_info();
-  const auto foreign_key = std::ranges::find_if(keys, [&](const PageKey& key) {
-    return !shard.range.contains(compute_stripe_hash(key, map.stripe_size_pages));
-  });
-  std::string cause;
-  if (foreign_key != keys.end()) {
-    cause = fmt::format("key={}", *foreign_key);
-  } else if (target.range != shard.range) {
-    cause = fmt::format("range={}", target.range);
-  } else if (!shard.owns_lsn(target.lsn) &&
-             replica.can_decide(target.lsn, get_replay_lsn(replica, target, keys)) &&
-             !(serves_above_cutover_ && shard.state == ShardState::kSealed)) {
-    cause = fmt::format("lsn={}", target.lsn);
-  } else {
-    return std::nullopt;
-  }
-  get_metrics().refusals.Increment();
-  return Refusal{
-      .message = fmt::format(
-          "shard_id={} does not own {}: state={} range={} start_lsn={} end_lsn={} map_version={}",
-          shard.id, cause, shard.state, shard.range, shard.start_lsn,
-          shard.end_lsn == kMaxLsn ? "none" : to_string(shard.end_lsn), map.version),
-      .map = map.version > target.map_version ? std::optional(map) : std::nullopt};
-}
-
 Status ReadService::check_request_count() const {
   if (tasks_.get_task_count() <= kMinSheddingRequestCount || !is_short_of_memory_()) return {};
   return make_error(ErrorCode::kOverloaded,
@@ -453,48 +404,43 @@ Status ReadService::check_request_count() const {
                     tasks_.get_task_count());
 }
 
-Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target,
-                                                        std::span<const PageKey> keys) {
-  CO_ASSIGN_OR_RETURN(ShardReplicaTable::ReplicaPtr replica,
+Task<Result<ReadDecision>> ReadService::admit(const ReadTarget& target,
+                                              std::span<const PageKey> keys, bool needs_lease,
+                                              TimePoint request_deadline) {
+  CO_ASSIGN_OR_RETURN(const ShardReplicaTable::ReplicaPtr replica,
                       replicas_.get_replica(target.database_id, target.shard_id));
-  std::optional<Refusal> refusal = check_ownership(*replica, target, keys);
-  if (target.is_hedge && !refusal && !replica->accepts_hedges()) [[unlikely]] {
+  const ReadCheckOptions options{needs_lease, serves_above_cutover_};
+  Result<ReadDecision> decision = check_readable(replica, target, keys, options);
+  const bool is_refused = decision && std::holds_alternative<Refusal>(*decision);
+  if (target.is_hedge && !is_refused && !replica->accepts_hedges()) [[unlikely]] {
     co_return make_error(ErrorCode::kUnavailable, "shard_id={} is catching up or cold",
                          target.shard_id);
   }
   // A failback needs a counted read. This one can wait for the manifest before it is counted, or
   // be a read of another shard, which is no load.
   if (replica->get_read_count() == 0 && lacks_stored_layers(*replica)) replica->count_reads(1);
-  HostedDatabase& database = replica->get_database();
   std::optional<TimePoint> deadline;
-  const auto start_wait = [&] {
-    if (!deadline) deadline = context_.runtime.get_time() + get_max_replay_wait(*replica, target);
-  };
-  // Retention can advance during a wait, and the replay LSN with it.
-  while (!refusal) {
-    if (!database.get_route().validation.is_readable_at(target.lsn) && !target.skips_range_check)
-        [[unlikely]] {
-      CO_RETURN_IF_ERROR(check_request_count());
-      start_wait();
-      CO_RETURN_IF_ERROR(co_await wait_until_readable(database, target.lsn, *deadline));
-      refusal = check_ownership(*replica, target, keys);
-      continue;
-    }
-    const Lsn replay_lsn = get_replay_lsn(*replica, target, keys);
-    if (replica->can_decide(target.lsn, replay_lsn)) break;
+  while (const ReadWait* const wait = decision ? std::get_if<ReadWait>(&*decision) : nullptr) {
     CO_RETURN_IF_ERROR(check_request_count());
-    start_wait();
-    get_metrics().waits.Increment();
-    CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));
-    refusal = check_ownership(*replica, target, keys);
+    const TimePoint now = context_.runtime.get_time();
+    if (*wait == ReadWait::kLease) {
+      CO_RETURN_IF_ERROR(co_await replica->get_read_lease().wait_until_valid(
+          std::min(request_deadline - kMaxReplyMargin, now + kMaxLeaseWait)));
+      // The reply checks the lease again.
+      co_return co_await admit(target, keys, /*needs_lease=*/false, request_deadline);
+    }
+    if (!deadline) deadline = now + get_max_replay_wait(*replica, target);
+    if (*wait == ReadWait::kValidation) {
+      CO_RETURN_IF_ERROR(
+          co_await wait_until_readable(replica->get_database(), target.lsn, *deadline));
+    } else {
+      get_metrics().waits.Increment();
+      CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(
+          target.lsn, get_replay_lsn(*replica, target, keys), *deadline));
+    }
+    decision = check_readable(replica, target, keys, options);
   }
-  if (refusal) co_return Admission(std::move(*refusal));
-  if (const Lsn retention_lsn = replica->get_database().get_route().retention_lsn;
-      target.lsn < retention_lsn) {
-    co_return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={}", target.lsn,
-                         retention_lsn);
-  }
-  co_return Admission(std::move(replica));
+  co_return decision;
 }
 
 template <typename Request>
@@ -506,22 +452,11 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
   trace_read(TraceEvent::kReadReceived, request);
   CO_RETURN_IF_ERROR(check_keys(request));
-  CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
-  if (const auto* admitted = std::get_if<ShardReplicaTable::ReplicaPtr>(&admission);
-      kNeedsLease<Request> && admitted != nullptr &&
-      !(*admitted)->get_read_lease().is_valid(context_.runtime.get_time())) [[unlikely]] {
-    CO_RETURN_IF_ERROR(check_request_count());
-    CO_RETURN_IF_ERROR(co_await (*admitted)->get_read_lease().wait_until_valid(
-        std::min(deadline - kMaxReplyMargin, context_.runtime.get_time() + kMaxLeaseWait)));
-    // The store can have rewound during the wait, or retention can have advanced.
-    CO_ASSIGN_OR_RETURN(admission, co_await admit(request.target, request.keys));
-  }
-  if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
-  ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
-  trace_read(TraceEvent::kReadAdmitted, request);
-  ReadSource source{replica, replica.get_store(), *channel, deadline};
-  source.lsn = std::min(request.target.lsn, source.store->get_position().lsn);
-  source.lease = replica.get_read_lease().get_snapshot();
+  CO_ASSIGN_OR_RETURN(ReadDecision decision,
+                      co_await admit(request.target, request.keys, kNeedsLease<Request>, deadline));
+  if (auto* refusal = std::get_if<Refusal>(&decision)) co_return Response(std::move(*refusal));
+  ReadSource source{std::move(std::get<ReadSnapshot>(decision)), *channel, deadline};
+  ShardReplica& replica = *source.replica;
   source.is_delayed = was_delayed(context_.runtime, request.target, deadline);
   // The controller splits and replicates for the counted reads, which omit those of replay.
   if (!request.target.skips_range_check) replica.count_reads(request.keys.size());
@@ -591,11 +526,12 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
 Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksRequest request,
                                                                  RpcChannelPtr /*channel*/) {
   using Response = ListForksRequest::Response;
-  CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, {}));
-  if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
-  ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
-  const std::shared_ptr<ShardStore> store = replica.get_store();
-  Result<std::vector<ForkId>> fork_ids = co_await store->list_forks(request.target.lsn);
+  CO_ASSIGN_OR_RETURN(ReadDecision decision,
+                      co_await admit(request.target, {}, /*needs_lease=*/false, kNoDeadline));
+  if (auto* refusal = std::get_if<Refusal>(&decision)) co_return Response(std::move(*refusal));
+  const ReadSnapshot& snapshot = std::get<ReadSnapshot>(decision);
+  ShardReplica& replica = *snapshot.replica;
+  Result<std::vector<ForkId>> fork_ids = co_await snapshot.store->list_forks(request.target.lsn);
   if (!fork_ids) {
     defer_pending_finding(replica, std::nullopt, fork_ids.error());
     co_return Failure(defer_damage_to_primary(replica, make_read_error(fork_ids.error())));

@@ -4,6 +4,7 @@
 
 #include "net/rpc_handlers.h"
 #include "shard/read_canceller.h"
+#include "shard/read_check.h"
 #include "shard/read_scheduler.h"
 #include "shard/replica_table.h"
 #include "shard/reply_limiter.h"
@@ -28,15 +29,11 @@ class ReadService {
 
   void sample_channel(const RpcChannelPtr& channel);
 
-  // A replica that may answer a request, or the reason why it refuses.
-  using Admission = std::variant<ShardReplicaTable::ReplicaPtr, Refusal>;
-
   // Returns kOverloaded if no further request may wait.
   Status check_request_count() const;
-  Task<Result<Admission>> admit(const ReadTarget& target, std::span<const PageKey> keys);
-  [[nodiscard]] std::optional<Refusal> check_ownership(const ShardReplica& replica,
-                                                       const ReadTarget& target,
-                                                       std::span<const PageKey> keys) const;
+  // Waits until check_readable returns a snapshot or a refusal.
+  Task<Result<ReadDecision>> admit(const ReadTarget& target, std::span<const PageKey> keys,
+                                   bool needs_lease, TimePoint request_deadline);
   template <typename Request>
   Task<Result<typename Request::Response>> read_keys(Request request, RpcChannelPtr channel,
                                                      TimePoint deadline);

@@ -63,6 +63,9 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
   Task<Status> wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline);
 
   [[nodiscard]] ReadLease& get_read_lease() { return read_lease_; }
+  [[nodiscard]] bool has_valid_lease() const {
+    return read_lease_.is_valid(context_.worker.runtime.get_time());
+  }
   // As in FindingReporter.
   [[nodiscard]] bool are_failures_final(std::optional<PageKey> key) {
     return !finding_reporter_ || finding_reporter_->are_failures_final(key);
@@ -89,8 +92,7 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   // See ReadTarget::is_hedge.
   [[nodiscard]] bool accepts_hedges() const {
-    return is_caught_up() && !warmer_.is_warming_up() &&
-           read_lease_.is_valid(context_.worker.runtime.get_time());
+    return is_caught_up() && !warmer_.is_warming_up() && has_valid_lease();
   }
   [[nodiscard]] bool is_prefetch_failing() const { return warmer_.is_prefetch_failing(); }
 
