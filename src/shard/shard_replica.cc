@@ -40,11 +40,11 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       range_(get_info().range),
       skips_position_check_(is_test_hook_active("defect.shard.skip_position_check")),
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
+      phase_(!database_->get_map().is_merged(get_info()) &&
+             context.find_open_replica(database_->get_id(), get_info().parent_id) != nullptr),
       waiters_(context.worker.runtime),
       map_confirmer_(context.worker.runtime, database_->get_client()),
       stream_signal_(context.worker.runtime) {
-  awaits_parent_ = !database_->get_map().is_merged(get_info()) &&
-                   context.find_open_replica(database_->get_id(), get_info().parent_id) != nullptr;
   open_store(std::move(pointer));
   read_lease_.start_renewals();
   stream_task_.spawn(follow_log());
@@ -77,7 +77,7 @@ bool ShardReplica::is_primary_in_route() const {
 void ShardReplica::configure_store() {
   const DatabaseRoute& route = database_->get_route();
   is_primary_ = is_primary_in_route();
-  store_->set_primary(is_primary_ && !awaits_parent_);
+  store_->set_primary(is_primary_ && !phase_.awaits_parent());
   store_->set_retention(route.retention_lsn, route.retention_target_lsn);
 }
 
@@ -107,7 +107,7 @@ void ShardReplica::restart_stream() {
 }
 
 void ShardReplica::on_rewind() {
-  has_been_live_ = false;
+  phase_.record_rewind();
   restart_stream();
   waiters_.notify_through(kMaxLsn);
 }
@@ -145,7 +145,7 @@ bool ShardReplica::can_decide(Lsn lsn, Lsn replay_lsn) const {
 }
 
 bool ShardReplica::is_in_first_catch_up() const {
-  if (!awaits_parent_) return !has_been_live_ && !source_address_.empty();
+  if (!phase_.awaits_parent()) return !phase_.has_been_live() && !source_address_.empty();
   const ShardReplica* parent = find_local_parent();
   return parent != nullptr && parent->is_in_first_catch_up();
 }
@@ -170,7 +170,7 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
                            "this secondary of shard_id={} has dropped its tail for lack of memory",
                            shard_id_);
     }
-    if (!has_been_live_ && !is_beyond_log) {
+    if (!phase_.has_been_live() && !is_beyond_log) {
       is_beyond_log =
           start_task(context_.worker.runtime, tasks, map_confirmer_.is_beyond_log(lsn, deadline));
     }
@@ -200,7 +200,7 @@ std::string ShardReplica::describe_stream_failure() const {
 Task<> ShardReplica::follow_log() {
   Runtime& runtime = context_.worker.runtime;
   Backoff backoff(runtime, 5ms, 200ms);
-  if (awaits_parent_) co_await wait_for_parent();
+  if (phase_.awaits_parent()) co_await wait_for_parent();
   while (is_test_hook_active(fmt::format("hold.shard.replay.{}", shard_id_))) {
     co_await sleep_for(runtime, kPollInterval);
   }
@@ -248,12 +248,11 @@ Task<> ShardReplica::wait_for_parent() {
 }
 
 void ShardReplica::start_from_parent(const ShardReplica* parent) {
-  awaits_parent_ = false;
   const bool has_inherited = parent != nullptr && store_->inherit_versions(*parent->store_);
+  phase_.finish_parent_wait(has_inherited ? &parent->phase_ : nullptr);
   kChildStarts.get_counter({{"source", has_inherited ? "parent" : "manifest"}}).Increment();
   if (has_inherited) {
     has_asked_primary_ = true;
-    has_been_live_ = parent->has_been_live_;
     warmer_.inherit_state(parent->warmer_);
     sources_.inherit_state(parent->sources_);
   }
@@ -266,7 +265,7 @@ void ShardReplica::finish_shard(bool is_stream_continued) {
   if (const ShardInfo* left = database_->get_map().find_left_child(shard_id_)) {
     for (const ShardId child_id : {left->id, get_right_child_id(left->id)}) {
       ShardReplica* child = context_.find_open_replica(database_->get_id(), child_id);
-      if (child == nullptr || !child->awaits_parent_) continue;
+      if (child == nullptr || !child->phase_.awaits_parent()) continue;
       child->start_from_parent(child->find_local_parent());
       child->continues_parent_stream_ = is_stream_continued;
       child->restart_stream();
@@ -384,8 +383,10 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     sources_.record_live_stream();
     if (!is_primary_) start_warm_up();
   }
-  has_been_live_ |= is_live_;
-  if (is_live_) last_live_bytes_ = ingested_bytes_;
+  if (is_live_) {
+    phase_.record_live_frame();
+    last_live_bytes_ = ingested_bytes_;
+  }
   wake_readers();
   if (has_reached_end()) {
     // The map of an old entry can lack this shard.
@@ -400,7 +401,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
 // A serving replica stays on its stream while it slows the writer, so that it can answer reads.
 bool ShardReplica::must_pause_stream() const {
   const double pressure = context_.engine.get_write_pressure(*store_);
-  return is_serving() && has_been_live_ ? pressure >= 1 : pressure > 0;
+  return is_serving() && phase_.has_been_live() ? pressure >= 1 : pressure > 0;
 }
 
 // A catch-up fills the write buffer at any rate of the writer.
@@ -408,14 +409,14 @@ double ShardReplica::get_reported_pressure() const {
   const double pressure = std::max(context_.engine.get_write_pressure(*store_),
                                    context_.engine.get_compaction_pressure(*store_));
   const bool is_recovering =
-      !has_been_live_ || ingested_bytes_ > last_live_bytes_ + kMaxShortCatchUpBytes;
+      !phase_.has_been_live() || ingested_bytes_ > last_live_bytes_ + kMaxShortCatchUpBytes;
   return is_recovering ? std::min(pressure, kMaxCatchUpPressure) : pressure;
 }
 
 ProgressReporter::ReplicaState ShardReplica::get_progress_state() const {
   const bool exceeds_share = context_.ingest_meter.exceeds_share(database_->get_id());
   return {.is_serving = is_serving() && !has_reached_end(),
-          .has_been_live = has_been_live_,
+          .has_been_live = phase_.has_been_live(),
           .has_waiting_reads = waiting_read_count_ > 0,
           .is_paused = must_pause_stream(),
           .lsn = store_->get_position().lsn,
@@ -455,7 +456,7 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
   }
   ingested_bytes_ += batch->pieces.size();
   Status status = store_->ingest(frame.to, batch->pieces);
-  if (has_been_live_) {
+  if (phase_.has_been_live()) {
     const TimePoint now = context_.worker.runtime.get_time();
     context_.ingest_meter.add_duration(database_->get_id(), now - start_time, now);
   }
@@ -476,7 +477,7 @@ Task<> ShardReplica::ingest_large_batch() {
 }
 
 CacheWarmer::ReplicaState ShardReplica::get_warmer_state() const {
-  return {store_, is_caught_up(), !is_primary_ && !awaits_parent_ && !has_reached_end()};
+  return {store_, is_caught_up(), !is_primary_ && !phase_.awaits_parent() && !has_reached_end()};
 }
 
 Duration ShardReplica::measure_idle_duration() {

@@ -11,6 +11,7 @@
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
 #include "shard/read_lease.h"
+#include "shard/replica_phase.h"
 #include "shard/source_selector.h"
 #include "storage/shard_store.h"
 
@@ -80,7 +81,7 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
   [[nodiscard]] bool is_primary() const { return is_primary_; }
   [[nodiscard]] uint32_t get_promotion_count() const { return promotion_count_; }
   [[nodiscard]] bool is_starting_secondary() const {
-    return !is_primary_ && !has_been_live_ && !awaits_parent_ && !has_reached_end();
+    return !is_primary_ && !phase_.has_been_live() && !phase_.awaits_parent() && !has_reached_end();
   }
   [[nodiscard]] ShardStatus get_status() const;
 
@@ -175,13 +176,12 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
   const HashRange range_;  // The map can lose the shard while its last reads run.
   const bool skips_position_check_;
   const bool skips_replay_wait_;
+  ReplicaPhase phase_;
   bool is_primary_ = false;
   bool is_stopped_ = false;
   bool is_live_ = false;
-  bool has_been_live_ = false;
   bool is_used_ = true;
   bool has_asked_primary_ = false;
-  bool awaits_parent_ = false;
   bool is_referred_ = false;              // By the last subscription, so the next needs no delay.
   bool continues_parent_stream_ = false;  // For the next SubscribeRequest.
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.

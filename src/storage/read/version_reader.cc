@@ -230,6 +230,8 @@ bool VersionReader::is_cached(const PageKey& key, const ValuePtr& value) {
 }
 
 void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
+  CHECK(entry.value && entry.first_lsn <= entry.last_lsn, "key={} first_lsn={} last_lsn={}", key,
+        entry.first_lsn, entry.last_lsn);
   if (corrupts_cached_pages_) [[unlikely]]
     entry.value = inject_page_fault(context_.runtime, entry.value);
   const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));

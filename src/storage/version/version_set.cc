@@ -280,6 +280,12 @@ Publication ShardVersionSet::prepare_publication(Lsn verified_lsn) {
   publication.layers.memory_layers.clear();
   publication.pointer.position = get_flushed_position();
   publication.pointer.prepared_lsn = prepared_lsn_;
+  for (const MemoryLayerEntry& entry : layers_->memory_layers) {
+    const uint64_t start_index = std::max(entry.layer->get_start().index, pointer_.position.index);
+    CHECK(publication.pointer.position.index <= start_index,
+          "position={} would pass the in-memory layer at start_index={}",
+          publication.pointer.position, start_index);
+  }
   return publication;
 }
 
