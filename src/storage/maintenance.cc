@@ -346,7 +346,8 @@ absl::AnyInvocable<Duration(uint64_t)> Maintenance::make_merge_pacer(const Layer
     const double seconds = (total_bytes - std::exchange(previous_bytes, total_bytes)) / rate;
     time = std::max(now, time + Duration(static_cast<int64_t>(seconds * 1e9)));
     if (context.jobs.waiting_merge_count > 0 ||
-        state_.get_layers()->layers.size() > context.options.max_layer_count) {
+        compute_layer_limit_ratio(*state_.get_layers(), state_.identity.range, context.options) >
+            1) {
       time = now;
     }
     return time - now;

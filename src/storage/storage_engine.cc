@@ -1,4 +1,5 @@
 #include "storage/cache/cache_erasure.h"
+#include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/merged_shard_builder.h"
 #include "storage/layered_store.h"
 
@@ -89,8 +90,8 @@ class LayeredEngine final : public StorageEngine {
   }
 
   [[nodiscard]] double get_compaction_pressure(const ShardStore& store) const override {
-    const double factor = static_cast<double>(get_state(store).get_layers()->layers.size()) /
-                          context_.options.max_layer_count;
+    const double factor = storage::compute_layer_limit_ratio(
+        *get_state(store).get_layers(), get_state(store).identity.range, context_.options);
     const double debt =
         std::clamp((factor - kMinDebtFactor) / (kMaxDebtFactor - kMinDebtFactor), 0.0, 1.0);
     const auto& miss_queue = get_state(store).reader.miss_queue;

@@ -79,7 +79,10 @@ struct StorageOptions {
   size_t max_indexed_image_count = 65536;
 
   size_t compaction_fanout = 8;
-  size_t max_layer_count = 24;  // Beyond it, layers of dissimilar size are merged too.
+  // Beyond it, fewer than compaction_fanout layers are merged too. It excludes the layers above a
+  // quarter of max_merge_bytes, which only retention rewrites.
+  size_t max_layer_count = 32;
+  uint64_t max_merge_bytes = 128 * kGiB;  // Of pieces, unless the merge drops expired history.
   // A merge is spread over a quarter of the age of its oldest input, but reads at least this fast.
   size_t min_merge_bytes_per_second = 48 * kMiB;
   // The longest time for which the pages of dropped relations outlast the retention LSN.

@@ -9,6 +9,8 @@ namespace {
 constexpr double kMinGrowthShare = 0.75;
 // Layers below this share of the flush threshold count as equal in size.
 constexpr double kSmallLayerShare = 1.0 / 64;
+// Only retention rewrites a layer above this share of max_merge_bytes.
+constexpr double kFinalLayerShare = 0.25;
 constexpr size_t kMaxWindowLength = 64;
 constexpr double kMergeTimeShare = 0.25;
 
@@ -30,19 +32,53 @@ std::optional<MergeWindow> choose_retention_window(std::span<const LayerSummary>
   return window;
 }
 
-// Returns the window of `length` layers with the fewest bytes.
-std::optional<MergeWindow> choose_smallest_window(std::span<const LayerSummary> layers,
-                                                  size_t length) {
+bool is_final(double byte_count, const StorageOptions& options) {
+  return byte_count > kFinalLayerShare * options.max_merge_bytes;
+}
+
+struct CandidateWindow {
+  MergeWindow window;
+  double growth = 0;  // The ratio of its bytes to those of its largest layer.
+  // A further layer of that size would exceed max_merge_bytes.
+  bool is_full = false;
+};
+
+// Returns the windows of at least two available layers that end at end_index and are within
+// max_merge_bytes, shortest first.
+std::vector<CandidateWindow> list_windows(std::span<const LayerSummary> layers, size_t end_index,
+                                          const StorageOptions& options) {
+  const double min_bytes = kSmallLayerShare * options.flush_threshold_bytes;
+  std::vector<CandidateWindow> candidates;
+  double total_bytes = 0;
+  double max_bytes = 0;
+  for (size_t length = 1; length <= std::min(end_index, kMaxWindowLength); ++length) {
+    const LayerSummary& layer = layers[end_index - length];
+    total_bytes += std::max(layer.get_byte_count(), min_bytes);
+    max_bytes = std::max({max_bytes, layer.get_byte_count(), min_bytes});
+    if (!layer.is_available || is_final(max_bytes, options) ||
+        total_bytes > options.max_merge_bytes) {
+      break;
+    }
+    if (length == 1) continue;
+    candidates.push_back({{end_index - length, end_index},
+                          total_bytes / max_bytes,
+                          total_bytes + max_bytes > options.max_merge_bytes});
+  }
+  return candidates;
+}
+
+// Returns the window with the highest growth, which acts as a lower fanout. The window with the
+// fewest bytes would rewrite the newest layer after nearly every flush.
+std::optional<MergeWindow> choose_fullest_window(std::span<const LayerSummary> layers,
+                                                 const StorageOptions& options) {
   std::optional<MergeWindow> window;
-  double min_bytes = 0;
-  for (size_t begin_index = 0; begin_index + length <= layers.size(); ++begin_index) {
-    const auto candidates = layers.subspan(begin_index, length);
-    if (!std::ranges::all_of(candidates, &LayerSummary::is_available)) continue;
-    double byte_count = 0;
-    for (const LayerSummary& layer : candidates) byte_count += layer.get_byte_count();
-    if (window && byte_count >= min_bytes) continue;
-    window = {begin_index, begin_index + length};
-    min_bytes = byte_count;
+  double max_growth = 0;
+  for (size_t end_index = layers.size(); end_index > 0; --end_index) {
+    for (const CandidateWindow& candidate : list_windows(layers, end_index, options)) {
+      if (candidate.growth <= max_growth) continue;
+      window = candidate.window;
+      max_growth = candidate.growth;
+    }
   }
   return window;
 }
@@ -105,18 +141,13 @@ double choose_merge_rate(double byte_count, Duration oldest_input_age,
 std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
                                               const StorageOptions& options) {
   const double min_growth = kMinGrowthShare * options.compaction_fanout;
-  const double min_bytes = kSmallLayerShare * options.flush_threshold_bytes;
   std::optional<MergeWindow> window;
   for (size_t end_index = layers.size(); end_index > 0 && !window; --end_index) {
-    double total_bytes = 0;
-    double max_bytes = 0;
-    for (size_t length = 1; length <= std::min(end_index, kMaxWindowLength); ++length) {
-      const LayerSummary& layer = layers[end_index - length];
-      if (!layer.is_available) break;
-      total_bytes += std::max(layer.get_byte_count(), min_bytes);
-      max_bytes = std::max({max_bytes, layer.get_byte_count(), min_bytes});
-      if (length >= options.compaction_fanout && total_bytes >= min_growth * max_bytes) {
-        window = {end_index - length, end_index};
+    for (const CandidateWindow& candidate : list_windows(layers, end_index, options)) {
+      const size_t length = end_index - candidate.window.begin_index;
+      if ((length >= options.compaction_fanout && candidate.growth >= min_growth) ||
+          candidate.is_full) {
+        window = candidate.window;
       }
     }
   }
@@ -133,9 +164,21 @@ std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> lay
       return MergeWindow{end_index - 1, end_index};
     }
   }
-  const size_t available_count = std::ranges::count_if(layers, &LayerSummary::is_available);
-  if (available_count <= options.max_layer_count) return std::nullopt;
-  return choose_smallest_window(layers, std::max<size_t>(2, options.compaction_fanout / 2));
+  const size_t mergeable_count = std::ranges::count_if(layers, [&](const LayerSummary& layer) {
+    return layer.is_available && !is_final(layer.get_byte_count(), options);
+  });
+  if (mergeable_count <= options.max_layer_count) return std::nullopt;
+  return choose_fullest_window(layers, options);
+}
+
+double compute_layer_limit_ratio(const LayerSet& layers, HashRange range,
+                                 const StorageOptions& options) {
+  const auto count = std::ranges::count_if(layers.layers, [&](const StoredLayerEntry& entry) {
+    const double byte_count = entry.layer->info.live_bytes + entry.layer->info.history_bytes;
+    return !is_final(byte_count, options) ||
+           !is_final(entry.layer->get_share(range) * byte_count, options);
+  });
+  return static_cast<double>(count) / options.max_layer_count;
 }
 
 }  // namespace pagestore::storage

@@ -45,7 +45,12 @@ struct MergeWindow {
 [[nodiscard]] double choose_merge_rate(double byte_count, Duration oldest_input_age,
                                        const StorageOptions& options);
 
-// Returns the newest, and then longest, window of at least `fanout` layers of similar size.
+// Returns the number of layers that count towards max_layer_count, divided by that limit.
+[[nodiscard]] double compute_layer_limit_ratio(const LayerSet& layers, HashRange range,
+                                               const StorageOptions& options);
+
+// Returns the newest, and then longest, window of layers of similar size that has at least
+// compaction_fanout of them, or as many as max_merge_bytes allows.
 [[nodiscard]] std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
                                                             const StorageOptions& options);
 
