@@ -1,12 +1,16 @@
 #include "log/journal_cleaner.h"
 
 #include "base/log.h"
+#include "base/metrics.h"
 #include "log/entry_reader.h"
 #include "protocol/stream_messages.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
+
+Counter& uncached_upload_bytes = get_counter(
+    "log_archive_uncached_bytes_total", "Bytes of entries that uploads have read from a journal.");
 
 constexpr size_t kMaxConcurrentUploadsPerLog = 6;
 // Bounds how long one call keeps other callers waiting while the log keeps growing.
@@ -55,7 +59,13 @@ Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t la
         std::vector<StoredEntry> entries,
         co_await read_journal_entries(replica, first_index + payloads.size(), last_index));
     last_position = entries.back().summary.get_position();
-    for (StoredEntry& entry : entries) payloads.push_back(std::move(entry.payload));
+    for (StoredEntry& entry : entries) {
+      const Replica::Slot* slot = replica->find_slot(entry.summary.get_position());
+      if (slot != nullptr && slot->cached_payload.expired()) {
+        uncached_upload_bytes.Increment(static_cast<double>(entry.payload.size()));
+      }
+      payloads.push_back(std::move(entry.payload));
+    }
     if (last_position.index < last_index) co_await yield_to_io(environment.runtime);
   }
   co_return co_await environment.archive.write_object(replica->get_database_id(), last_position,

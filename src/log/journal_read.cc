@@ -1,11 +1,18 @@
 // Reads payloads from the journal, with one disk read for each group of neighbouring extents.
+#include "base/metrics.h"
 #include "log/journal.h"
 
 namespace pagestore {
 namespace {
 
+Counter& journal_read_bytes =
+    get_counter("log_journal_read_bytes_total",
+                "Bytes read from journals for entries that were not in memory.");
+
 constexpr size_t kMaxSkippedBytes = 32 * kKiB;
-constexpr size_t kMaxReadBytes = 2 * kMiB;
+constexpr size_t kMaxReadBytes = 256 * kKiB;
+// A durable write waits for the reads that the device has queued.
+constexpr size_t kMaxConcurrentBytes = 512 * kKiB;
 constexpr size_t kMaxConcurrentReads = 32;
 
 struct DiskRead {
@@ -13,6 +20,8 @@ struct DiskRead {
   uint64_t start_offset = 0;
   uint64_t end_offset = 0;
   Result<Buffer> bytes;
+
+  [[nodiscard]] size_t get_byte_count() const { return end_offset - start_offset; }
 
   [[nodiscard]] bool can_cover(const JournalExtent& extent) const {
     return extent.segment_sequence == segment_sequence && extent.offset >= start_offset &&
@@ -84,15 +93,19 @@ Task<std::vector<Result<Buffer>>> Journal::read_payloads(std::vector<JournalLoca
       return make_ready_future<Result<Buffer>>(make_error(
           ErrorCode::kCorruption, "journal segment_sequence={} is missing", read.segment_sequence));
     }
-    return segment->second.storage.file->read(read.start_offset,
-                                              read.end_offset - read.start_offset);
+    journal_read_bytes.Increment(static_cast<double>(read.get_byte_count()));
+    return segment->second.storage.file->read(read.start_offset, read.get_byte_count());
   };
   std::vector<Future<Result<Buffer>>> futures;
+  size_t pending_bytes = 0;
   for (size_t index = 0; index < plan.reads.size(); ++index) {
-    while (futures.size() < std::min(plan.reads.size(), index + kMaxConcurrentReads)) {
+    while (futures.size() < std::min(plan.reads.size(), index + kMaxConcurrentReads) &&
+           pending_bytes < kMaxConcurrentBytes) {
+      pending_bytes += plan.reads[futures.size()].get_byte_count();
       futures.push_back(start_read(plan.reads[futures.size()]));
     }
     plan.reads[index].bytes = co_await futures[index];
+    pending_bytes -= plan.reads[index].get_byte_count();
   }
   std::vector<Result<Buffer>> payloads;
   payloads.reserve(locations.size());
