@@ -3,10 +3,17 @@
 #include <charconv>
 
 #include "base/log.h"
+#include "base/metrics.h"
 
 namespace pagestore {
 namespace {
 
+Counter& zeroed_bytes = get_counter("log_journal_zeroed_bytes_total",
+                                    "Zeros written to prepare or erase journal segments.");
+
+// Zeros shorten a small durable write by about 100 us, but double the bytes for the device. Above
+// this many segments a second that costs more than it gains; see journal/device-bytes.md.
+constexpr size_t kMaxZeroedSegmentRate = 4;
 constexpr std::string_view kFilePrefix = "segment-";
 constexpr size_t kZeroWriteBytes = 256 * kKiB;
 // Discarding freed blocks takes device time from the journal, and a busy journal may grow again.
@@ -120,6 +127,7 @@ Task<Status> SegmentPool::write_zeros(std::shared_ptr<File> file, size_t start_o
   const Buffer zeros = make_zeros(std::min(kZeroWriteBytes, options_.segment_bytes));
   for (size_t offset = start_offset; offset < end_offset; offset += zeros.size()) {
     const size_t byte_count = std::min(zeros.size(), end_offset - offset);
+    zeroed_bytes.Increment(static_cast<double>(byte_count));
     CO_RETURN_IF_ERROR(co_await file->write(offset, {zeros.get_slice(0, byte_count)}));
   }
   co_return co_await file->sync();
@@ -132,6 +140,7 @@ Task<Status> SegmentPool::erase_content(std::shared_ptr<File> file, size_t start
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->read(offset, zeros.size()));
     if (std::equal(bytes.begin(), bytes.end(), zeros.begin())) continue;
     const size_t aligned_bytes = bytes.size() + (0 - bytes.size()) % kDirectIoAlignment;
+    zeroed_bytes.Increment(static_cast<double>(aligned_bytes));
     CO_RETURN_IF_ERROR(co_await file->write(offset, {zeros.get_slice(0, aligned_bytes)}));
   }
   co_return co_await file->sync();
@@ -157,9 +166,16 @@ Task<> SegmentPool::erase_spare_files(uint64_t last_sequence) {
   }
 }
 
+Task<Status> SegmentPool::reserve_space(std::shared_ptr<File> file) {
+  if (count_recent_takes() > kMaxZeroedSegmentRate) {
+    if (co_await file->allocate(options_.segment_bytes)) co_return co_await file->sync();
+  }
+  co_return co_await write_zeros(file, 0, options_.segment_bytes);
+}
+
 Task<Status> SegmentPool::add_spare_file() {
   CO_ASSIGN_OR_RETURN(SegmentFile segment, co_await create_file());
-  const Status status = co_await write_zeros(segment.file, 0, options_.segment_bytes);
+  const Status status = co_await reserve_space(segment.file);
   if (status) {
     spare_files_.push_back(std::move(segment));
   } else {

@@ -24,8 +24,9 @@ struct SegmentFile {
 };
 
 // Supplies the journal with files whose blocks are already written, because a durable write to such
-// a file needs no update of file system metadata. Keeps as many spare files as were taken in the
-// last second, at least one, and one more as a reserve for a full disk.
+// a file needs no update of file system metadata. While the journal grows fast, it only allocates
+// them. Keeps as many spare files as were taken in the last second, at least one, and one more as a
+// reserve for a full disk.
 class SegmentPool {
  public:
   // failure_signal is notified when a spare file cannot be written.
@@ -62,6 +63,7 @@ class SegmentPool {
            spare_files_.size() < options_.max_spare_segment_count / 2;
   }
   Task<Result<SegmentFile>> create_file();
+  Task<Status> reserve_space(std::shared_ptr<File> file);
   Task<Status> add_spare_file();
   void record_preparation(const Status& status);
   Task<> prepare_spare_files();

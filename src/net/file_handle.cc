@@ -141,6 +141,11 @@ Status FileHandle::resize(uint64_t byte_count) const {
   return {};
 }
 
+Status FileHandle::allocate(uint64_t byte_count) const {
+  if (::fallocate(descriptor_, 0, 0, byte_count) == 0) return {};
+  return make_io_error("fallocate", path_, errno);
+}
+
 Result<uint64_t> FileHandle::get_size() const {
   struct stat attributes{};
   if (::fstat(descriptor_, &attributes) != 0) return make_io_error("fstat", path_, errno);

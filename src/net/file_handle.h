@@ -59,6 +59,7 @@ class FileHandle {
   Status write_paced(uint64_t offset, std::vector<Buffer> buffers) const;
   Status sync() const;
   Status resize(uint64_t byte_count) const;
+  Status allocate(uint64_t byte_count) const;
   Result<uint64_t> get_size() const;
 
  private:

@@ -72,6 +72,10 @@ class SystemFile final : public File {
     return runner_.run_blocking([file = file_, byte_count] { return file->resize(byte_count); });
   }
 
+  Future<Status> allocate(uint64_t byte_count) override {
+    return runner_.run_blocking([file = file_, byte_count] { return file->allocate(byte_count); });
+  }
+
   // The inode of an open file is in memory, so fstat does not block.
   Future<Result<uint64_t>> get_size() override { return make_ready_future(file_->get_size()); }
 

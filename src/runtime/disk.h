@@ -28,6 +28,8 @@ class File {
   // Makes every completed write durable.
   virtual Future<Status> sync() = 0;
   virtual Future<Status> resize(uint64_t byte_count) = 0;
+  // Extends an empty file to byte_count zeros, and reserves their space without writing them.
+  virtual Future<Status> allocate(uint64_t byte_count) { return resize(byte_count); }
   virtual Future<Result<uint64_t>> get_size() = 0;
 };
 
