@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/codec.h"
+#include "log/payload_format.h"
 #include "log/traffic_counters.h"
 #include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
@@ -58,7 +59,11 @@ Buffer assemble_object(FramedIndex index, const std::vector<Buffer>& payloads,
   for (const Buffer& payload : payloads) payload_bytes += payload.size() + 2 * kMaxVarintBytes;
   Bytes frames;
   frames.reserve(payload_bytes);
-  for (const Buffer& payload : payloads) {
+  for (const Buffer& journal_payload : payloads) {
+    // zstd gains nothing on LZ4 frames, and makes the entry itself a fifth to a third smaller.
+    const Buffer payload = compression == Compression::kZstd
+                               ? decompress_payload(journal_payload).value_or(journal_payload)
+                               : journal_payload;
     const size_t offset = frames.size();
     append_frame(frames, payload, compression);
     index.frames.entries.push_back(

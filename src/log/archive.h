@@ -34,7 +34,7 @@ class Archive {
   [[nodiscard]] ObjectRange make_range(DatabaseId database_id, uint64_t first_index,
                                        const LogPosition& last_position) const;
 
-  // Stores the consecutive entries that end at last_position.
+  // Stores the consecutive entries that end at last_position. A read may return them decompressed.
   Task<Status> write_object(DatabaseId database_id, LogPosition last_position,
                             std::vector<Buffer> payloads);
 

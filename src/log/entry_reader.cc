@@ -13,9 +13,14 @@ Counter& repairs =
 constexpr size_t kMaxReadEntryCount = 1024;
 constexpr size_t kMaxReadBytes = 16 * kMiB;
 
-Task<bool> verify_payload(LogEnvironment& environment, Buffer payload, uint32_t expected_crc) {
-  auto verify = [payload, expected_crc] { return compute_crc32c(payload) == expected_crc; };
-  if (payload.size() <= environment.options.max_inline_bytes) co_return verify();
+// copy can come from the archive, also through a peer, and then lacks the journal's compression.
+Task<std::optional<Buffer>> verify_copy(LogEnvironment& environment, Result<Buffer> copy,
+                                        uint32_t expected_crc) {
+  if (!copy) co_return std::nullopt;
+  auto verify = [payload = *copy, expected_crc] {
+    return reproduce_payload(payload, expected_crc);
+  };
+  if (copy->size() <= environment.options.max_inline_bytes) co_return verify();
   co_return co_await run_offloaded(environment.runtime, std::move(verify));
 }
 
@@ -87,14 +92,14 @@ Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_
   for (const LogMember& peer : peers) {
     const Result<Buffer> payload = co_await environment.context.endpoint.call(
         peer.location.address, request, environment.get_peer_timeout(byte_count));
-    if (payload && co_await verify_payload(environment, *payload, summary.payload_crc)) {
-      co_return payload;
+    if (const auto copy = co_await verify_copy(environment, payload, summary.payload_crc)) {
+      co_return *copy;
     }
     is_absent = is_absent && !payload && payload.error().code == ErrorCode::kNotFound;
   }
   const Result<Buffer> payload = co_await read_archived_payload(replica, request.position);
-  if (payload && co_await verify_payload(environment, *payload, summary.payload_crc)) {
-    co_return payload;
+  if (const auto copy = co_await verify_copy(environment, payload, summary.payload_crc)) {
+    co_return *copy;
   }
   co_return make_error(is_absent ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                        "no readable copy of database_id={} position={}", request.database_id,

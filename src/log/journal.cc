@@ -206,7 +206,8 @@ void Journal::write_frame() {
   write_offset_ += header.get_frame_bytes();
   written_first_live_sequence_ = first_live_sequence_;
   frames_.push_back({file_->write_durably(header.offset, std::move(parts)), write_offset_,
-                     record_count, first_live_sequence_});
+                     record_count, first_live_sequence_, header.payload_bytes,
+                     runtime_.get_time()});
   written_bytes.Increment(static_cast<double>(header.get_frame_bytes()));
 }
 
@@ -244,6 +245,7 @@ void Journal::complete_frame(const PendingFrame& frame) {
   if (!is_healthy_) log_info("journal_write_recovered");
   is_healthy_ = true;
   progress_time_ = runtime_.get_time();
+  meter_.add_write(frame.payload_bytes, frame.start_time, progress_time_);
   durable_offset_ = frame.end_offset;
   durable_end_ = {sequence_, durable_offset_};
   Segment& current = segments_.at(sequence_);

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "integrity/scrub_pacer.h"
+#include "log/disk_meter.h"
 #include "log/durable_end_file.h"
 #include "log/journal_format.h"
 #include "log/segment_pool.h"
@@ -111,6 +112,7 @@ class Journal {
   // False from a failed or stalled write until the next successful one, and while a lack of space
   // has stopped the writes.
   [[nodiscard]] bool is_healthy() const;
+  [[nodiscard]] bool is_disk_limited() const { return meter_.is_limited(runtime_.get_time()); }
 
  private:
   struct Segment {
@@ -132,6 +134,8 @@ class Journal {
     uint64_t end_offset = 0;
     size_t record_count = 0;
     uint64_t first_live_sequence = 0;
+    size_t payload_bytes = 0;
+    TimePoint start_time;
   };
   struct RecoveredFile;
 
@@ -169,6 +173,7 @@ class Journal {
   DurableEndFile end_file_;
   Signal growth_signal_;
   SegmentPool pool_;
+  DiskMeter meter_{options_.disk_limit};
   std::map<uint64_t, Segment> segments_;
   // Released, but not reusable until a frame that says so is durable.
   std::map<uint64_t, Segment> released_segments_;

@@ -216,8 +216,8 @@ Task<Result<uint64_t>> Leader::validate_and_replicate(AppendEntry entry, bool ru
   }
   LogState state = make_next_state();
   state.tail.sequence = entry.sequence;
-  auto prepare = [tail = state.tail, compresses = environment_.is_link_limited(),
-                  compressed = std::move(compressed),
+  const bool compresses = environment_.is_link_limited() || !compressed.frames.empty();
+  auto prepare = [tail = state.tail, compresses, compressed = std::move(compressed),
                   log_entry = make_entry(state, std::move(entry))]() mutable
       -> Result<std::pair<LogTail, EncodedEntry>> {
     ASSIGN_OR_RETURN(tail, validate_append(tail, std::get<AppendEntry>(log_entry.body).content));

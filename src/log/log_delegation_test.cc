@@ -118,6 +118,49 @@ TEST_F(LogDelegationTest, LeaderAsksForCompressionAndRefusesInvalidFrames) {
   log_.expect_complete_log(1);
 }
 
+TEST_F(LogDelegationTest, LeaderAsksForCompressionWhileBytesKeepItsDiskBusy) {
+  // Returns the leader's preference after 200 ms or more of such appends.
+  const auto append_entries = [&](size_t append_count, size_t byte_count, Duration disk_latency) {
+    log_.servers[0].node.get_disk().get_faults() = {disk_latency, disk_latency};
+    for (; append_count > 0; --append_count) {
+      std::ignore = log_.call_leader(log_.make_append(byte_count));
+      log_.simulator.run_for(1ms);
+    }
+    const CompressibleAppendRequest request{kDatabaseId, 1, log_.make_append().entry};
+    return log_.call(request).value().prefers_compression;
+  };
+  EXPECT_FALSE(append_entries(250, 40'000, 100us));
+  EXPECT_FALSE(append_entries(250, 1000, 2ms));
+  EXPECT_TRUE(append_entries(250, 40'000, 2ms));
+  EXPECT_EQ(get_delegation(), LogDelegation{});
+  log_.simulator.run_for(3s);
+  EXPECT_FALSE(append_entries(0, 0, 2ms));
+}
+
+TEST_F(LogDelegationTest, CompressedEntryThatEveryJournalHasLostIsRepairedFromTheArchive) {
+  Buffer first_frames;
+  for (size_t index = 0; index < 40; ++index) {
+    const Buffer frames = compress_entry(encode(log_.make_append(kAppendBytes).entry)).value();
+    if (index == 0) first_frames = frames;
+    ASSERT_TRUE(log_.call(CompressibleAppendRequest{kDatabaseId, 1, frames}));
+  }
+  log_.simulator.run_for(1s);
+  const Counter& repairs = get_counter("log_repaired_entries_total", "");
+  const double initial_repair_count = repairs.Value();
+  const std::string path = "data/journal/segment-00000001";
+  for (LogServer& server : log_.servers) {
+    server.crash();
+    const Buffer segment = server.node.get_disk().read_file(path).value();
+    const auto stored_frames = std::ranges::search(segment, first_frames);
+    ASSERT_FALSE(stored_frames.empty());
+    server.node.get_disk().flip_bit(path, stored_frames.begin() - segment.begin());
+  }
+  for (LogServer& server : log_.servers) server.start();
+  log_.appoint(0);
+  log_.expect_complete_log(0);
+  EXPECT_GE(repairs.Value() - initial_repair_count, 3);
+}
+
 TEST(PayloadFormatTest, CompressedEntryDecodesAndExpandsByBoundedFactor) {
   postgres::WalWriter writer = make_wal_writer({});
   const Buffer encoded = encode_tagged(
@@ -127,6 +170,8 @@ TEST(PayloadFormatTest, CompressedEntryDecodesAndExpandsByBoundedFactor) {
   EXPECT_FALSE(is_compressed_payload(encoded));
   EXPECT_LT(payload.size(), encoded.size() / 2);
   EXPECT_GE(payload.size() * kMaxEntryExpansion, encoded.size());
+  EXPECT_EQ(reproduce_payload(encoded, compute_crc32c(payload)), payload);
+  EXPECT_EQ(reproduce_payload(encoded, compute_crc32c(payload) + 1), std::nullopt);
   EXPECT_EQ(encode_tagged(*decode_entry(payload).value()), encoded);
   EXPECT_EQ(get_error_code(decode_entry(payload.get_slice(0, 100))), ErrorCode::kCorruption);
 }

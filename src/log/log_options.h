@@ -16,6 +16,16 @@ struct LinkLimitOptions {
   Duration relief_duration = 30s;
 };
 
+// When a journal's disk counts as the limit of commits; see disk_meter.h.
+struct DiskLimitOptions {
+  Duration window_duration = 100ms;
+  double min_busy_fraction = 0.75;
+  // Of payloads. Below this rate, the number of writes keeps a disk busy, and not their size.
+  double min_bytes_per_second = 24e6;
+  // How long after the last limited window writers compress.
+  Duration relief_duration = 2s;
+};
+
 // Sizes and timeouts of one log worker. The defaults suit production.
 struct LogOptions {
   // Size of one journal segment; a multiple of 4 KiB.
@@ -71,6 +81,7 @@ struct LogOptions {
   Duration disk_stall_timeout = 10s;
 
   LinkLimitOptions link_limit;
+  DiskLimitOptions disk_limit;
   ScrubOptions scrub;
 };
 

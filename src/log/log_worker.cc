@@ -244,8 +244,9 @@ class LogWorkerImpl final : public LogWorker {
                          std::get<AppendEntry>(std::move(request.entry))};
     CO_ASSIGN_OR_RETURN(auto response, co_await leader->append(std::move(append), std::nullopt,
                                                                std::move(compressed)));
-    co_return CompressibleAppendRequest::Response{std::move(response),
-                                                  environment_.is_link_limited()};
+    co_return CompressibleAppendRequest::Response{
+        std::move(response),
+        environment_.is_link_limited() || environment_.journal.is_disk_limited()};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendPartRequest request) {

@@ -40,11 +40,27 @@ bool is_compressed_payload(ByteSpan payload) {
   return !payload.empty() && payload.front() == kCompressedMarker;
 }
 
-Result<LogEntryPtr> decode_entry(const Buffer& payload) {
-  Buffer encoded_entry = payload;
-  if (is_compressed_payload(payload)) {
-    ASSIGN_OR_RETURN(encoded_entry, decode_frames(payload.get_slice(1, payload.size() - 1)));
+Result<Buffer> decompress_payload(const Buffer& payload) {
+  if (!is_compressed_payload(payload)) return payload;
+  return decode_frames(payload.get_slice(1, payload.size() - 1));
+}
+
+std::optional<Buffer> reproduce_payload(const Buffer& payload, uint32_t expected_crc) {
+  if (compute_crc32c(payload) == expected_crc) return payload;
+  const Result<LogEntry> entry = decode_tagged<LogEntry>(payload);
+  const auto* append = entry ? std::get_if<AppendEntry>(&entry->body) : nullptr;
+  if (append == nullptr) return std::nullopt;
+  const Buffer encoding = encode(*append);
+  const CompressedAppend writer_form{encoding, compress_entry(encoding).value_or(Buffer())};
+  for (const CompressedAppend& form : {writer_form, CompressedAppend{}}) {
+    Buffer candidate = compress_payload(payload, form);
+    if (compute_crc32c(candidate) == expected_crc) return candidate;
   }
+  return std::nullopt;
+}
+
+Result<LogEntryPtr> decode_entry(const Buffer& payload) {
+  ASSIGN_OR_RETURN(const Buffer encoded_entry, decompress_payload(payload));
   ASSIGN_OR_RETURN(LogEntry entry, decode_tagged<LogEntry>(encoded_entry));
   return std::make_shared<const LogEntry>(std::move(entry));
 }

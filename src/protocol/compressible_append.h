@@ -15,7 +15,7 @@ struct CompressibleAppendRequest {
   static constexpr uint16_t kType = 121;
   struct Response {
     AppendRequest::Response append;
-    bool prefers_compression = false;  // The leader's link is the limit.
+    bool prefers_compression = false;  // The leader's link or disk is the limit.
   };
 
   DatabaseId database_id = DatabaseId::kNone;
