@@ -90,4 +90,8 @@ Not tried: a mount or a compute on an `undecidable` or `blocked` database, and a
 
 **The first find is fixed for new imports.** The catalog checks ran only for a backup with a `tablespace_map`, and now also for one without a manifest
 (`test_plain_backup_without_a_manifest_needs_every_tablespace_and_database`). Plain backups that an earlier release has imported do not get them.
-A lost or shortened relation file leaves no evidence without a manifest, for stock recovery too. The cut tar archive is open.
+A lost or shortened relation file leaves no evidence without a manifest, for stock recovery too.
+
+**The cut tar archive is refused too.** libarchive accepts an end without the two zero blocks, and with `read_concatenated_archives` it skips zeros before a header. The reader now compares the bytes that each header
+or the end has consumed with the format's sizes (`test_truncated_tar_archive.py`: cut, zeroed to the end, and one member zeroed, each also with gzip). Counting zeros in the decompressed stream would be more direct,
+but the first pass could then no longer seek over 8 TB of relation data. A repacked archive with a blocking factor above 20 is refused as well, while a zeroed last member of at most one page passes if the archive's size is a multiple of 10,240 by chance.

@@ -8,6 +8,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int64_t kBlockBytes = 512;
+constexpr int64_t kEndMarkerBytes = 2 * kBlockBytes;
+// GNU tar and bsdtar pad an archive to a multiple of this. pg_basebackup does not.
+constexpr int64_t kRecordBytes = 20 * kBlockBytes;
+// Less than a member with one page takes.
+constexpr int64_t kMaxExtendedHeaderBytes = 16 * kBlockBytes;
+
 fs::file_type get_file_type(archive_entry* entry) {
   if (archive_entry_hardlink(entry) != nullptr) return fs::file_type::unknown;
   const auto type = archive_entry_filetype(entry);
@@ -59,14 +66,37 @@ Failure TarReader::make_archive_error() const {
                     cause != nullptr ? cause : "it is truncated");
 }
 
+// libarchive accepts an end without the marker, and skips any number of zeros before a header.
+Status TarReader::check_skipped_bytes(bool is_end) const {
+  if (source_) return {};  // The replication protocol delimits a stream.
+  const int64_t start_offset = archive_read_header_position(handle_);
+  const int64_t end_offset = archive_filter_bytes(handle_, 0);
+  const int64_t byte_count = end_offset - start_offset;
+  const bool is_padded = end_offset % kRecordBytes == 0 && byte_count > kEndMarkerBytes &&
+                         byte_count < kEndMarkerBytes + kRecordBytes;
+  const bool is_ustar = archive_format(handle_) == ARCHIVE_FORMAT_TAR_USTAR;
+  if (is_end ? byte_count == kEndMarkerBytes || is_padded
+             : byte_count <= (is_ustar ? kBlockBytes : kMaxExtendedHeaderBytes)) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "the archive {} is truncated or overwritten with zeros: the {} at offset={} "
+                    "has byte_count={}",
+                    name_, is_end ? "end marker" : "header", start_offset, byte_count);
+}
+
 Result<std::optional<TarReader::Entry>> TarReader::read_entry() {
   archive_entry* entry = nullptr;
   const int result = archive_read_next_header(handle_, &entry);
-  if (result == ARCHIVE_EOF) return std::nullopt;
+  if (result == ARCHIVE_EOF) {
+    RETURN_IF_ERROR(check_skipped_bytes(/*is_end=*/true));
+    return std::nullopt;
+  }
   // A warning is about the encoding of a name.
   if ((result != ARCHIVE_OK && result != ARCHIVE_WARN) || !archive_entry_pathname(entry)) {
     return make_archive_error();
   }
+  RETURN_IF_ERROR(check_skipped_bytes(/*is_end=*/false));
   return Entry{archive_entry_pathname(entry), get_file_type(entry),
                static_cast<uint64_t>(archive_entry_size(entry))};
 }

@@ -38,6 +38,7 @@ class TarReader {
   explicit TarReader(std::string name);
   static ssize_t read_from_source(archive* handle, void* context, const void** bytes);
   [[nodiscard]] Failure make_archive_error() const;
+  [[nodiscard]] Status check_skipped_bytes(bool is_end) const;
 
   const std::string name_;
   archive* const handle_;

@@ -1,0 +1,47 @@
+"""Without a manifest, only its structure shows that a tar archive has lost whole members."""
+
+import gzip
+import subprocess
+import tarfile
+
+
+def test_archive_without_some_members_is_refused(sources):
+    server = sources.start_primary()
+    server.run_sql(
+        f"""CREATE TABLESPACE linked LOCATION '{sources.create_directory()}';
+        SET default_tablespace = linked;
+        CREATE TABLE item AS SELECT generate_series(1, 1000) AS id;
+        CREATE TABLE item_copy AS TABLE item"""
+    )
+    backup_directory = sources.take_backup(server, "--format=tar", "--no-manifest")
+    [archive_path] = backup_directory.glob("[0-9]*.tar")
+    content = archive_path.read_bytes()
+    extracted_directory = sources.create_directory()
+    with tarfile.open(archive_path) as archive:
+        first_offset, last_offset = [entry.offset for entry in archive if entry.isfile()]
+        archive.extractall(extracted_directory)
+    archive_path.unlink()
+
+    for damaged_content in (
+        content[:last_offset],
+        content[:last_offset].ljust(len(content), b"\0"),
+        content[:first_offset].ljust(last_offset, b"\0") + content[last_offset:],
+    ):
+        for suffix, encode in ((".tar", bytes), (".tar.gz", gzip.compress)):
+            path = archive_path.with_suffix(suffix)
+            path.write_bytes(encode(damaged_content))
+            backup_option = f"--from-base-backup={backup_directory}"
+            result = sources.run_command(
+                "database create", "--shards=2", backup_option, check=False
+            )
+            assert result.returncode == 1
+            assert f"the archive {path.name} is truncated or overwritten" in result.stderr.decode()
+            path.unlink()
+
+    # GNU tar has longer headers in this format, and pads the archive.
+    tar_command = ["tar", "--format=pax", "-cf", archive_path, "-C", extracted_directory, "."]
+    subprocess.run(tar_command, check=True)
+    sources.import_backup(backup_directory)
+    server.run_sql("INSERT INTO item VALUES (0)")
+    sources.append_wal(server.wal_directory)
+    assert sources.query_restore("SELECT count(*) FROM item JOIN item_copy USING (id)") == "1000"
