@@ -119,3 +119,8 @@ By reading only:
 - Each poll uses the current shards, so children and placed merged shards are read. A new primary reads again, a closed shard opens, and a new controller starts a new attempt. A database whose bound is unchanged costs no request.
 - A merged shard that is built but not placed is not read again. Its read-back is that of its build.
 - A pause of the controller, or a slow backup, between the reads and the deletion is not measured.
+
+Of these last three, the slow backup did lose pages in the simulator (`ReleaseRepeatsItsReadBackAfterASlowBackup`). My guess about the pause was wrong: a long one ends the controller's term, and
+its test passed before any change. The age of the reads is now checked after the backup, and the next step is the log entry that releases. Before, the leader first listed the archive, which could also be slow.
+The tolerance of 1 s doubles with each repetition up to a minute, since a fixed one would never release with a backup that always takes 2 s. A merged shard without a placement counts as a failure
+of the attempt; that case has no test of its own.

@@ -8,8 +8,10 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kCallTimeout = ReadBackLayersRequest::kMaxWait + 2s;
-// Failures that last less than this, such as those of a migration, repeat no read.
-constexpr Duration kMinStallDuration = 1s;
+// Delays that last less than this, such as those of a migration, repeat no read. The tolerance
+// doubles with each repetition, so that a backup that is always slow does not prevent the release.
+constexpr Duration kMinStallTolerance = 1s;
+constexpr Duration kMaxStallTolerance = 1min;
 // A read that times out looks like progress until it fails, for at most this long.
 constexpr Duration kMaxFailureDelay = 2min;
 constexpr Duration kWarningInterval = 1min;
@@ -21,11 +23,15 @@ Task<Result<Duration>> run_attempt(const TermContext& context, DatabaseId databa
   Duration stall_duration{};
   Backoff backoff(context.runtime, 20ms, 2s);
   TimePoint retry_time = context.runtime.get_time();
-  for (Duration next_warning_duration = kMinStallDuration;;) {
+  for (Duration next_warning_duration = kMinStallTolerance;;) {
     const DatabaseRecord* const database = context.catalog.find_database(database_id);
     if (database == nullptr) co_return make_missing_database_error(database_id);
     std::vector<std::pair<ShardId, Future<Result<bool>>>> calls;
     Status status;
+    if (database->merge && database->find_shard(database->merge->stage.merge_id) == nullptr) {
+      status = make_error(ErrorCode::kUnavailable, "the merged shard_id={} has no replica yet",
+                          database->merge->stage.merge_id);
+    }
     for (const ShardRecord& shard : database->shards) {
       if (finished_ids.contains(shard.shard_id)) continue;
       if (shard.replicas.empty()) {
@@ -68,22 +74,27 @@ Task<Result<uint64_t>> release_log_for_leader(const TermContext& context,
 
 }  // namespace
 
-Task<Status> read_back_shards(const TermContext& context, DatabaseId database_id,
-                              uint64_t first_index, uint64_t end_index) {
-  while (true) {
+Task<Status> read_back_and_release(const TermContext& context, BackupWriter& backups,
+                                   ReleaseLogRequest request, uint64_t first_index) {
+  for (Duration tolerance = kMinStallTolerance;;
+       tolerance = std::min(2 * tolerance, kMaxStallTolerance)) {
     const TimePoint start_time = context.runtime.get_time();
-    const LogRelease release{first_index, end_index, context.runtime.get_random() | 1};
+    const LogRelease release{first_index, request.first_index, context.runtime.get_random() | 1};
     CO_ASSIGN_OR_RETURN(const Duration stall_duration,
-                        co_await run_attempt(context, database_id, release));
+                        co_await run_attempt(context, request.database_id, release));
     const Duration read_duration = context.runtime.get_time() - start_time - stall_duration;
-    if (stall_duration <= read_duration + kMinStallDuration) co_return {};
+    // The backup then needs none of these entries, and names the repaired layers.
+    CO_RETURN_IF_ERROR(co_await backups.save_database(request.database_id));
+    co_await context.hold_at_hook("hold.retention.backup");
+    if (context.runtime.get_time() - start_time <= 2 * read_duration + tolerance) break;
   }
+  // This is the release. No call to the object store lies between it and the check above.
+  const SetFirstLogIndexRequest commit{request.database_id, request.first_index};
+  CO_RETURN_IF_ERROR(co_await context.call_log_leader(commit, context.runtime.get_time() + 2s));
+  co_return co_await remove_log_entries(context, request);
 }
 
-Task<Status> remove_log_entries(const TermContext& context, BackupWriter& backups,
-                                ReleaseLogRequest request) {
-  // The backup then needs none of these entries, and names the repaired layers.
-  CO_RETURN_IF_ERROR(co_await backups.save_database(request.database_id));
+Task<Status> remove_log_entries(const TermContext& context, ReleaseLogRequest request) {
   if (!co_await context.call_log_leader(request, context.runtime.get_time() + 2s)) {
     CO_RETURN_IF_ERROR(co_await release_log_for_leader(context, request));
   }

@@ -6,15 +6,14 @@
 
 namespace pagestore {
 
-// Returns when the primary of every shard has answered ReadBackLayersRequest for the entries from
-// first_index up to before end_index. Starts again if failures can have outlasted the reads,
-// so the age of the oldest read is at most twice the duration of all reads, and one second. Fails
-// only if the database is deleted.
-Task<Status> read_back_shards(const TermContext& context, DatabaseId database_id,
-                              uint64_t first_index, uint64_t end_index);
+// Releases the entries from first_index up to before request.first_index, after the primary of
+// every shard has answered ReadBackLayersRequest for them and the metadata backup is saved. Repeats
+// both if failures and the backup can have outlasted the reads, so the age of the oldest read is at
+// most twice the duration of all reads, plus a tolerance.
+Task<Status> read_back_and_release(const TermContext& context, BackupWriter& backups,
+                                   ReleaseLogRequest request, uint64_t first_index);
 
 // Has the log's leader execute request, or else removes the archive objects here.
-Task<Status> remove_log_entries(const TermContext& context, BackupWriter& backups,
-                                ReleaseLogRequest request);
+Task<Status> remove_log_entries(const TermContext& context, ReleaseLogRequest request);
 
 }  // namespace pagestore

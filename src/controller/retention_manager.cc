@@ -335,9 +335,9 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
   // The leader must not release an object that is archived after this listing.
   CO_ASSIGN_OR_RETURN(request.first_index,
                       co_await find_release_end(archive, request, first_index));
+  // First, because a backup that keeps failing would otherwise cost a read-back in each round.
+  CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
   if (request.first_index > first_index) {
-    // A backup that keeps failing would otherwise cost a read-back in each round.
-    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
     state.released_bound = bound;
     state.is_releasing = true;
     tasks_.spawn(run_release(request, first_index, state));
@@ -345,9 +345,7 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
   }
   // An interrupted release can have left objects below first_index.
   if (state.released_bound.first == 0) {
-    CO_RETURN_IF_ERROR(co_await remove_log_entries(context_, backups_, request));
-  } else {
-    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
+    CO_RETURN_IF_ERROR(co_await remove_log_entries(context_, request));
   }
   state.released_bound = bound;
   co_return {};
@@ -356,9 +354,7 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
 Task<> RetentionManager::run_release(ReleaseLogRequest request, uint64_t first_index,
                                      DatabaseState& state) {
   const DatabaseId database_id = request.database_id;
-  Status status =
-      co_await read_back_shards(context_, database_id, first_index, request.first_index);
-  if (status) status = co_await remove_log_entries(context_, backups_, request);
+  const Status status = co_await read_back_and_release(context_, backups_, request, first_index);
   state.is_releasing = false;
   const bool needs_round = std::exchange(state.has_deferred_release, false) || !status;
   if (!status) state.released_bound = {};

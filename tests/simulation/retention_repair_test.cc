@@ -217,6 +217,43 @@ class UndetectedOutageTest : public SmallClusterFixture {
     return errors;
   }
 
+  uint64_t get_first_log_index() {
+    return simulator.run_task(database_->get_log_status()).value().first_index;
+  }
+
+  // Loses the first layers after a shard has read them back, while a fault delays the log's
+  // release. set_fault(true) starts that fault, and set_fault(false) ends it.
+  void check_repair_after_delayed_release(const std::function<void(bool)>& set_fault) {
+    const ScopedTestHook hook("hold.storage.compaction");  // It would find the damage.
+    const auto& read_back_bytes = get_counter("storage_read_back_bytes_total", "");
+    const double initial_bytes = read_back_bytes.Value();
+    append_pages(41);  // The shard with fewer pages finishes its read-back first.
+    simulator.run_for(5s);
+    ObjectStoreState& store = simulator.get_object_store_state();
+    const auto first_objects = store.objects;
+    append_pages(1);
+    // The duplicates that the preparation of retention reads are smaller.
+    ASSERT_TRUE(simulator.run_until(
+        [&] { return read_back_bytes.Value() > initial_bytes + 100 * kKiB; }, 20min));
+    set_fault(true);
+    simulator.run_for(100s);
+    ASSERT_EQ(get_first_log_index(), 1);
+    std::erase_if(store.objects, [&](const auto& object) {
+      return object.first.ends_with(".layer") && first_objects.contains(object.first);
+    });
+    set_fault(false);
+    simulator.run_for(100s);
+    ASSERT_GT(get_first_log_index(), 1);
+    shard_server_->crash(CrashKind::kProcessKill);
+    shard_server_->get_node().get_disk().wipe();
+    shard_server_->start();
+    for (BlockNumber block = 0; block < 41; ++block) {
+      const auto page = simulator.run_task(database_->get_page(
+          {records::kRelation, Fork::kMain, block}, wal_writer_.get_cursor().end_lsn));
+      ASSERT_TRUE(page) << to_string(page.error());
+    }
+  }
+
   RandomSource random_{1};
   SimulatedServer* shard_server_ = nullptr;
   postgres::WalWriter wal_writer_;
@@ -237,35 +274,23 @@ TEST_F(UndetectedOutageTest, ScrubFailsWithoutTheEntriesThatASilentStreamHasNotD
 }
 
 TEST_F(UndetectedOutageTest, ReleaseRepeatsItsReadBackAfterReadsHaveTimedOut) {
-  const ScopedTestHook hook("hold.storage.compaction");  // It would find the damage.
-  const auto& read_back_bytes = get_counter("storage_read_back_bytes_total", "");
-  const double initial_bytes = read_back_bytes.Value();
-  append_pages(41);  // The shard with fewer pages finishes its read-back first.
-  simulator.run_for(5s);
-  ObjectStoreState& store = simulator.get_object_store_state();
-  const auto first_objects = store.objects;
-  append_pages(1);
-  // The duplicates that the preparation of retention reads are smaller.
-  ASSERT_TRUE(simulator.run_until(
-      [&] { return read_back_bytes.Value() > initial_bytes + 100 * kKiB; }, 20min));
-  store.faults.failure_delay = 30s;
-  store.faults.is_unavailable = true;
-  simulator.run_for(100s);
-  ASSERT_EQ(simulator.run_task(database_->get_log_status()).value().first_index, 1);
-  std::erase_if(store.objects, [&](const auto& object) {
-    return object.first.ends_with(".layer") && first_objects.contains(object.first);
+  ServiceFaults& faults = simulator.get_object_store_state().faults;
+  faults.failure_delay = 30s;
+  check_repair_after_delayed_release([&](bool is_active) { faults.is_unavailable = is_active; });
+}
+
+TEST_F(UndetectedOutageTest, ReleaseRepeatsItsReadBackAfterAPauseOfTheController) {
+  auto& node = servers.front().get_node();
+  check_repair_after_delayed_release(
+      [&](bool is_active) { is_active ? node.pause() : node.resume(); });
+}
+
+TEST_F(UndetectedOutageTest, ReleaseRepeatsItsReadBackAfterASlowBackup) {
+  std::optional<ScopedTestHook> hook;
+  check_repair_after_delayed_release([&](bool is_active) {
+    hook.reset();
+    if (is_active) hook.emplace("hold.retention.backup");
   });
-  store.faults.is_unavailable = false;
-  simulator.run_for(100s);
-  ASSERT_GT(simulator.run_task(database_->get_log_status()).value().first_index, 1);
-  shard_server_->crash(CrashKind::kProcessKill);
-  shard_server_->get_node().get_disk().wipe();
-  shard_server_->start();
-  for (BlockNumber block = 0; block < 41; ++block) {
-    const auto page = simulator.run_task(database_->get_page(
-        {records::kRelation, Fork::kMain, block}, wal_writer_.get_cursor().end_lsn));
-    ASSERT_TRUE(page) << to_string(page.error());
-  }
 }
 
 using CacheScrubTest = SmallClusterFixture;
