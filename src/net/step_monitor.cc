@@ -1,0 +1,27 @@
+#include "net/step_monitor.h"
+
+#include <utility>
+
+#include "base/trace.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kMinTracedStepDuration = 200us;
+constexpr Duration kLoadWindowDuration = 100ms;
+
+}  // namespace
+
+void StepMonitor::record_step(TimePoint start_time, TimePoint end_time) {
+  const Duration duration = end_time - start_time;
+  if (duration >= kMinTracedStepDuration) {
+    trace_event(TraceEvent::kLongStep, start_time.time_since_epoch().count());
+  }
+  window_busy_duration_ += duration;
+  if (end_time - window_start_time_ < kLoadWindowDuration) return;
+  trace_event(TraceEvent::kLoopLoad,
+              std::exchange(window_start_time_, end_time).time_since_epoch().count(),
+              std::exchange(window_busy_duration_, 0s).count());
+}
+
+}  // namespace pagestore
