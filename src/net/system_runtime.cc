@@ -178,6 +178,10 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     run_job(ThreadPool::get_background_pool(), std::move(work), std::move(completion));
   }
 
+  void offload_urgently(Callback work, Callback completion) override {
+    run_job(ThreadPool::get_foreground_pool(), std::move(work), std::move(completion));
+  }
+
   void run_in_parallel(Callback work) override {
     ThreadPool::get_foreground_pool().submit(std::move(work));
   }

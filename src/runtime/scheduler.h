@@ -42,6 +42,10 @@ class Scheduler {
   // Runs work on a thread pool, then completion on this loop. work owns everything that it uses,
   // because the caller can be cancelled meanwhile. The simulator runs both on the loop.
   virtual void offload(Callback work, Callback completion) = 0;
+  // The same on a thread of normal priority, for short work that a request waits for.
+  virtual void offload_urgently(Callback work, Callback completion) {
+    offload(std::move(work), std::move(completion));
+  }
   // Starts work on a thread of normal priority, or discards it, as the simulator does. For work
   // that the caller does itself if it has not started when its result is needed. work owns
   // everything that it uses.
