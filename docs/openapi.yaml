@@ -445,13 +445,16 @@ components:
       type: object
       additionalProperties: false
       required: [name, id, commit_lsn, retention_lsn, consistent_lsn, is_importing, stripe_size,
-        validation, map_version, log, shards]
+        validation, map_version, log, shards, postgres_version]
       properties:
         name: {type: string}
         id: {type: integer}
         consistent_lsn:
           $ref: "#/components/schemas/OptionalLsn"
           description: "The end of the base backup; 0/0 without one, null if it does not state its end"
+        postgres_version:
+          type: [integer, "null"]
+          description: "The major version; null until the database has a base backup or WAL"
         validation:
           type: object
           additionalProperties: false

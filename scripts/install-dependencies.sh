@@ -3,7 +3,7 @@
 # Usage: install-dependencies.sh build|demo|test|lint|bench
 #   build  compilers, libraries, packaging tools and etcd
 #   demo   also PostgreSQL and FUSE
-#   test   also a browser, promtool and, if micromamba is on PATH, MinIO and ruff
+#   test   also a browser, promtool and, if micromamba is on PATH, MinIO, ruff and PostgreSQL 16 to 18
 #   lint   the same, but fails without ruff
 #   bench  as lint, and also fio and, from conda-forge into .tools/, Valkey
 set -euo pipefail
@@ -51,14 +51,24 @@ if ! { [ -x .tools/bin/ruff ] && [ -x .tools/bin/minio ]; }; then
         micromamba create --yes --quiet --prefix "$PWD/.tools" --channel conda-forge ruff minio-server
     else
         cat >&2 <<'END'
-micromamba is not on PATH. It installs two programs that Debian 12 lacks from conda-forge:
-MinIO, without which `make test` skips the tests against S3, and ruff, which `make lint` and
-`make format` need. It is one executable: download micromamba-linux-64 from
+micromamba is not on PATH. It installs the programs that Debian 12 lacks from conda-forge:
+MinIO and PostgreSQL 16 to 18, without which `make test` skips their tests, and ruff, which
+`make lint` and `make format` need. It is one executable: download micromamba-linux-64 from
 https://github.com/mamba-org/micromamba-releases/releases, save it as `micromamba` in a
 directory on PATH, and run `chmod +x` on it.
 END
         [ "$1" = test ] || [ -x .tools/bin/ruff ] || exit 1
     fi
+fi
+
+if [ "$1" = test ]; then
+    for major_version in 16 17 18; do
+        prefix=$PWD/.tools/postgresql-$major_version
+        [ -x "$prefix/bin/postgres" ] ||
+            micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge \
+                "postgresql=$major_version" ||
+            echo "PostgreSQL $major_version cannot be installed, so its tests are skipped." >&2
+    done
 fi
 
 # Installing Debian's package would also start a Prometheus server.

@@ -1,6 +1,7 @@
 """Fixtures that start clusters of real processes, and load them with generated WAL."""
 
 import contextlib
+import os
 import subprocess
 import tempfile
 from pathlib import Path
@@ -8,9 +9,16 @@ from pathlib import Path
 import pytest
 from pagestore import Client, Credentials
 
+from tests.support import postgres
 from tests.support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster
 from tests.support.disks import Disks
 from tests.support.network import enter_network_namespace
+
+
+@pytest.fixture(autouse=True)
+def put_postgres_on_path(monkeypatch):
+    """Makes `--initdb` use the version of the tests' own servers."""
+    monkeypatch.setenv("PATH", str(postgres.BIN_DIRECTORY), prepend=os.pathsep)
 
 
 @pytest.fixture

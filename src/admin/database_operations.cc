@@ -167,6 +167,7 @@ Task<Result<Json>> describe_database(Database& database) {
       {"commit_lsn", to_string(log.commit_position.lsn)},
       {"retention_lsn", to_string(route.retention_lsn)},
       {"consistent_lsn", consistent_lsn == kMaxLsn ? Json() : Json(to_string(consistent_lsn))},
+      {"postgres_version", log.cursor.major_version == 0 ? Json() : Json(log.cursor.major_version)},
       {"is_importing", log.import_lsn != Lsn{}},
       {"validation", describe_validation(route.validation, route.name)},
       {"stripe_size", log.map.stripe_size_pages},

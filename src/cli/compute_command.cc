@@ -80,6 +80,9 @@ class ComputeCommand : public DatabaseCommand {
     arguments.add_option("--owner", "USER", owner_name_,
                          "The owner of the files, who runs PostgreSQL; needs root, for whom the "
                          "default is postgres");
+    arguments.add_option(
+        "--bin-directory", "DIR", options_.bin_directory,
+        "Has postgres of the database's major version; the default is `pg_config --bindir`");
     arguments.add_option("--local-data-mib", "N", options_.local_data_mib,
                          "Quota of unlogged and temporary data, in addition to the cache");
     arguments.require_range(1, kMaxSizeMib);

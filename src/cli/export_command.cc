@@ -3,11 +3,29 @@
 #include "cli/database_command.h"
 #include "cli/fork_export.h"
 #include "cli/log_end.h"
+#include "cli/restore_state.h"
+#include "postgres/state/restored_directory.h"
 
 namespace pagestore {
 namespace {
 
 using postgres::DataDirectoryWriter;
+
+// Returns the major version for the paths of forks. An export must work without a log leader, so
+// the log is asked only if a path needs the version and no base backup has stored it.
+Task<Result<uint16_t>> read_path_version(SnapshotReader& reader, Database& database,
+                                         std::span<const ForkListing> forks) {
+  const auto has_versioned_path = [](const ForkListing& fork) {
+    return postgres::has_versioned_path(fork.fork_id.relation.directory);
+  };
+  if (std::ranges::none_of(forks, has_versioned_path)) co_return postgres::kOldestMajorVersion;
+  if (const auto state = co_await read_control_state(reader)) {
+    CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(*state));
+    co_return backup.major_version;
+  }
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
+  co_return position.cursor.major_version;
+}
 
 class ExportCommand : public DatabaseCommand {
  public:
@@ -31,9 +49,11 @@ class ExportCommand : public DatabaseCommand {
       database.skip_range_check();
     }
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks());
+    CO_ASSIGN_OR_RETURN(const uint16_t major_version,
+                        co_await read_path_version(reader, database, forks));
 
     CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work([&] {
-      return DataDirectoryWriter::create(output_directory_);
+      return DataDirectoryWriter::create(output_directory_, major_version);
     }));
     Status result = co_await export_forks(reader, writer, forks, std::nullopt);
     if (result) result = writer.sync();

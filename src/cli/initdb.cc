@@ -19,9 +19,11 @@ namespace {
 constexpr std::string_view kAllowedOptions[] = {"--auth",
                                                 "--auth-host",
                                                 "--auth-local",
+                                                "--builtin-locale",
                                                 "--data-checksums",
                                                 "--encoding",
                                                 "--icu-locale",
+                                                "--icu-rules",
                                                 "--lc-collate",
                                                 "--lc-ctype",
                                                 "--lc-messages",
@@ -30,6 +32,7 @@ constexpr std::string_view kAllowedOptions[] = {"--auth",
                                                 "--lc-time",
                                                 "--locale",
                                                 "--locale-provider",
+                                                "--no-data-checksums",
                                                 "--no-locale",
                                                 "--pwfile",
                                                 "--text-search-config",
@@ -74,8 +77,10 @@ Status wait_until_ready(const ChildProcess& server, const std::filesystem::path&
 }  // namespace
 
 void InitdbSource::declare_arguments(ArgumentList& arguments) {
-  arguments.add_flag("--initdb", is_selected_,
-                     "Import a new PostgreSQL cluster, of the version of pg_config on PATH");
+  arguments.add_flag("--initdb", is_selected_, "Import a new PostgreSQL cluster");
+  arguments.add_option("--bin-directory", "DIR", bin_directory_,
+                       "Has the programs for --initdb, which select the major version; the default "
+                       "is `pg_config --bindir`");
   arguments.add_option("--owner", "USER", owner_name_,
                        "The user who runs initdb; needs root, for whom the default is postgres");
   arguments.add_trailing_arguments("INITDB_OPTION", initdb_options_,
@@ -84,6 +89,10 @@ void InitdbSource::declare_arguments(ArgumentList& arguments) {
 
 Status InitdbSource::check_usage() {
   if (!is_selected_) {
+    if (bin_directory_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the argument '--bin-directory' needs --initdb");
+    }
     if (!owner_name_ && initdb_options_.empty()) return {};
     return make_error(ErrorCode::kInvalidArgument, "the argument '{}' needs --initdb",
                       owner_name_ ? "--owner" : initdb_options_[0]);
@@ -101,7 +110,7 @@ Status InitdbSource::check_usage() {
 }
 
 Result<std::filesystem::path> InitdbSource::create_base_backup() {
-  ASSIGN_OR_RETURN(const std::string bin_directory, find_postgres_bin_directory());
+  ASSIGN_OR_RETURN(const std::string bin_directory, find_postgres_bin_directory(bin_directory_));
   ASSIGN_OR_RETURN(directory_, wal_source::create_scratch_directory());
   // Only the child processes reach this directory, through their descriptor. So TMPDIR needs no
   // permission for the owner, and its length does not count towards the limit of a socket's path.

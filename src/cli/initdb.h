@@ -25,6 +25,7 @@ class InitdbSource {
  private:
   bool is_selected_ = false;
   std::vector<std::string> initdb_options_;
+  std::optional<std::string> bin_directory_;
   std::optional<std::string> owner_name_;
   fuse::FileOwner owner_;
   wal_source::ScratchDirectory directory_;

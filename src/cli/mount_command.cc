@@ -184,6 +184,7 @@ class MountCommand : public DatabaseCommand {
   Task<Status> create_overlay(SnapshotReader& reader, const OverlayDirectory& directory,
                               RestoreContent content, postgres::RestorePoint point,
                               OverlayDescription& description) const {
+    description.major_version = content.major_version;
     remove_unlogged_content(content.relation_forks);
     std::vector<ForkListing> inherited_forks;
     for (const ForkListing& fork : std::exchange(content.relation_forks, {})) {
@@ -192,8 +193,9 @@ class MountCommand : public DatabaseCommand {
     for (const auto& [fork_id, block_count] : inherited_forks) {
       description.forks.push_back({fork_id, block_count});
     }
-    CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work(
-                                               [&] { return directory.start_creation(); }));
+    CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work([&] {
+      return directory.start_creation(content.major_version);
+    }));
     CO_RETURN_IF_ERROR(
         co_await reader.run_blocking_work([&] { return create_forks(writer, inherited_forks); }));
     CO_ASSIGN_OR_RETURN(const Bytes control_file,

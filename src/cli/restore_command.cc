@@ -28,7 +28,7 @@ class RestoreCommand : public DatabaseCommand {
     SnapshotReader reader(context, database, point.lsn);
     CO_ASSIGN_OR_RETURN(const RestoreContent content, co_await read_restore_content(reader));
     CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work([&] {
-      return DataDirectoryWriter::create_private(output_directory_);
+      return DataDirectoryWriter::create_private(output_directory_, content.major_version);
     }));
     const Result<uint64_t> page_count = co_await write_directory(reader, writer, content, point);
     if (!page_count) {

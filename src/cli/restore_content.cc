@@ -11,6 +11,7 @@ Task<Result<RestoreContent>> read_restore_content(SnapshotReader& reader,
   CO_ASSIGN_OR_RETURN(content.state, co_await read_control_state(reader));
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(content.state));
   content.system_identifier = backup.system_identifier;
+  content.major_version = backup.major_version;
   if (backup.has_data_checksums) content.checksums = {content.state.backup_start_lsn};
   CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks(scope));
   for (const ForkListing& fork : forks) {

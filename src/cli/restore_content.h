@@ -10,6 +10,7 @@ namespace pagestore {
 struct RestoreContent {
   postgres::ControlState state;
   uint64_t system_identifier = 0;
+  uint16_t major_version = 0;
   std::optional<ChecksumOptions> checksums;  // Present if the cluster has data checksums.
   std::vector<ForkListing> state_forks;
   std::vector<ForkListing> relation_forks;

@@ -136,7 +136,8 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
     while (keys.size() < block_count) keys.push_back(make_page_key(fork_id, keys.size()));
     CO_ASSIGN_OR_RETURN(auto pages, co_await read_concatenated_pages(reader, std::move(keys)));
     CO_RETURN_IF_ERROR(co_await reader.run_blocking_work([&] {
-      return postgres::write_state_relation(writer, fork_id.relation, std::move(pages.bytes));
+      return postgres::write_state_relation(writer, state, fork_id.relation,
+                                            std::move(pages.bytes));
     }));
   }
   CO_ASSIGN_OR_RETURN(auto segments, co_await restore_first_segments(reader, writer, state));

@@ -17,6 +17,7 @@ struct CacheContext {
   MutableContent::LossHandler on_loss;
   // fuse::Session::invalidate_content. Empty if the cluster has no data checksums.
   std::function<Future<std::vector<bool>>(std::vector<fuse::FileRange>)> invalidate_content;
+  uint16_t major_version = postgres::kOldestMajorVersion;
 };
 
 // Returns exactly the bytes that PostgreSQL wrote. Calls on_loss unless a later call can succeed.

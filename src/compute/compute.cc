@@ -23,7 +23,7 @@ Task<Status> run_instances(ComputeContext& context, const CacheDirectory& cache_
   ComputeOptions& options = context.options;
   Backoff backoff(context.runtime, 1ms, 2s);
   InstanceHistory history;
-  CO_ASSIGN_OR_RETURN(const std::string program, find_postgres_program());
+  CO_ASSIGN_OR_RETURN(const std::string program, find_postgres_program(options.bin_directory));
   while (!context.host.should_stop()) {
     CO_ASSIGN_OR_RETURN(options.mount_point,
                         fuse::prepare_mount_point(options.mount_point, "cache_directory",

@@ -21,6 +21,7 @@ struct ComputeOptions {
   fuse::FileOwner owner;
   std::string http_host = "127.0.0.1";
   std::optional<uint16_t> http_port;
+  std::optional<std::string> bin_directory;
   std::vector<std::string> postgres_options;
 };
 

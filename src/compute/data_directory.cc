@@ -50,7 +50,7 @@ Lsn DataDirectory::get_oldest_wal_lsn() const {
 
 std::shared_ptr<FileContent> DataDirectory::create_content(const std::string& path) const {
   const CacheContext& context = parts_.cache.get_context();
-  if (const auto segment = postgres::parse_segment_path(path)) {
+  if (const auto segment = postgres::parse_segment_path(path, get_major_version())) {
     return std::make_shared<RelationFile>(parts_.cache, *segment, 0);
   }
   if (const std::optional<Lsn> lsn = parse_wal_path(path)) {
@@ -67,10 +67,13 @@ std::shared_ptr<FileContent> DataDirectory::create_content(const std::string& pa
 // PostgreSQL creates the init fork after the main fork.
 void DataDirectory::mark_unlogged_files(const postgres::ForkSegment& new_segment) {
   const RelationId& relation = new_segment.fork_id.relation;
-  if (tree_.find_node(postgres::get_segment_path({{relation, Fork::kInit}})) == nullptr) return;
+  if (tree_.find_node(postgres::get_segment_path({{relation, Fork::kInit}}, get_major_version())) ==
+      nullptr)
+    return;
   for (const Fork fork : {Fork::kMain, Fork::kFsm, Fork::kVm}) {
     for (postgres::ForkSegment segment{{relation, fork}};
-         const Node* node = tree_.find_node(get_segment_path(segment)); ++segment.segment_number) {
+         const Node* node = tree_.find_node(get_segment_path(segment, get_major_version()));
+         ++segment.segment_number) {
       dynamic_cast<RelationFile&>(*node->content).mark_unlogged();
     }
   }
@@ -95,7 +98,7 @@ Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
         "create tablespaces with allow_in_place_tablespaces = on and LOCATION ''");
   }
   if (const Reply<> reply = check_changeable(path); !reply) co_return ErrorReply(reply.error());
-  const auto segment = postgres::parse_segment_path(path);
+  const auto segment = postgres::parse_segment_path(path, get_major_version());
   if (segment && !S_ISREG(mode)) co_return ErrorReply(std::errc::operation_not_permitted);
   Node& node = tree_.create_node(mode, S_ISREG(mode) ? create_content(path) : nullptr);
   tree_.add_entry(directory, name.name, node);
@@ -110,7 +113,7 @@ Reply<> DataDirectory::add_name(Node& node, const EntryName& name) {
   const std::string new_path = directory.get_child_path(name.name);
   for (const std::string& path : {node.path, new_path}) {
     if (const Reply<> reply = check_changeable(path); !reply) return reply;
-    if (postgres::parse_segment_path(path) ||
+    if (postgres::parse_segment_path(path, get_major_version()) ||
         (!node.content && !path.starts_with("pg_replslot/"))) {
       return ErrorReply(std::errc::operation_not_supported);
     }

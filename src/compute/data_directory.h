@@ -56,6 +56,9 @@ class DataDirectory final : public fuse::FileSystem {
   Task<Reply<>> sync_file(fuse::OpenFile file, bool is_data_only) override;
 
  private:
+  [[nodiscard]] uint16_t get_major_version() const {
+    return parts_.cache.get_context().major_version;
+  }
   [[nodiscard]] fuse::Attributes make_attributes(const Node& node) const;
   [[nodiscard]] fuse::Attributes add_reference(Node& node) const;
   [[nodiscard]] std::optional<Lsn> parse_wal_path(std::string_view path) const;

@@ -71,6 +71,7 @@ Task<Status> Instance::open_writer(const std::vector<std::string>& command) {
                            database.get_route().name);
     }
     CO_RETURN_IF_ERROR(co_await context_.host.check_restorable(position.cursor.end_lsn));
+    CO_RETURN_IF_ERROR(check_program_version(command.front(), position.cursor.major_version));
     if (const auto output = option_check.wait_for_output(); !output) {
       co_return make_error(ErrorCode::kInvalidArgument, "PostgreSQL cannot start as user_id={}: {}",
                            owner.user_id, output.error().message);
@@ -95,8 +96,9 @@ Task<Status> Instance::open_writer(const std::vector<std::string>& command) {
 // A shutdown checkpoint continues the log on the same timeline, so PostgreSQL needs no recovery.
 Task<Status> Instance::mount_directory(CacheFiles files) {
   const postgres::WalCursor cursor = startup_wal_.get_cursor();
-  CO_ASSIGN_OR_RETURN(const auto writer, postgres::DataDirectoryWriter::create_private(
-                                             cache_directory_.get_startup_path()));
+  CO_ASSIGN_OR_RETURN(const auto writer,
+                      postgres::DataDirectoryWriter::create_private(
+                          cache_directory_.get_startup_path(), cursor.major_version));
   // A restore puts its checkpoint into the segment after that of the point.
   const postgres::RestorePoint point{.lsn = cursor.end_lsn - 1,
                                      .new_timeline = cursor.timeline,

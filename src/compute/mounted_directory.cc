@@ -59,8 +59,8 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       log_reader_(context.runtime, context.database),
       store_(context.runtime, context.database, appender_, state.set_checksum,
              context.options.store_timeout),
-      cache_(make_cache_context(state.set_checksum != nullptr, on_failure), page_blocks_,
-             context.options.cache_mib * kMiB, context.options.store_timeout),
+      cache_(make_cache_context(cursor.major_version, state.set_checksum != nullptr, on_failure),
+             page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
       catalog_(store_, cache_, tree_, state.fork_ids),
       directory_({tree_, catalog_, cache_, state_blocks_, appender_, log_reader_,
                   cursor.segment_size, context.options.owner}) {
@@ -70,10 +70,11 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       std::make_shared<WalSegment>(appender_, log_reader_, start_lsn_, cursor.segment_size));
 }
 
-CacheContext MountedDirectory::make_cache_context(bool has_checksums,
+CacheContext MountedDirectory::make_cache_context(uint16_t major_version, bool has_checksums,
                                                   const MutableContent::LossHandler& on_failure) {
   CacheContext context{context_.runtime, store_, appender_.get_transactions(), local_space_,
                        on_failure};
+  context.major_version = major_version;
   if (has_checksums) {
     context.invalidate_content = [this](std::vector<fuse::FileRange> ranges) {
       return session_->invalidate_content(std::move(ranges));

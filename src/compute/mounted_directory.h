@@ -29,7 +29,7 @@ class MountedDirectory {
   Status check_state();
 
  private:
-  [[nodiscard]] CacheContext make_cache_context(bool has_checksums,
+  [[nodiscard]] CacheContext make_cache_context(uint16_t major_version, bool has_checksums,
                                                 const MutableContent::LossHandler& on_failure);
   std::shared_ptr<LocalFile> add_local_file(const std::string& path);
   Task<Status> import_files(std::filesystem::path startup_path);

@@ -189,7 +189,8 @@ Task<> PageEvictor::invalidate_kernel_cache() {
     for (size_t index = 0; index < batch.size(); ++index) {
       const auto& [file, block, source] = batch[index];
       if (index == 0 || file != batch[index - 1].file || block != batch[index - 1].block + 1) {
-        ranges.push_back({get_segment_path(file->get_segment()), block * kPageSize});
+        ranges.push_back(
+            {get_segment_path(file->get_segment(), context_.major_version), block * kPageSize});
       }
       ranges.back().byte_count += kPageSize;
       range_indexes.push_back(ranges.size() - 1);

@@ -14,12 +14,21 @@ constexpr std::array kRequiredSettings{"fsync=on", "wal_sync_method=fdatasync",
 
 }  // namespace
 
-Result<std::string> find_postgres_program() {
-  ASSIGN_OR_RETURN(const std::string directory, find_postgres_bin_directory());
+Result<std::string> find_postgres_program(const std::optional<std::string>& bin_directory) {
+  ASSIGN_OR_RETURN(const std::string directory, find_postgres_bin_directory(bin_directory));
   std::string program = directory + "/postgres";
   if (::access(program.c_str(), X_OK) == 0) return program;
-  return make_error(ErrorCode::kNotFound,
-                    "`pg_config --bindir` is {}, which has no program postgres", directory);
+  return make_error(ErrorCode::kNotFound, "{} is {}, which has no program postgres",
+                    bin_directory ? "--bin-directory" : "`pg_config --bindir`", directory);
+}
+
+Status check_program_version(const std::string& program, uint16_t major_version) {
+  ASSIGN_OR_RETURN(const std::string output, run_program({program, "--version"}, {}));
+  if (output.find(fmt::format("(PostgreSQL) {}", major_version)) != std::string::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the database has major_version={}, but {} is \"{}\"; select the programs of "
+                    "that version with --bin-directory",
+                    major_version, program, output);
 }
 
 std::vector<std::string> make_postgres_command(const std::string& program,

@@ -8,8 +8,11 @@
 
 namespace pagestore::compute {
 
-// Returns the path of `postgres` in `pg_config --bindir`.
-Result<std::string> find_postgres_program();
+// Returns the path of `postgres` in find_postgres_bin_directory(bin_directory).
+Result<std::string> find_postgres_program(const std::optional<std::string>& bin_directory);
+
+// Returns kInvalidArgument unless program is a server of major_version.
+Status check_program_version(const std::string& program, uint16_t major_version);
 
 // user_options override the defaults of a compute, but not the settings that durability requires.
 [[nodiscard]] std::vector<std::string> make_postgres_command(

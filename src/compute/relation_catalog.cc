@@ -66,7 +66,7 @@ Task<Result<bool>> RelationCatalog::load_batch(RelationId first, RelationId last
     const RelationId& relation = file->get_segment().fork_id.relation;
     const auto unloaded_id = unloaded_forks_.lower_bound({relation});
     if (unloaded_id == unloaded_forks_.end() || unloaded_id->relation != relation) continue;
-    tree_.add_file(get_segment_path(file->get_segment()), file);
+    tree_.add_file(get_segment_path(file->get_segment(), cache_.get_context().major_version), file);
   }
   for (const ForkId& id : fork_ids) unloaded_forks_.erase(id);
   co_return true;
@@ -76,7 +76,8 @@ Task<Status> RelationCatalog::create_directories() {
   for (auto id = unloaded_forks_.begin(); id != unloaded_forks_.end();) {
     const DirectoryId directory = id->relation.directory;
     for (bool has_loaded = true;
-         has_loaded && tree_.find_node(postgres::get_directory_path(directory)) == nullptr;) {
+         has_loaded && tree_.find_node(postgres::get_directory_path(
+                           directory, cache_.get_context().major_version)) == nullptr;) {
       CO_ASSIGN_OR_RETURN(has_loaded, co_await load_batch({directory, 0}, {directory, UINT32_MAX}));
     }
     id = unloaded_forks_.upper_bound({{directory, UINT32_MAX}, Fork::kInit});
@@ -85,14 +86,16 @@ Task<Status> RelationCatalog::create_directories() {
 }
 
 Task<Status> RelationCatalog::load_relation(std::string file_path) {
-  if (const auto segment = postgres::parse_segment_path(file_path)) {
+  if (const auto segment =
+          postgres::parse_segment_path(file_path, cache_.get_context().major_version)) {
     CO_RETURN_IF_ERROR(co_await load_batch(segment->fork_id.relation, segment->fork_id.relation));
   }
   co_return {};
 }
 
 Task<Status> RelationCatalog::load_directory(std::string directory_path) {
-  const auto first_segment = postgres::parse_segment_path(directory_path + "/0");
+  const auto first_segment =
+      postgres::parse_segment_path(directory_path + "/0", cache_.get_context().major_version);
   for (bool has_loaded = first_segment.has_value(); has_loaded;) {
     const RelationId& first = first_segment->fork_id.relation;
     CO_ASSIGN_OR_RETURN(has_loaded, co_await load_batch(first, {first.directory, UINT32_MAX}));

@@ -43,9 +43,7 @@ Task<Result<std::optional<postgres::PendingBackup>>> read_legacy_backup(ReplicaP
   CO_ASSIGN_OR_RETURN(const Buffer page, co_await read_control_page(replica));
   if (page.empty()) co_return std::nullopt;
   const auto state = load<postgres::ControlState>(page.data());
-  Bytes content{ByteSpan(state.backup_control_file)};
-  append_fixed(content, compute_crc32c(state.backup_control_file));
-  const Result<postgres::ControlFile> file = postgres::parse_control_file(content);
+  const auto file = postgres::parse_control_content(state.get_backup_control_content());
   if (!file) co_return std::nullopt;
   const bool is_from_standby = file->is_in_archive_recovery;
   co_return postgres::PendingBackup{

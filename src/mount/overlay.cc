@@ -54,10 +54,11 @@ Result<std::unique_ptr<Overlay>> Overlay::open(OverlayDirectory directory,
       new Overlay(directory, std::move(source), *bitmap_file, has_bitmap_checksums));
   ASSIGN_OR_RETURN(overlay->is_complete_, directory.is_complete());
   if (overlay->is_complete_) return overlay;
+  const uint16_t major_version = *description.major_version == 0 ? 15 : *description.major_version;
   for (const SegmentOrigin& origin : description.list_segments()) {
     const postgres::ForkSegment segment{origin.first_key.get_fork_id(),
                                         origin.first_key.block / postgres::kBlocksPerSegment};
-    overlay->entries_[get_segment_path(segment)].origin = origin;
+    overlay->entries_[get_segment_path(segment, major_version)].origin = origin;
   }
   return overlay;
 }

@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Format kDescriptionFormat{"PSOV", 2};
+constexpr Format kDescriptionFormat{"PSOV", 6, 2};
 constexpr std::string_view kDescriptionName = "description";
 // Is created before anything else, and becomes the description by a rename.
 constexpr std::string_view kCreationMarkerName = "pagestore-overlay.incomplete";
@@ -27,8 +27,8 @@ Status write_new_file(const fs::path& path, ByteSpan content, uint64_t size) {
 Result<OverlayDescription> decode_description(const Buffer& stored) {
   const auto content = remove_envelope({kDescriptionFormat.magic, 1}, stored);
   if (!content) return decode_versioned<OverlayDescription>(kDescriptionFormat, stored);
-  // A zero byte encodes the empty value of each of the 2 fields that version 1 lacks.
-  const std::string extended = std::string(to_text(content->bytes)).append(2, '\0');
+  // A zero byte encodes the empty value of each of the 3 fields that version 1 lacks.
+  const std::string extended = std::string(to_text(content->bytes)).append(3, '\0');
   return decode<OverlayDescription>(Buffer::copy_from(to_bytes(extended)));
 }
 
@@ -95,17 +95,18 @@ Result<bool> OverlayDirectory::is_complete() const {
   return has_control_file;
 }
 
-Result<postgres::DataDirectoryWriter> OverlayDirectory::start_creation() const {
+Result<postgres::DataDirectoryWriter> OverlayDirectory::start_creation(
+    uint16_t major_version) const {
   std::error_code error;
   if (fs::exists(path_ / kCreationMarkerName, error)) {
     fs::remove_all(get_data_path(), error);
     RETURN_IF_ERROR(make_status(error, "remove", get_data_path()));
   } else {
-    RETURN_IF_ERROR(postgres::DataDirectoryWriter::create_private(path_));
+    RETURN_IF_ERROR(postgres::DataDirectoryWriter::create_private(path_, major_version));
     RETURN_IF_ERROR(write_new_file(path_ / kCreationMarkerName, {}, 0));
     RETURN_IF_ERROR(make_status(handle_->sync_data(), "sync", path_));
   }
-  return postgres::DataDirectoryWriter::create_private(get_data_path());
+  return postgres::DataDirectoryWriter::create_private(get_data_path(), major_version);
 }
 
 Status OverlayDirectory::finish_creation(const OverlayDescription& description,

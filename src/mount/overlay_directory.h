@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/lsn.h"
+#include "base/since.h"
 #include "fuse/file_owner.h"
 #include "mount/inherited_segment.h"
 #include "postgres/data_directory.h"
@@ -36,6 +37,7 @@ struct OverlayDescription {
   std::vector<InheritedFork> forks;
   std::string database_name;         // Empty in version 1.
   bool has_bitmap_checksums = true;  // False in version 1.
+  Since<6, uint16_t> major_version;  // Of PostgreSQL. 0 stands for 15.
 };
 
 class OverlayDirectory {
@@ -52,7 +54,7 @@ class OverlayDirectory {
 
   // Removes the remains of an interrupted creation, and returns the writer of the data directory.
   // Returns kAlreadyExists if the directory has any other content.
-  Result<postgres::DataDirectoryWriter> start_creation() const;
+  Result<postgres::DataDirectoryWriter> start_creation(uint16_t major_version) const;
   // The caller has written the data directory except pg_control, with holes for description.forks.
   Status finish_creation(const OverlayDescription& description, ByteSpan control_file,
                          const fuse::FileOwner& owner) const;

@@ -36,7 +36,7 @@ class OverlayTest : public testing::Test {
  protected:
   void create_overlay(BlockNumber block_count) {
     description.forks = {{kForkId, block_count}};
-    const auto writer = directory.start_creation().value();
+    const auto writer = directory.start_creation(15).value();
     ASSERT_TRUE(writer.create_fork(kForkId, block_count));
     ASSERT_TRUE(writer.create_directory("global"));
     ASSERT_TRUE(
@@ -113,10 +113,10 @@ TEST_F(OverlayTest, DataDirectoryHasControlFileOnlyAfterCompleteCopy) {
 
 TEST_F(OverlayTest, CreationReplacesOnlyItsOwnInterruptedAttempt) {
   fs::create_directory(directory.get_data_path());
-  EXPECT_EQ(directory.start_creation().error().code, ErrorCode::kAlreadyExists);
+  EXPECT_EQ(directory.start_creation(15).error().code, ErrorCode::kAlreadyExists);
   ASSERT_TRUE(fs::remove(directory.get_data_path()));
 
-  ASSERT_TRUE(directory.start_creation().value().write_file("stale", {}));
+  ASSERT_TRUE(directory.start_creation(15).value().write_file("stale", {}));
   EXPECT_FALSE(directory.read_description().value());
   create_overlay(1);
   EXPECT_FALSE(fs::exists(overlay->get_local_path("stale")));

@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 
 #include "base/blocking_file.h"
 
@@ -121,7 +122,10 @@ Result<std::string> run_program(const std::vector<std::string>& arguments,
   return process.wait_for_output();
 }
 
-Result<std::string> find_postgres_bin_directory() {
+Result<std::string> find_postgres_bin_directory(
+    const std::optional<std::string>& selected_directory) {
+  if (std::error_code error; selected_directory)
+    return std::filesystem::absolute(*selected_directory, error);
   return run_program({"pg_config", "--bindir"}, {});
 }
 

@@ -52,7 +52,8 @@ class ChildProcess {
 Result<std::string> run_program(const std::vector<std::string>& arguments,
                                 const ChildProcess::Options& options);
 
-// Returns the output of `pg_config --bindir`.
-Result<std::string> find_postgres_bin_directory();
+// Returns the absolute path of selected_directory, by default the output of `pg_config --bindir`.
+Result<std::string> find_postgres_bin_directory(
+    const std::optional<std::string>& selected_directory);
 
 }  // namespace pagestore

@@ -17,6 +17,11 @@ std::string find_value(const std::string& text, const std::string& pattern) {
 }  // namespace
 
 Result<BackupLabel> parse_backup_label(const std::string& text) {
+  if (!find_value(text, "(INCREMENTAL FROM LSN): ").empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the backup is incremental, so it lacks the unchanged pages; make a full "
+                      "backup of it with pg_combinebackup, and import that");
+  }
   const Result<Lsn> start_lsn = parse_lsn(find_value(text, "START WAL LOCATION: (\\S{1,17}) "));
   const Result<Lsn> checkpoint_lsn =
       parse_lsn(find_value(text, "CHECKPOINT LOCATION: (\\S{1,17})\\s"));

@@ -78,8 +78,11 @@ Result<BackupManifest> parse_manifest(std::string_view text) {
     return false;
   };
   const json document = json::parse(text, consume_entry);
-  if (const json& version = document.at("PostgreSQL-Backup-Manifest-Version"); version != 1) {
-    return make_error(ErrorCode::kCorruption, "manifest version={}, expected 1", version.dump());
+  if (const json& version = document.at("PostgreSQL-Backup-Manifest-Version"); version == 2) {
+    manifest.system_identifier = document.at("System-Identifier").get<uint64_t>();
+  } else if (version != 1) {
+    return make_error(ErrorCode::kCorruption, "manifest version={}, expected 1 or 2",
+                      version.dump());
   }
   RETURN_IF_ERROR(check_own_checksum(text, document.at("Manifest-Checksum").get<std::string>()));
   RETURN_IF_ERROR(status);

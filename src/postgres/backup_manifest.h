@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 
 #include "base/lsn.h"
 #include "postgres/backup_checksum.h"
@@ -19,7 +20,8 @@ struct BackupManifest {
     std::string checksum_digits;  // In lower case.
   };
 
-  std::map<std::string, FileEntry> files;  // By relative path.
+  std::map<std::string, FileEntry> files;     // By relative path.
+  std::optional<uint64_t> system_identifier;  // Since manifest version 2.
   // The WAL that recovery must replay, and the timelines of its start and end.
   Lsn start_lsn = kMaxLsn;
   Lsn end_lsn;

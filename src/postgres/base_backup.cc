@@ -26,7 +26,8 @@ constexpr uint64_t kMaxGapBytes = 1024 * kGiB;
 // A GiST build gives its pages this LSN until it logs them. Other builds leave 0.
 constexpr Lsn kMaxUnloggedLsn{1};
 
-Status check_backup_format(const fs::path& directory) {
+// Returns the major version.
+Result<uint16_t> check_backup_format(const fs::path& directory) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
   const auto contains = [&](const char* name) { return std::ranges::binary_search(names, name); };
   const auto refuse = [&](std::string_view cause) {
@@ -40,23 +41,23 @@ Status check_backup_format(const fs::path& directory) {
                       ? "it is in tar format; extract it or use pg_basebackup --format=plain"
                       : "it has no PG_VERSION file");
   }
-  ASSIGN_OR_RETURN(const Bytes version_file, read_whole_file(directory / "PG_VERSION"));
-  const std::string_view text = to_text(version_file);
-  if (const auto version = text.substr(0, text.find_first_of("\r\n")); version != "15") {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} is from PostgreSQL {}; only major version 15 is supported",
-                      directory.string(), version);
-  }
+  ASSIGN_OR_RETURN(const uint16_t major_version, read_version_file(directory));
   if (contains("postmaster.pid")) {
     return refuse("it has a postmaster.pid file, so it is the data directory of a running server");
   }
   if (!contains("backup_label")) {
     return refuse("it has no backup_label file; a server removes that file when it starts");
   }
-  return {};
+  return major_version;
 }
 
-Status check_control_file(const ControlFile& control_file, const BackupLabel& label) {
+Status check_control_file(const ControlFile& control_file, const BackupLabel& label,
+                          uint16_t major_version) {
+  if (control_file.major_version != major_version) {
+    return make_error(ErrorCode::kCorruption,
+                      "pg_control is from PostgreSQL {}, but PG_VERSION has {}",
+                      control_file.major_version, major_version);
+  }
   if (control_file.parameters.wal_level == kMinimalWalLevel) {
     return make_error(ErrorCode::kInvalidArgument,
                       "pg_control has wal_level=minimal, so the WAL of the backup omits data");
@@ -108,13 +109,16 @@ Lsn get_cursor_lsn(Lsn start_lsn, uint32_t wal_segment_size) {
 
 class DirectorySource final : public RelationFileSource {
  public:
-  DirectorySource(fs::path directory, std::vector<ForkSegment> segments)
-      : directory_(std::move(directory)), segments_(std::move(segments)) {}
+  DirectorySource(fs::path directory, std::vector<ForkSegment> segments, uint16_t major_version)
+      : directory_(std::move(directory)),
+        segments_(std::move(segments)),
+        major_version_(major_version) {}
 
   Result<std::optional<ForkSegment>> open_next_file() override {
     if (next_index_ == segments_.size()) return std::nullopt;
     const ForkSegment& segment = segments_[next_index_++];
-    ASSIGN_OR_RETURN(file_, BlockingFile::open(directory_ / get_segment_path(segment)));
+    ASSIGN_OR_RETURN(file_,
+                     BlockingFile::open(directory_ / get_segment_path(segment, major_version_)));
     offset_ = 0;
     return segment;
   }
@@ -130,6 +134,7 @@ class DirectorySource final : public RelationFileSource {
  private:
   fs::path directory_;
   std::vector<ForkSegment> segments_;
+  uint16_t major_version_;
   size_t next_index_ = 0;
   std::optional<BlockingFile> file_;
   uint64_t offset_ = 0;
@@ -147,13 +152,14 @@ Result<BaseBackupReader> BaseBackupReader::open(const fs::path& directory,
 }
 
 Status BaseBackupReader::read_metadata(bool keeps_unlogged_forks) {
-  RETURN_IF_ERROR(check_backup_format(directory_));
+  ASSIGN_OR_RETURN(cursor_.major_version, check_backup_format(directory_));
   RETURN_IF_ERROR(check_tablespace_links(directory_));
   RETURN_IF_ERROR(read_start_position());
   if (std::error_code error; fs::exists(directory_ / "tablespace_map", error)) {
     tablespace_catalog_ = find_tablespace_catalog(directory_);
   }
-  ASSIGN_OR_RETURN(const std::vector<ForkSegment> segments, list_fork_segments(directory_));
+  ASSIGN_OR_RETURN(const std::vector<ForkSegment> segments,
+                   list_fork_segments(directory_, cursor_.major_version));
   for (const ForkSegment& segment : segments) {
     if (keeps_unlogged_forks || !is_removed_by_recovery(segment, segments)) {
       RETURN_IF_ERROR(add_file(segment));
@@ -167,7 +173,8 @@ Status BaseBackupReader::read_metadata(bool keeps_unlogged_forks) {
     log_warning("backup_has_no_manifest",
                 {{"effect", "missing or changed files are not detected"}});
   }
-  if (!source_) source_ = std::make_shared<DirectorySource>(directory_, segments);
+  if (!source_)
+    source_ = std::make_shared<DirectorySource>(directory_, segments, cursor_.major_version);
   return {};
 }
 
@@ -181,6 +188,7 @@ BaseBackupReader BaseBackupReader::open_stream(const fs::path& directory,
   reader.label_.start_lsn = start.start_lsn;
   reader.control_file_.has_data_checksums = start.has_data_checksums;
   reader.cursor_.end_lsn = get_cursor_lsn(start.start_lsn, start.wal_segment_size);
+  reader.cursor_.major_version = start.major_version;
   reader.cursor_.consistent_lsn = kMaxLsn;
   return reader;
 }
@@ -190,7 +198,7 @@ Status BaseBackupReader::read_start_position() {
   ASSIGN_OR_RETURN(control_file_, parse_control_file(control_bytes));
   ASSIGN_OR_RETURN(const Bytes label_bytes, read_whole_file(directory_ / "backup_label"));
   ASSIGN_OR_RETURN(label_, parse_backup_label(std::string(to_text(label_bytes))));
-  RETURN_IF_ERROR(check_control_file(control_file_, label_));
+  RETURN_IF_ERROR(check_control_file(control_file_, label_, cursor_.major_version));
   ASSIGN_OR_RETURN(const bool has_wal_log_hints,
                    read_wal_log_hints(directory_, label_, control_file_));
   cursor_ = {.end_lsn = get_cursor_lsn(label_.start_lsn, control_file_.wal_segment_size),
@@ -223,13 +231,15 @@ Status BaseBackupReader::read_start_position() {
 Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
   std::set<std::string> page_file_paths;
   for (auto& [segment, file] : files_) {
-    const std::string& path = *page_file_paths.insert(get_segment_path(segment)).first;
+    const std::string& path =
+        *page_file_paths.insert(get_segment_path(segment, cursor_.major_version)).first;
     if (manifest.files.contains(path)) file.entry = manifest.files.at(path);
   }
   RETURN_IF_ERROR(verify_backup_files(directory_, manifest, [&](const std::string& path) {
     // With a source, the skipped forks of an unlogged relation are holes too.
     return page_file_paths.contains(path) ||
-           (source_ && parse_segment_path(path) && manifest.files.at(path).size >= kPageSize);
+           (source_ && parse_segment_path(path, cursor_.major_version) &&
+            manifest.files.at(path).size >= kPageSize);
   }));
   if (manifest.start_lsn != label_.start_lsn || manifest.start_timeline != label_.timeline) {
     return make_error(ErrorCode::kCorruption,
@@ -238,6 +248,11 @@ Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
                       manifest.start_lsn, manifest.start_timeline, label_.start_lsn,
                       label_.timeline);
   }
+  if (manifest.system_identifier.value_or(cursor_.system_identifier) != cursor_.system_identifier) {
+    return make_error(ErrorCode::kCorruption,
+                      "backup_manifest has system_identifier={}, but pg_control has {}",
+                      *manifest.system_identifier, cursor_.system_identifier);
+  }
   has_manifest_ = true;
   cursor_.consistent_lsn = manifest.end_lsn;
   pending_backup_.end_timeline = manifest.end_timeline;
@@ -245,8 +260,11 @@ Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
 }
 
 Status BaseBackupReader::add_file(const ForkSegment& segment) {
-  ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / get_segment_path(segment)));
-  RETURN_IF_ERROR(check_inside_backup(directory_, get_segment_path(segment)));
+  ASSIGN_OR_RETURN(
+      const auto file,
+      BlockingFile::open(directory_ / get_segment_path(segment, cursor_.major_version)));
+  RETURN_IF_ERROR(
+      check_inside_backup(directory_, get_segment_path(segment, cursor_.major_version)));
   ASSIGN_OR_RETURN(const uint64_t size, file.get_size());
   if (size > kBlocksPerSegment * kPageSize) {
     return make_error(ErrorCode::kCorruption, "{} has size={}, expected at most {}",
@@ -314,7 +332,7 @@ Status BaseBackupReader::finish_files() {
   for (const auto& [segment, file] : files_) {
     if (file.read_size != file.entry.size) {
       return make_error(ErrorCode::kIoError, "{} was removed from the backup while it was read",
-                        get_segment_path(segment));
+                        get_segment_path(segment, cursor_.major_version));
     }
     const ForkId& fork_id = segment.fork_id;
     const BlockNumber first_block = segment.segment_number * kBlocksPerSegment;
@@ -332,8 +350,10 @@ Status BaseBackupReader::add_gap(const Gap& gap, const ForkSegment& next_segment
   const BlockNumber block = gap.first_key.block;
   const InvalidPage page{
       fmt::format("{} is missing or truncated: block={} is absent although {} exists",
-                  (directory_ / get_segment_path({fork_id, block / kBlocksPerSegment})).string(),
-                  block, get_segment_path(next_segment)),
+                  (directory_ /
+                   get_segment_path({fork_id, block / kBlocksPerSegment}, cursor_.major_version))
+                      .string(),
+                  block, get_segment_path(next_segment, cursor_.major_version)),
       has_manifest_};
   invalid_pages_[gap.first_key] = page;
   invalid_pages_[make_page_key(fork_id, block + gap.block_count - 1)] = page;
@@ -373,16 +393,17 @@ Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
       file.has_old_logged_page |= lsn > kMaxUnloggedLsn && lsn < label_.start_lsn;
       if (key.get_fork_id() == tablespace_catalog_) {
         for (const auto& [oid, row] : read_tablespace_rows(directory_, page)) {
-          if (std::error_code error; fs::exists(directory_ / get_tablespace_path(oid), error))
+          if (std::error_code error;
+              fs::exists(directory_ / get_tablespace_path(oid, cursor_.major_version), error))
             continue;
           missing_tablespaces_[oid] = row;
         }
       }
       continue;
     }
-    const std::string description =
-        fmt::format("invalid page in block {} of {}: {}", key.block,
-                    (directory_ / get_segment_path(*open_segment_)).string(), defect);
+    const std::string description = fmt::format(
+        "invalid page in block {} of {}: {}", key.block,
+        (directory_ / get_segment_path(*open_segment_, cursor_.major_version)).string(), defect);
     if (is_map_fork(key.fork)) {
       log_warning("map_page_zeroed", {{"cause", description}});
       page.fill(0);
@@ -420,7 +441,8 @@ Status BaseBackupReader::open_next_file() {
 
 Status BaseBackupReader::verify_checksum(const ForkSegment& segment, SourceFile& file) const {
   BackupChecksum checksum = *std::exchange(file.checksum, std::nullopt);
-  return file.entry.compare_checksum(directory_ / get_segment_path(segment), checksum);
+  return file.entry.compare_checksum(directory_ / get_segment_path(segment, cursor_.major_version),
+                                     checksum);
 }
 
 Result<std::optional<BaseBackupReader::PageRun>> BaseBackupReader::read_run(size_t max_page_count) {

@@ -44,6 +44,7 @@ class BaseBackupReader {
   // What a server reports before it sends the files.
   struct StreamStart {
     Lsn start_lsn;
+    uint16_t major_version = 0;
     uint32_t wal_segment_size = 0;
     bool has_data_checksums = false;
     std::string checksum_algorithm;  // Of the manifest.
@@ -56,7 +57,8 @@ class BaseBackupReader {
                                        std::shared_ptr<RelationFileSource> source = nullptr);
 
   // For a source that builds directory as it is read. The checks of open follow the last run. Until
-  // then is_streaming() is true, and of the metadata only get_cursor().end_lsn is valid.
+  // then is_streaming() is true, and of the metadata only end_lsn and major_version of get_cursor()
+  // are valid.
   static BaseBackupReader open_stream(const std::filesystem::path& directory,
                                       std::shared_ptr<RelationFileSource> source,
                                       const StreamStart& start);

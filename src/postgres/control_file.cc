@@ -6,8 +6,9 @@
 namespace pagestore::postgres {
 namespace {
 
-constexpr uint16_t kMajorVersion = 15;
 constexpr size_t kSystemIdentifierOffset = 0;
+constexpr size_t kControlVersionOffset = 8;
+constexpr size_t kCatalogVersionOffset = 12;
 constexpr size_t kStatusOffset = 16;
 constexpr size_t kWalLevelOffset = 172;
 constexpr size_t kWalLogHintsOffset = 176;
@@ -15,8 +16,9 @@ constexpr size_t kLimitsOffset = 180;
 constexpr size_t kCommitTimestampsOffset = 200;
 constexpr size_t kWalSegmentSizeOffset = 228;
 constexpr size_t kChecksumVersionOffset = 252;
-constexpr size_t kCrcOffset = kControlFileContentSize;
 constexpr size_t kFileSize = 8192;
+static_assert(kVersionLayouts.back().control_crc_offset + sizeof(uint32_t) <=
+              sizeof(ControlFileContent));
 
 enum ServerState : uint8_t {
   kShutDown = 1,
@@ -46,9 +48,6 @@ struct FixedField {
   uint32_t expected_value = 0;
 };
 
-// These determine the position of the CRC, so they are checked before it.
-constexpr std::array kVersionFields{FixedField{"pg_control_version", 8, 1300},
-                                    FixedField{"catalog_version", 12, kCatalogVersion}};
 constexpr std::array kBuildFields{FixedField{"maximum_alignment", 204, 8},
                                   FixedField{"block_size", 216, kPageSize},
                                   FixedField{"blocks_per_segment", 220, kBlocksPerSegment},
@@ -58,25 +57,45 @@ Status check_fields(ByteSpan bytes, std::span<const FixedField> fields) {
   for (const FixedField& field : fields) {
     if (const auto value = load<uint32_t>(&bytes[field.offset]); value != field.expected_value) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "pg_control has {}={}; only PostgreSQL {} with {}={} is supported",
-                        field.name, value, kMajorVersion, field.name, field.expected_value);
+                        "pg_control has {}={}; only PostgreSQL with {}={} is supported", field.name,
+                        value, field.name, field.expected_value);
     }
   }
   return {};
 }
 
+Result<const VersionLayouts*> find_layouts(ByteSpan bytes) {
+  const auto control_version = load<uint32_t>(&bytes[kControlVersionOffset]);
+  const auto catalog_version = load<uint32_t>(&bytes[kCatalogVersionOffset]);
+  for (const VersionLayouts& layouts : kVersionLayouts) {
+    if (layouts.control_version == control_version && layouts.catalog_version == catalog_version) {
+      return &layouts;
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "pg_control has pg_control_version={} and catalog_version={}; {}",
+                    control_version, catalog_version, describe_supported_versions());
+}
+
 }  // namespace
 
 Result<ControlFile> parse_control_file(ByteSpan bytes) {
-  if (bytes.size() < kCrcOffset + sizeof(uint32_t)) {
+  if (bytes.size() < sizeof(ControlFileContent)) {
     return make_error(ErrorCode::kCorruption, "pg_control is truncated: size={}", bytes.size());
   }
-  RETURN_IF_ERROR(check_fields(bytes, kVersionFields));
-  const uint32_t computed_crc = compute_crc32c(bytes.first(kCrcOffset));
-  if (const auto stored_crc = load<uint32_t>(&bytes[kCrcOffset]); stored_crc != computed_crc) {
+  ASSIGN_OR_RETURN(const VersionLayouts* layouts, find_layouts(bytes));
+  const size_t crc_offset = layouts->control_crc_offset;
+  const uint32_t computed_crc = compute_crc32c(bytes.first(crc_offset));
+  if (const auto stored_crc = load<uint32_t>(&bytes[crc_offset]); stored_crc != computed_crc) {
     return make_error(ErrorCode::kCorruption, "pg_control has CRC={:#010x}, computed {:#010x}",
                       stored_crc, computed_crc);
   }
+  return parse_control_content(load<ControlFileContent>(bytes.data()));
+}
+
+Result<ControlFile> parse_control_content(const ControlFileContent& content) {
+  const ByteSpan bytes = content;
+  ASSIGN_OR_RETURN(const VersionLayouts* layouts, find_layouts(bytes));
   RETURN_IF_ERROR(check_fields(bytes, kBuildFields));
   const auto status = load<ServerStatus>(&bytes[kStatusOffset]);
   if (status.state < kShutDown || status.state > kInProduction) {
@@ -85,7 +104,7 @@ Result<ControlFile> parse_control_file(ByteSpan bytes) {
   }
   const ControlFile control_file{
       .system_identifier = load<uint64_t>(&bytes[kSystemIdentifierOffset]),
-      .major_version = kMajorVersion,
+      .major_version = layouts->major_version,
       .wal_segment_size = load<uint32_t>(&bytes[kWalSegmentSizeOffset]),
       .has_data_checksums = load<uint32_t>(&bytes[kChecksumVersionOffset]) != 0,
       .has_wal_log_hints = bytes[kWalLogHintsOffset] != 0,
@@ -108,9 +127,8 @@ Result<ControlFile> parse_control_file(ByteSpan bytes) {
   return control_file;
 }
 
-Bytes make_shutdown_control_file(
-    const std::array<uint8_t, kControlFileContentSize>& earlier_content,
-    const Checkpoint& checkpoint, const ServerParameters& parameters) {
+Bytes make_shutdown_control_file(const ControlFileContent& earlier_content,
+                                 const Checkpoint& checkpoint, const ServerParameters& parameters) {
   std::array<uint8_t, kFileSize> bytes{};
   store(bytes.data(), earlier_content);
   store(&bytes[kStatusOffset], ServerStatus{.unix_time = checkpoint.unix_time,
@@ -120,7 +138,10 @@ Bytes make_shutdown_control_file(
   bytes[kWalLogHintsOffset] = parameters.has_wal_log_hints;
   store(&bytes[kLimitsOffset], parameters.limits);
   bytes[kCommitTimestampsOffset] = parameters.tracks_commit_timestamps;
-  store(&bytes[kCrcOffset], compute_crc32c(ByteSpan(bytes).first(kCrcOffset)));
+  const Result<const VersionLayouts*> layouts = find_layouts(bytes);
+  CHECK(layouts);
+  const size_t crc_offset = (*layouts)->control_crc_offset;
+  store(&bytes[crc_offset], compute_crc32c(ByteSpan(bytes).first(crc_offset)));
   return Bytes(bytes);
 }
 

@@ -11,8 +11,8 @@
 namespace pagestore::postgres {
 
 constexpr std::string_view kControlFilePath = "global/pg_control";
-// The bytes that the CRC covers.
-constexpr size_t kControlFileContentSize = 288;
+// Has at least the bytes that the CRC covers in any version.
+using ControlFileContent = std::array<uint8_t, 296>;
 
 constexpr uint32_t kMinimalWalLevel = 0;
 constexpr uint32_t kFirstNormalTransactionId = 3;
@@ -29,7 +29,8 @@ struct Checkpoint {
   uint32_t timeline = 0;
   uint32_t previous_timeline = 0;
   uint8_t has_full_page_writes = 0;
-  std::array<uint8_t, 7> first_padding{};
+  std::array<uint8_t, 3> first_padding{};
+  uint32_t wal_level = 0;            // Padding without VersionLayouts::has_wal_level_in_checkpoint.
   uint64_t next_transaction_id = 0;  // The high half is the epoch.
   uint32_t next_oid = 0;
   uint32_t next_multixact_id = 0;
@@ -76,11 +77,13 @@ struct ControlFile {
 // Returns kCorruption for a damaged file, and kInvalidArgument for a cluster of an unsupported
 // version or compile-time configuration.
 Result<ControlFile> parse_control_file(ByteSpan bytes);
+// The same without the check of the CRC.
+Result<ControlFile> parse_control_content(const ControlFileContent& content);
 
 // Returns the file of a server that has shut down with checkpoint, which starts at its redo_lsn.
 // The cluster's identity and build options are those of the earlier file's content.
-[[nodiscard]] Bytes make_shutdown_control_file(
-    const std::array<uint8_t, kControlFileContentSize>& earlier_content,
-    const Checkpoint& checkpoint, const ServerParameters& parameters);
+[[nodiscard]] Bytes make_shutdown_control_file(const ControlFileContent& earlier_content,
+                                               const Checkpoint& checkpoint,
+                                               const ServerParameters& parameters);
 
 }  // namespace pagestore::postgres

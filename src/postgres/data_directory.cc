@@ -49,15 +49,34 @@ Status sync_tree(const fs::path& path) {
 
 }  // namespace
 
-std::string get_tablespace_path(uint32_t tablespace_oid) {
+std::string get_tablespace_path(uint32_t tablespace_oid, uint16_t major_version) {
   if (tablespace_oid == kDefaultTablespaceOid) return "base";
-  return fmt::format("pg_tblspc/{}/PG_15_{}", tablespace_oid, kCatalogVersion);
+  return fmt::format("pg_tblspc/{}/PG_{}_{}", tablespace_oid, major_version,
+                     get_layouts(major_version).catalog_version);
 }
 
-std::string get_directory_path(const DirectoryId& directory) {
+std::string get_directory_path(const DirectoryId& directory, uint16_t major_version) {
   if (directory == DirectoryId{kGlobalTablespaceOid, 0}) return "global";
-  return fmt::format("{}/{}", get_tablespace_path(directory.tablespace_oid),
+  return fmt::format("{}/{}", get_tablespace_path(directory.tablespace_oid, major_version),
                      directory.database_oid);
+}
+
+bool has_versioned_path(const DirectoryId& directory) {
+  return directory.tablespace_oid != kDefaultTablespaceOid &&
+         directory != DirectoryId{kGlobalTablespaceOid, 0};
+}
+
+std::string format_version_file(uint16_t major_version) {
+  return fmt::format("{}\n", major_version);
+}
+
+Result<uint16_t> read_version_file(const fs::path& data_directory) {
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(data_directory / "PG_VERSION"));
+  const std::string_view text = to_text(content).substr(0, to_text(content).find_first_of("\r\n"));
+  const uint16_t major_version = parse_number<uint16_t>(text).value_or(0);
+  if (is_supported_version(major_version)) return major_version;
+  return make_error(ErrorCode::kInvalidArgument, "{} is from PostgreSQL {}; {}",
+                    data_directory.string(), text, describe_supported_versions());
 }
 
 Result<std::vector<uint32_t>> list_oids(const fs::path& directory) {
@@ -69,7 +88,8 @@ Result<std::vector<uint32_t>> list_oids(const fs::path& directory) {
   return oids;
 }
 
-Result<std::vector<DirectoryId>> list_database_directories(const fs::path& data_directory) {
+Result<std::vector<DirectoryId>> list_database_directories(const fs::path& data_directory,
+                                                           uint16_t major_version) {
   ASSIGN_OR_RETURN(std::vector<uint32_t> tablespace_oids, list_oids(data_directory / "pg_tblspc"));
   tablespace_oids.push_back(kDefaultTablespaceOid);
   std::vector<DirectoryId> directories{{kGlobalTablespaceOid, 0}};
@@ -79,26 +99,29 @@ Result<std::vector<DirectoryId>> list_database_directories(const fs::path& data_
     if (std::error_code error;
         (fs::exists(data_directory / "backup_manifest", error) ||
          fs::exists(data_directory / "tablespace_map", error)) &&
-        !fs::exists(data_directory / get_tablespace_path(tablespace_oid), error) && !error) {
+        !fs::exists(data_directory / get_tablespace_path(tablespace_oid, major_version), error) &&
+        !error) {
       continue;
     }
-    ASSIGN_OR_RETURN(const std::vector<uint32_t> database_oids,
-                     list_oids(data_directory / get_tablespace_path(tablespace_oid)));
+    ASSIGN_OR_RETURN(
+        const std::vector<uint32_t> database_oids,
+        list_oids(data_directory / get_tablespace_path(tablespace_oid, major_version)));
     for (const uint32_t oid : database_oids) directories.push_back({tablespace_oid, oid});
   }
   return directories;
 }
 
-std::string get_segment_path(const ForkSegment& segment) {
+std::string get_segment_path(const ForkSegment& segment, uint16_t major_version) {
   const auto& [relation, fork] = segment.fork_id;
-  std::string path =
-      fmt::format("{}/{}", get_directory_path(relation.directory), relation.relation_number);
+  std::string path = fmt::format("{}/{}", get_directory_path(relation.directory, major_version),
+                                 relation.relation_number);
   if (fork != Fork::kMain) path += fmt::format("_{}", fork);
   if (segment.segment_number != 0) path += fmt::format(".{}", segment.segment_number);
   return path;
 }
 
-std::optional<ForkSegment> parse_segment_path(std::string_view relative_path) {
+std::optional<ForkSegment> parse_segment_path(std::string_view relative_path,
+                                              uint16_t major_version) {
   // Reads the fields leniently, and accepts them only if they reproduce the path.
   std::string_view rest = relative_path;
   ForkSegment segment;
@@ -116,27 +139,32 @@ std::optional<ForkSegment> parse_segment_path(std::string_view relative_path) {
   segment.segment_number = take_number(rest, '.');
   relation.relation_number = take_number(stem, '_');
   if (!stem.empty()) segment.fork_id.fork = parse_fork(stem).value_or(Fork::kMain);
-  if (segment.segment_number > kMaxSegmentNumber || get_segment_path(segment) != relative_path) {
+  if (segment.segment_number > kMaxSegmentNumber ||
+      get_segment_path(segment, major_version) != relative_path) {
     return std::nullopt;
   }
   return segment;
 }
 
-Result<std::vector<ForkSegment>> list_fork_segments(const fs::path& data_directory) {
-  ASSIGN_OR_RETURN(const auto directories, list_database_directories(data_directory));
+Result<std::vector<ForkSegment>> list_fork_segments(const fs::path& data_directory,
+                                                    uint16_t major_version) {
+  ASSIGN_OR_RETURN(const auto directories,
+                   list_database_directories(data_directory, major_version));
   std::vector<ForkSegment> segments;
   for (const DirectoryId& directory : directories) {
-    const std::string prefix = get_directory_path(directory) + "/";
+    const std::string prefix = get_directory_path(directory, major_version) + "/";
     ASSIGN_OR_RETURN(const auto names, list_file_names(data_directory / prefix));
     for (const std::string& name : names) {
-      if (const auto segment = parse_segment_path(prefix + name)) segments.push_back(*segment);
+      if (const auto segment = parse_segment_path(prefix + name, major_version))
+        segments.push_back(*segment);
     }
   }
   std::ranges::sort(segments);
   return segments;
 }
 
-Result<DataDirectoryWriter> DataDirectoryWriter::create(const fs::path& directory) {
+Result<DataDirectoryWriter> DataDirectoryWriter::create(const fs::path& directory,
+                                                        uint16_t major_version) {
   RETURN_IF_ERROR(create_directory_tree(directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
   if (!names.empty()) {
@@ -144,12 +172,13 @@ Result<DataDirectoryWriter> DataDirectoryWriter::create(const fs::path& director
                       directory.string(), names.front());
   }
   ASSIGN_OR_RETURN(auto handle, BlockingFile::open(directory));
-  return DataDirectoryWriter(std::move(handle));
+  return DataDirectoryWriter(std::move(handle), major_version);
 }
 
-Result<DataDirectoryWriter> DataDirectoryWriter::create_private(const fs::path& directory) {
+Result<DataDirectoryWriter> DataDirectoryWriter::create_private(const fs::path& directory,
+                                                                uint16_t major_version) {
   ::umask(S_IRWXG | S_IRWXO);
-  ASSIGN_OR_RETURN(auto writer, create(directory));
+  ASSIGN_OR_RETURN(auto writer, create(directory, major_version));
   std::error_code error;
   fs::permissions(directory, fs::perms::owner_all, error);
   if (!error) return writer;
@@ -158,13 +187,14 @@ Result<DataDirectoryWriter> DataDirectoryWriter::create_private(const fs::path& 
 }
 
 Status DataDirectoryWriter::create_fork(const ForkId& fork_id, BlockNumber block_count) const {
-  RETURN_IF_ERROR(
-      create_directory_tree(directory_ / get_directory_path(fork_id.relation.directory)));
+  RETURN_IF_ERROR(create_directory_tree(
+      directory_ / get_directory_path(fork_id.relation.directory, major_version_)));
   ForkSegment segment{fork_id, 0};
   do {
     const BlockNumber segment_block_count = std::min(block_count, kBlocksPerSegment);
-    ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / get_segment_path(segment),
-                                                         O_WRONLY | O_CREAT));
+    ASSIGN_OR_RETURN(const auto file,
+                     BlockingFile::open(directory_ / get_segment_path(segment, major_version_),
+                                        O_WRONLY | O_CREAT));
     RETURN_IF_ERROR(file.set_size(segment_block_count * kPageSize));
     block_count -= segment_block_count;
     ++segment.segment_number;
@@ -177,8 +207,9 @@ Status DataDirectoryWriter::write_pages(const PageKey& first_key, ByteSpan pages
   size_t offset = first_key.block % kBlocksPerSegment * kPageSize;
   for (; !pages.empty(); ++segment.segment_number, offset = 0) {
     const size_t size = std::min(pages.size(), kBlocksPerSegment * kPageSize - offset);
-    ASSIGN_OR_RETURN(const auto file,
-                     BlockingFile::open(directory_ / get_segment_path(segment), O_WRONLY));
+    ASSIGN_OR_RETURN(
+        const auto file,
+        BlockingFile::open(directory_ / get_segment_path(segment, major_version_), O_WRONLY));
     RETURN_IF_ERROR(file.write_at(offset, pages.first(size)));
     pages = pages.subspan(size);
   }
@@ -189,10 +220,11 @@ Status DataDirectoryWriter::copy_init_fork(const RelationId& relation,
                                            BlockNumber block_count) const {
   const uint32_t last_segment_number = (std::max(block_count, 1U) - 1) / kBlocksPerSegment;
   for (uint32_t number = 0; number <= last_segment_number; ++number) {
-    const fs::path target = directory_ / get_segment_path({{relation, Fork::kMain}, number});
+    const fs::path target =
+        directory_ / get_segment_path({{relation, Fork::kMain}, number}, major_version_);
     std::error_code error;
-    fs::copy_file(directory_ / get_segment_path({{relation, Fork::kInit}, number}), target,
-                  fs::copy_options::overwrite_existing, error);
+    fs::copy_file(directory_ / get_segment_path({{relation, Fork::kInit}, number}, major_version_),
+                  target, fs::copy_options::overwrite_existing, error);
     if (error) {
       return make_error(ErrorCode::kIoError, "cannot copy the init fork to {}: {}", target.string(),
                         error.message());

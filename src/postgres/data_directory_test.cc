@@ -17,8 +17,8 @@ TEST(DataDirectoryTest, SegmentPathsRoundTrip) {
       {{{{{16400, 4294967295}, 4294967295}, Fork::kFsm}, 12},
        "pg_tblspc/16400/PG_15_202209061/4294967295/4294967295_fsm.12"}};
   for (const auto& [segment, path] : cases) {
-    EXPECT_EQ(get_segment_path(segment), path);
-    EXPECT_EQ(parse_segment_path(path), segment);
+    EXPECT_EQ(get_segment_path(segment, 15), path);
+    EXPECT_EQ(parse_segment_path(path, 15), segment);
   }
 }
 
@@ -27,14 +27,14 @@ TEST(DataDirectoryTest, OtherFilesAreNotSegments) {
        {"base/5/t3_16384", "base/5/PG_VERSION", "base/5/16384_map", "base/5/16384.",
         "base/5/016384", "base/5/16384.99999", "base/5/4294967296", "global/pg_control",
         "pg_xact/0000", "base/pgsql_tmp/1", "pg_tblspc/16400/PG_14_202107181/5/16384", ""}) {
-    EXPECT_EQ(parse_segment_path(path), std::nullopt) << path;
+    EXPECT_EQ(parse_segment_path(path, 15), std::nullopt) << path;
   }
 }
 
 TEST(DataDirectoryTest, WriterDividesPagesAtTheSegmentBoundary) {
   const TemporaryDirectory temporary;
   const fs::path directory = temporary.get_path();
-  const auto writer = DataDirectoryWriter::create(directory).value();
+  const auto writer = DataDirectoryWriter::create(directory, 15).value();
   const ForkId fork_id{{{1663, 5}, 16384}, Fork::kMain};
   ASSERT_TRUE(writer.create_fork(fork_id, kBlocksPerSegment + 2));
   Bytes pages;
@@ -50,7 +50,7 @@ TEST(DataDirectoryTest, WriterDividesPagesAtTheSegmentBoundary) {
   ASSERT_EQ(second.size(), 2 * kPageSize);
   EXPECT_EQ(second[kPageSize - 1], 2);
   EXPECT_EQ(second[kPageSize], 0);
-  EXPECT_EQ(DataDirectoryWriter::create(directory).error().code, ErrorCode::kAlreadyExists);
+  EXPECT_EQ(DataDirectoryWriter::create(directory, 15).error().code, ErrorCode::kAlreadyExists);
 }
 
 }  // namespace

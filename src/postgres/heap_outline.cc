@@ -21,7 +21,8 @@ bool has_heap_type(const BlockChange& change, uint8_t type) {
 
 // An update checks that the prefix which it reuses lies within the old tuple's column data.
 void clear_old_data_offset(const BlockChange& change, Page& page) {
-  if (change.main_data.size() < sizeof(heap::XmaxData) || change.tags.size() != 1) return;
+  if (change.main_data.size() < sizeof(heap::XmaxData) || change.find_block(heap::kOldPageId))
+    return;
   const ItemNumber item_number = load<heap::XmaxData>(change.main_data.data()).item_number;
   const MutableByteSpan tuple = PageView(page).get_item(item_number, sizeof(heap::TupleHeader));
   if (!tuple.empty()) tuple[offsetof(heap::TupleHeader, data_offset)] = 0;

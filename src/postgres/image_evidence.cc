@@ -6,6 +6,7 @@
 #include "postgres/block_image.h"
 #include "postgres/redo/consistency_mask.h"
 #include "postgres/redo/heap_format.h"
+#include "postgres/redo/heap_redo.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/wal_format.h"
 
@@ -22,8 +23,13 @@ bool is_hint_record(const BlockChange& change) {
   return change.resource_manager == kXlogId && change.info == kXlogImageForHint;
 }
 
+heap::Compaction get_compaction(const BlockChange& change) {
+  if (change.resource_manager != kHeap2Id) return heap::Compaction::kNone;
+  return heap::get_compaction(change.major_version, change.info, change.main_data);
+}
+
 bool is_prune_record(const BlockChange& change) {
-  return change.resource_manager == kHeap2Id && change.info == heap::kPrune;
+  return get_compaction(change) == heap::Compaction::kTuples;
 }
 
 // Returns kHeapId or kBtreeId, or nullopt for every other page.
@@ -63,7 +69,7 @@ bool contradicts_free_space(const BlockChange& change, Page page, Page& image) {
   const bool initializes = !is_hint_record(change) && (change.info & heap::kInitializesPage) != 0;
   if (initializes || find_page_manager(page) != kHeapId) return false;
   const bool is_prune = is_prune_record(change);
-  const bool is_vacuum = change.resource_manager == kHeap2Id && change.info == heap::kVacuum;
+  const bool is_vacuum = get_compaction(change) == heap::Compaction::kLinePointers;
   PageView before(page);
   PageView after(image);
   if (!is_prune && !is_vacuum && after.get_item_count() < before.get_item_count()) return true;

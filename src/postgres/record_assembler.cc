@@ -23,10 +23,11 @@ bool uses_all_main_data(const WalRecord& record) {
 
 }  // namespace
 
-void RecordAssembler::start_record(size_t record_size) {
+void RecordAssembler::start_record(size_t record_size, uint16_t major_version) {
   if (bytes_.size() > kMaxRetainedSize || mode_ != Mode::kWhole) bytes_ = Bytes();
   bytes_.clear();
   mode_ = Mode::kWhole;
+  major_version_ = major_version;
   missing_size_ = record_size;
   skip_size_ = 0;
 }
@@ -68,7 +69,8 @@ void RecordAssembler::start_abridging() {
 
 // An omitted array keeps its count field, with the value 0.
 void RecordAssembler::omit_unused_arrays() {
-  while (const auto array = find_unused_array(info_, get_bytes().subspan(main_data_offset_))) {
+  while (const auto array =
+             find_unused_array(major_version_, info_, get_bytes().subspan(main_data_offset_))) {
     uint8_t* const elements = bytes_.data() + main_data_offset_ + array->offset;
     const size_t present_size = std::min<size_t>(array->size, bytes_.end() - elements);
     if (array->size - present_size > missing_size_) {

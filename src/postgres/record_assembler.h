@@ -13,7 +13,7 @@ class RecordAssembler {
   static constexpr size_t kMaxWholeSize = 4 * kMiB;
 
   // Discards the previous record, and releases its memory if it is large.
-  void start_record(size_t record_size);
+  void start_record(size_t record_size, uint16_t major_version);
   void append_fragment(ByteSpan fragment);
 
   // Returns the bytes that are kept, for parse_record.
@@ -29,6 +29,7 @@ class RecordAssembler {
 
   Bytes bytes_;
   Mode mode_ = Mode::kWhole;
+  uint16_t major_version_ = 0;
   size_t missing_size_ = 0;
   // Used unless mode_ is kWhole.
   uint32_t body_crc_ = 0;  // Of the original bytes after the record header.

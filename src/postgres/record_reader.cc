@@ -8,9 +8,12 @@
 namespace pagestore::postgres {
 namespace {
 
-std::string describe_magic_mismatch(uint16_t magic) {
-  return fmt::format("unsupported or different major version: page magic={:#06X} is {}", magic,
-                     describe_page_magic(magic));
+std::string describe_magic_mismatch(uint16_t magic, const WalCursor& cursor) {
+  return fmt::format("unsupported or different major version: page magic={:#06X} is {}, but {}",
+                     magic, describe_page_magic(magic),
+                     cursor.major_version == 0
+                         ? describe_supported_versions()
+                         : fmt::format("the database has major_version={}", cursor.major_version));
 }
 
 }  // namespace
@@ -18,7 +21,7 @@ std::string describe_magic_mismatch(uint16_t magic) {
 std::string find_identity_mismatch(const WalCursor& cursor, const WalSegmentHeader& header) {
   const WalVersion* version = find_wal_version_by_magic(header.page.magic);
   if (version == nullptr || version->major_version != cursor.major_version) {
-    return describe_magic_mismatch(header.page.magic);
+    return describe_magic_mismatch(header.page.magic, cursor);
   }
   if (header.system_identifier != cursor.system_identifier) {
     return fmt::format("WAL is from another cluster: system_identifier={} expected={}",
@@ -40,7 +43,7 @@ void RecordReader::start_stream(const WalCursor& cursor) {
   missing_size_ = 0;
   skips_fragments_ = has_refused_record_ = false;
   decoded_.record = {};
-  fragments_.start_record(0);
+  fragments_.start_record(0, cursor.major_version);
   release_large_record();
   set_input({});
 }
@@ -59,7 +62,7 @@ RecordReader::Stop RecordReader::bind_cursor() {
   const Lsn lsn{header.page.page_lsn};
   const WalVersion* version = find_wal_version_by_magic(header.page.magic);
   if (version == nullptr) {
-    return report(Outcome::kInvalid, lsn, describe_magic_mismatch(header.page.magic));
+    return report(Outcome::kInvalid, lsn, describe_magic_mismatch(header.page.magic, cursor_));
   }
   if ((header.page.flags & kPageHasSegmentHeader) == 0 ||
       !is_valid_segment_size(header.segment_size) || lsn.value % header.segment_size != 0 ||
@@ -89,6 +92,7 @@ RecordReader::Stop RecordReader::start_reading() {
                               cursor_.major_version, cursor_.segment_size));
   }
   version_ = version;
+  decoded_.record.major_version = version->major_version;
   page_timeline_ = cursor_.timeline;
   return std::nullopt;
 }
@@ -99,7 +103,7 @@ RecordReader::Stop RecordReader::check_page_header(const WalPageHeader& header) 
     return report(Outcome::kEndOfWal, position_, "page header is all zeros");
   }
   if (header.magic != version_->page_magic) {
-    return report(Outcome::kInvalid, position_, describe_magic_mismatch(header.magic));
+    return report(Outcome::kInvalid, position_, describe_magic_mismatch(header.magic, cursor_));
   }
   const bool starts_segment = position_.value % cursor_.segment_size == 0;
   if (starts_segment && (header.flags & kPageHasSegmentHeader) != 0) {
@@ -196,7 +200,7 @@ inline RecordReader::Stop RecordReader::read_record_start() {
     if (const Stop stop = check_link(load<RecordHeader>(unread.data()))) return stop;
   }
   if (size > page_remainder) [[unlikely]] {
-    fragments_.start_record(size);
+    fragments_.start_record(size, cursor_.major_version);
     missing_size_ = size;
     return std::nullopt;
   }
@@ -247,7 +251,7 @@ RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
     has_refused_record_ = true;
     return report(Outcome::kInvalid, get_record_lsn(),
                   fmt::format("{}: record_type={} record_size={}", defect,
-                              get_record_type_name(record, cursor_.major_version), record_size));
+                              get_record_type_name(record), record_size));
   }
   cursor_.end_lsn = record_end_lsn_ = position_;
   cursor_.last_record_lsn = get_record_lsn();

@@ -70,7 +70,7 @@ class RecordReader {
   void release_large_record() {
     if (std::exchange(record_bytes_, {}).size() < kMinLargeRecordSize) [[likely]]
       return;
-    fragments_.start_record(0);
+    fragments_.start_record(0, cursor_.major_version);
     decoded_.effects = {};
   }
 

@@ -48,8 +48,8 @@ std::optional<ForkId> find_shared_catalog(ByteSpan relation_map, uint32_t catalo
   for (auto entry_count = reader.read_fixed<uint32_t>(); entry_count != 0 && !reader.has_failed();
        --entry_count) {
     const auto oid = reader.read_fixed<uint32_t>();
-    const auto segment =
-        parse_segment_path(fmt::format("global/{}", reader.read_fixed<uint32_t>()));
+    const auto segment = parse_segment_path(fmt::format("global/{}", reader.read_fixed<uint32_t>()),
+                                            kOldestMajorVersion);
     if (oid == catalog_oid && segment) return segment->fork_id;
   }
   return std::nullopt;

@@ -17,7 +17,6 @@ constexpr uint32_t kHasOrigin = 0x020;
 constexpr uint32_t kHasPreparedName = 0x080;
 constexpr uint32_t kHasStatistics = 0x100;
 
-constexpr size_t kStatisticsItemSize = 12;
 constexpr size_t kInvalidationSize = 16;
 
 struct ArraySection {
@@ -25,15 +24,17 @@ struct ArraySection {
   size_t element_size;
 };
 
-constexpr ArraySection kUnusedArrays[] = {{kHasStatistics, kStatisticsItemSize},
-                                          {kHasInvalidations, kInvalidationSize}};
+std::array<ArraySection, 2> list_unused_arrays(uint16_t major_version) {
+  return {{{kHasStatistics, get_layouts(major_version).statistics_item_size},
+           {kHasInvalidations, kInvalidationSize}}};
+}
 
 // Reads the count of an array, if the record has it, and returns the size of its elements.
 size_t read_array_size(ByteReader& reader, uint32_t sections, const ArraySection& array) {
   return (sections & array.flag) == 0 ? 0 : reader.read_fixed<uint32_t>() * array.element_size;
 }
 
-// Reads the sections before kUnusedArrays. Returns the flags of all sections.
+// Reads the sections before the unused arrays. Returns the flags of all sections.
 uint32_t read_leading_sections(ByteReader& reader, TransactionEnd& end) {
   const auto sections = reader.read_fixed<uint32_t>();
   if ((sections & kHasDatabase) != 0) std::ignore = reader.read_fixed<DirectoryId>();
@@ -44,9 +45,9 @@ uint32_t read_leading_sections(ByteReader& reader, TransactionEnd& end) {
   return sections;
 }
 
-void read_sections(ByteReader& reader, TransactionEnd& end) {
+void read_sections(uint16_t major_version, ByteReader& reader, TransactionEnd& end) {
   const uint32_t sections = read_leading_sections(reader, end);
-  for (const ArraySection& array : kUnusedArrays) {
+  for (const ArraySection& array : list_unused_arrays(major_version)) {
     std::ignore = reader.read_bytes(read_array_size(reader, sections, array));
   }
   if ((sections & kHasPreparedId) != 0) end.transaction_id = reader.read_fixed<uint32_t>();
@@ -66,17 +67,18 @@ bool parse_transaction_end(const WalRecord& record, TransactionEnd& end) {
   end.transaction_id = record.transaction_id;
   ByteReader reader(record.main_data);
   end.timestamp = reader.read_fixed<int64_t>();
-  if (type != record.info) read_sections(reader, end);
+  if (type != record.info) read_sections(record.major_version, reader, end);
   return !reader.has_failed();
 }
 
-std::optional<ArrayExtent> find_unused_array(uint8_t info, ByteSpan prefix) {
+std::optional<ArrayExtent> find_unused_array(uint16_t major_version, uint8_t info,
+                                             ByteSpan prefix) {
   if ((info & kTransactionHasSections) == 0) return std::nullopt;
   ByteReader reader(prefix);
   TransactionEnd end;
   end.timestamp = reader.read_fixed<int64_t>();
   const uint32_t sections = read_leading_sections(reader, end);
-  for (const ArraySection& array : kUnusedArrays) {
+  for (const ArraySection& array : list_unused_arrays(major_version)) {
     if (const size_t size = read_array_size(reader, sections, array); size != 0) {
       return ArrayExtent{prefix.size() - reader.get_remaining().size(), size};
     }

@@ -50,7 +50,8 @@ struct ArrayExtent {
 
 // Returns the first nonempty array that TransactionEnd does not use, if its count is in prefix, the
 // start of the main data of a record that is_transaction_end.
-[[nodiscard]] std::optional<ArrayExtent> find_unused_array(uint8_t info, ByteSpan prefix);
+[[nodiscard]] std::optional<ArrayExtent> find_unused_array(uint16_t major_version, uint8_t info,
+                                                           ByteSpan prefix);
 
 // The start of a PREPARE record, and of a file in pg_twophase.
 struct PrepareHeader {

@@ -113,8 +113,8 @@ Result<WalCursor> validate_chunk(const WalCursor& cursor, ByteSpan chunk) {
   }
 }
 
-std::string get_record_type_name(const WalRecord& record, uint16_t major_version) {
-  return get_record_type_name(major_version, record.resource_manager, record.info);
+std::string get_record_type_name(const WalRecord& record) {
+  return get_record_type_name(record.major_version, record.resource_manager, record.info);
 }
 
 }  // namespace pagestore::postgres

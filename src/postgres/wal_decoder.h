@@ -57,7 +57,6 @@ class WalDecoder {
 Result<WalCursor> validate_chunk(const WalCursor& cursor, ByteSpan chunk);
 
 // Returns the names that pg_waldump prints for the resource manager and the type: "Heap/INSERT".
-[[nodiscard]] std::string get_record_type_name(const WalRecord& record,
-                                               uint16_t major_version = 15);
+[[nodiscard]] std::string get_record_type_name(const WalRecord& record);
 
 }  // namespace pagestore::postgres

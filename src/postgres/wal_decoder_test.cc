@@ -165,9 +165,12 @@ TEST_F(WalDecoderTest, RefusesAnotherCluster) {
 TEST_F(WalDecoderTest, RefusesAnotherMajorVersion) {
   write_messages({50});
   edit_page_header(0, [](auto& header) { header.page.magic = 0xD113; });
-  expect_refused("PostgreSQL 16");
+  expect_refused("PostgreSQL 16, but the database has major_version=15");
   cursor = {};
-  expect_refused("PostgreSQL 16");
+  edit_page_header(0, [](auto& header) { header.page.magic = 0xD10D; });
+  expect_refused("PostgreSQL 14, but only major versions 15 to 18");
+  edit_page_header(0, [](auto& header) { header.page.magic = 0xD119; });
+  expect_refused("an unknown PostgreSQL version");
 }
 
 TEST_F(WalDecoderTest, RefusesAnotherSegmentSize) {

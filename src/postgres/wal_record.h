@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/lsn.h"
 #include "base/page_key.h"
+#include "postgres/version_layouts.h"
 
 namespace pagestore::postgres {
 
@@ -45,6 +46,7 @@ struct WalRecord {
   uint16_t origin_id = 0;  // The replication origin, or 0.
   ByteSpan main_data;      // Of a very large record, only what RecordAssembler keeps.
   std::span<const BlockReference> blocks;  // In ascending order of id.
+  uint16_t major_version = kOldestMajorVersion;
 };
 
 }  // namespace pagestore::postgres

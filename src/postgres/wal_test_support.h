@@ -56,6 +56,16 @@ inline TestRecord::Block make_block(uint8_t id, BlockNumber block, Bytes data = 
   return {.reference = {.id = id, .key = {kRelation, Fork::kMain, block}}, .data = std::move(data)};
 }
 
+inline TestRecord::Block make_vm_block(uint8_t id, BlockNumber heap_block) {
+  return {.reference = {.id = id, .key = {kRelation, Fork::kVm, get_vm_block(heap_block)}}};
+}
+
+inline WalWriter make_writer_of_version(uint16_t major_version) {
+  WalCursor cursor = make_initial_cursor();
+  cursor.major_version = major_version;
+  return WalWriter(cursor);
+}
+
 // Returns a record without effects whose size is record_size, which must be at least 27 and not
 // within 282 to 284.
 inline TestRecord make_message(size_t record_size) {

@@ -1,5 +1,7 @@
 #include "postgres/wal_version.h"
 
+#include <algorithm>
+
 #include "postgres/redo/core_managers.h"
 #include "postgres/redo/index_managers.h"
 #include "postgres/state/state_redo.h"
@@ -7,33 +9,51 @@
 namespace pagestore::postgres {
 namespace {
 
-constexpr std::array kSupportedVersions{WalVersion{
-    .major_version = 15,
-    .page_magic = 0xD110,
-    .managers = {
-        &kXlogManager,     &kTransactionManager,   &kStorageManager,   &kClogManager,
-        &kDatabaseManager, &kTablespaceManager,    &kMultiXactManager, &kRelMapManager,
-        &kStandbyManager,  &kHeap2Manager,         &kHeapManager,      &kBtreeManager,
-        &kHashManager,     &kGinManager,           &kGistManager,      &kSequenceManager,
-        &kSpgistManager,   &kBrinManager,          &kCommitTsManager,  &kReplicationOriginManager,
-        &kGenericManager,  &kLogicalMessageManager}}};
+constexpr WalVersion make_wal_version(const VersionLayouts& layouts) {
+  WalVersion version{
+      .major_version = layouts.major_version,
+      .page_magic = layouts.page_magic,
+      .managers = {
+          &kXlogManager,     &kTransactionManager,   &kStorageManager,   &kClogManager,
+          &kDatabaseManager, &kTablespaceManager,    &kMultiXactManager, &kRelMapManager,
+          &kStandbyManager,  &kHeap2Manager,         &kHeapManager,      &kBtreeManager,
+          &kHashManager,     &kGinManager,           &kGistManager,      &kSequenceManager,
+          &kSpgistManager,   &kBrinManager,          &kCommitTsManager,  &kReplicationOriginManager,
+          &kGenericManager,  &kLogicalMessageManager}};
+  if (layouts.has_checkpoint_redo_record) version.managers[kXlogId] = &kXlogManagerWithRedoRecord;
+  if (layouts.freeze_format == FreezeFormat::kPruneRecords) {
+    version.managers[kHeap2Id] = &kHeap2ManagerWithPruneRecords;
+  }
+  if (layouts.hash_squeeze_skips_unchanged_page) {
+    version.managers[kHashId] = &kHashManagerWithOptionalTarget;
+  }
+  return version;
+}
+
+constexpr auto kSupportedVersions = [] {
+  std::array<WalVersion, kVersionLayouts.size()> versions;
+  std::ranges::transform(kVersionLayouts, versions.begin(), make_wal_version);
+  return versions;
+}();
 
 struct ReleaseMagic {
   uint16_t major_version;
   uint16_t page_magic;
 };
 
-constexpr ReleaseMagic kReleaseMagics[] = {{10, 0xD097}, {11, 0xD098}, {12, 0xD101},
-                                           {13, 0xD106}, {14, 0xD10D}, {15, 0xD110},
-                                           {16, 0xD113}, {17, 0xD116}, {18, 0xD118}};
+constexpr ReleaseMagic kOlderReleaseMagics[] = {
+    {10, 0xD097}, {11, 0xD098}, {12, 0xD101}, {13, 0xD106}, {14, 0xD10D}};
 
 }  // namespace
 
+std::string describe_supported_versions() {
+  return fmt::format("only major versions {} to {} are supported", kOldestMajorVersion,
+                     kNewestMajorVersion);
+}
+
 const WalVersion* find_wal_version(uint16_t major_version) {
-  for (const WalVersion& version : kSupportedVersions) {
-    if (version.major_version == major_version) return &version;
-  }
-  return nullptr;
+  if (!is_supported_version(major_version)) return nullptr;
+  return &kSupportedVersions[major_version - kOldestMajorVersion];
 }
 
 const WalVersion* find_wal_version_by_magic(uint16_t page_magic) {
@@ -44,7 +64,10 @@ const WalVersion* find_wal_version_by_magic(uint16_t page_magic) {
 }
 
 std::string describe_page_magic(uint16_t page_magic) {
-  for (const ReleaseMagic& release : kReleaseMagics) {
+  if (const WalVersion* version = find_wal_version_by_magic(page_magic)) {
+    return fmt::format("PostgreSQL {}", version->major_version);
+  }
+  for (const ReleaseMagic& release : kOlderReleaseMagics) {
     if (release.page_magic == page_magic)
       return fmt::format("PostgreSQL {}", release.major_version);
   }
@@ -75,7 +98,7 @@ std::set<std::string> list_page_changing_types(const WalVersion& version) {
                               "Database/CREATE_FILE_COPY",
                               "Database/DROP"};
   for (const ResourceManager* manager : version.managers) {
-    if (manager == &kXlogManager || manager->redo == nullptr) continue;
+    if (manager == version.managers[kXlogId] || manager->redo == nullptr) continue;
     for (unsigned info = 0; info <= kRecordTypeMask; info += 0x10) {
       const std::string_view type_name = manager->get_type_name(info);
       if (!type_name.empty()) names.insert(fmt::format("{}/{}", manager->name, type_name));

@@ -1,4 +1,4 @@
-// What differs between major versions of PostgreSQL.
+// The resource managers of each major version of PostgreSQL.
 #pragma once
 
 #include <array>

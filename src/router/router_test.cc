@@ -129,6 +129,29 @@ TEST_F(RouterTest, UpdateGivesOneClearForEachVmPage) {
                                            make_delivery(PieceKind::kVmClear, Fork::kVm, 3)));
 }
 
+TEST_F(RouterTest, ReferencedVmPageGetsOneBlockChangeAndNoImplicitClear) {
+  writer = make_writer_of_version(17);
+  const auto route_update = [&](BlockNumber new_block, std::vector<TestRecord::Block> blocks) {
+    blocks.insert(blocks.begin(),
+                  {make_block(0, new_block, make_tuple_data("a")), make_block(1, 5)});
+    std::vector<Delivery> deliveries =
+        route({{postgres::kHeapId, postgres::heap::kUpdate,
+                pack_values(postgres::heap::UpdateData{{.flags = 3}}), blocks}});
+    std::erase_if(deliveries, [](const Delivery& entry) {
+      return entry.key.fork != Fork::kVm || entry.key.block == kSizeBlock;
+    });
+    return deliveries;
+  };
+  std::vector<Delivery> changes = route_update(6, {});
+  EXPECT_THAT(changes, ElementsAre(make_delivery(PieceKind::kVmClear, Fork::kVm, 0)));
+  changes = route_update(6, {make_vm_block(2, 6)});
+  EXPECT_THAT(changes, ElementsAre(make_delivery(PieceKind::kBlockDelta, Fork::kVm, 0)));
+  constexpr BlockNumber kDistantBlock = 3 * postgres::kHeapBlocksPerVmPage;
+  changes = route_update(kDistantBlock, {make_vm_block(2, kDistantBlock), make_vm_block(3, 5)});
+  EXPECT_THAT(changes, UnorderedElementsAre(make_delivery(PieceKind::kBlockDelta, Fork::kVm, 0),
+                                            make_delivery(PieceKind::kBlockDelta, Fork::kVm, 3)));
+}
+
 TEST_F(RouterTest, CoalescesFsmCandidatesWithinEntryButNotAcrossTruncation) {
   const TestRecord insert = make_insert(9, 2, "a");
   const auto count_candidates = [&](const std::vector<TestRecord>& records) {

@@ -17,14 +17,32 @@ struct PagestoreWalCutter {
 
 namespace {
 
-constexpr uint16_t kMajorVersion = 15;
+// Takes the version from the first page header. If no WAL page starts in bytes, returns a version
+// that accepts the most of their records.
+uint16_t infer_major_version(postgres::WalCursor cursor, ByteSpan bytes) {
+  const size_t offset = std::min((0 - cursor.end_lsn.value) % postgres::kWalPageSize, bytes.size());
+  const auto magic = ByteReader(bytes.subspan(offset)).read_fixed<uint16_t>();
+  if (const auto* version = postgres::find_wal_version_by_magic(magic))
+    return version->major_version;
+  const auto find_valid_end = [&](const postgres::VersionLayouts& layouts) {
+    cursor.major_version = layouts.major_version;
+    postgres::RecordReader reader(postgres::WalDecoder::CrcCheck::kVerify);
+    reader.start_stream(cursor);
+    reader.set_input(bytes.first(offset));
+    while (reader.read_record() == postgres::RecordReader::Outcome::kRecord &&
+           !reader.has_switched_segment()) {
+    }
+    return reader.get_cursor().end_lsn;
+  };
+  return std::ranges::max(postgres::kVersionLayouts, {}, find_valid_end).major_version;
+}
 
 // The caller does not state the cluster's identity, so it is taken from the first segment header in
 // bytes. The log compares it with its own.
 postgres::WalCursor complete_cursor(postgres::WalCursor cursor, ByteSpan bytes,
                                     std::optional<Lsn> end_lsn) {
   constexpr size_t kHeaderSize = sizeof(postgres::WalSegmentHeader);
-  cursor.major_version = kMajorVersion;
+  cursor.major_version = infer_major_version(cursor, bytes);
   const size_t offset = (0 - cursor.end_lsn.value) % cursor.segment_size;
   if (bytes.size() < offset + kHeaderSize) return cursor;
   const auto header = load<postgres::WalSegmentHeader>(&bytes[offset]);

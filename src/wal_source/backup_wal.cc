@@ -138,8 +138,8 @@ void apply_slru_truncation(const WalRecord& record, postgres::Checkpoint& checkp
                 record.info == postgres::kSlruTruncate;
   if (!is_truncation) return;
   postgres::ControlState state{.checkpoint = checkpoint};
-  const ByteSpan data =
-      record.main_data.first(postgres::get_control_data_size(manager, record.info));
+  Bytes data;
+  CHECK(append_control_data(data, record), "lsn={}", record.start_lsn);
   update_control_state(state, manager, record.info, data, record.end_lsn);
   checkpoint = state.checkpoint;
 }
@@ -148,7 +148,9 @@ void apply_slru_truncation(const WalRecord& record, postgres::Checkpoint& checkp
 Result<std::vector<uint32_t>> list_empty_tablespace_links(const BaseBackupReader& backup) {
   ASSIGN_OR_RETURN(auto oids, postgres::list_oids(backup.get_directory() / "pg_tblspc"));
   std::erase_if(oids, [&](uint32_t oid) {
-    const std::filesystem::path path = backup.get_directory() / postgres::get_tablespace_path(oid);
+    const std::filesystem::path path =
+        backup.get_directory() /
+        postgres::get_tablespace_path(oid, backup.get_cursor().major_version);
     std::error_code error;
     return backup.has_manifest() || !is_symlink(path.parent_path(), error) || exists(path, error);
   });
@@ -262,7 +264,7 @@ Result<postgres::CatalogRows> check_missing_tablespaces(const BaseBackupReader& 
     return make_error(
         ErrorCode::kNotFound,
         "the base backup lacks {}, and has no WAL that creates or drops that tablespace",
-        postgres::get_tablespace_path(empty_link_oids.front()));
+        postgres::get_tablespace_path(empty_link_oids.front(), backup.get_cursor().major_version));
   }
   for (const auto& [oid, row] : tablespaces) {
     const std::string cause = postgres::describe_missing_tablespace(oid, row.name);

@@ -203,14 +203,15 @@ TEST_F(SegmentReaderTest, ShutdownCheckpointProvesTheEndUnlessTheServerIsStarted
                                          postgres::test_support::pack_values(checkpoint)});
   write_file(get_path(2), writer.take_chunk(), checkpoint.redo_lsn.value % kSegmentSize);
   // The versions, the alignment, and the sizes of pages and segments.
-  std::array<uint8_t, postgres::kControlFileContentSize> fields{};
-  for (const auto& [offset, value] : std::map<size_t, uint32_t>{{8, 1300},
-                                                                {12, postgres::kCatalogVersion},
-                                                                {204, 8},
-                                                                {216, kPageSize},
-                                                                {220, postgres::kBlocksPerSegment},
-                                                                {224, kWalPageSize},
-                                                                {228, kSegmentSize}}) {
+  postgres::ControlFileContent fields{};
+  for (const auto& [offset, value] :
+       std::map<size_t, uint32_t>{{8, 1300},
+                                  {12, postgres::get_layouts(15).catalog_version},
+                                  {204, 8},
+                                  {216, kPageSize},
+                                  {220, postgres::kBlocksPerSegment},
+                                  {224, kWalPageSize},
+                                  {228, kSegmentSize}}) {
     store(&fields[offset], value);
   }
   const TemporaryDirectory data_directory;

@@ -95,10 +95,11 @@ class BackupStream {
 };
 
 Result<BaseBackupReader::StreamStart> read_settings(ReplicationConnection& connection) {
-  RETURN_IF_ERROR(check_server_version(connection));
+  ASSIGN_OR_RETURN(const uint16_t major_version, read_major_version(connection));
   ASSIGN_OR_RETURN(const auto checksums, connection.run_command("SHOW data_checksums", 1));
   ASSIGN_OR_RETURN(const uint32_t segment_size, read_wal_segment_size(connection));
-  return BaseBackupReader::StreamStart{.wal_segment_size = segment_size,
+  return BaseBackupReader::StreamStart{.major_version = major_version,
+                                       .wal_segment_size = segment_size,
                                        .has_data_checksums = checksums[0] == "on",
                                        .checksum_algorithm = "CRC32C"};
 }
@@ -170,7 +171,7 @@ Result<BaseBackupReader> start_server_backup(const std::string& conninfo,
   return BaseBackupReader::open_stream(
       *directory,
       std::make_shared<TarBackupSource>([stream] { return stream->open_next_archive(); }, directory,
-                                        /*extracts_files=*/true),
+                                        /*extracts_files=*/true, start.major_version),
       start);
 }
 

@@ -49,9 +49,10 @@ Result<bool> check_last_record(ReplicationConnection& connection, const SourceSt
 }  // namespace
 
 Result<SourceState> read_source_state(ReplicationConnection& connection) {
-  RETURN_IF_ERROR(check_server_version(connection));
+  ASSIGN_OR_RETURN(const uint16_t major_version, read_major_version(connection));
   ASSIGN_OR_RETURN(const auto identity, connection.run_command("IDENTIFY_SYSTEM", 3));
   SourceState state{.system_identifier = parse_number<uint64_t>(identity[0]).value_or(0),
+                    .major_version = major_version,
                     .is_standby = connection.get_parameter("in_hot_standby") == "on"};
   ASSIGN_OR_RETURN(state.segment_size, read_wal_segment_size(connection));
   ASSIGN_OR_RETURN(state.flushed_lsn, parse_lsn(identity[2]));
@@ -88,15 +89,15 @@ Status wait_for_source_flush(ReplicationConnection& connection, SourceState& sou
   return {};
 }
 
-Status check_server_version(const ReplicationConnection& connection) {
+Result<uint16_t> read_major_version(const ReplicationConnection& connection) {
   const std::string version = connection.get_parameter("server_version");
   const auto major_version =
       parse_number<uint16_t>(version.substr(0, version.find_first_not_of("0123456789")));
   if (postgres::find_wal_version(major_version.value_or(0)) == nullptr) {
-    return make_error(ErrorCode::kInvalidWal, "the source has unsupported server_version={}",
-                      version);
+    return make_error(ErrorCode::kInvalidWal, "the source has unsupported server_version={}; {}",
+                      version, postgres::describe_supported_versions());
   }
-  return {};
+  return *major_version;
 }
 
 Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection) {
@@ -123,6 +124,11 @@ Result<bool> check_source(ReplicationConnection& connection, const SourceState& 
                           const postgres::WalCursor& cursor,
                           const std::optional<postgres::PendingBackup>& pending_backup,
                           const postgres::RecordIdentity& earlier_record) {
+  if (source.major_version != cursor.major_version) {
+    return make_error(ErrorCode::kInvalidWal,
+                      "the source is PostgreSQL {}, but the database has major_version={}",
+                      source.major_version, cursor.major_version);
+  }
   if (source.system_identifier != cursor.system_identifier) {
     return make_error(ErrorCode::kInvalidWal,
                       "lsn={}: the source is another cluster: system_identifier={} expected={}",

@@ -10,6 +10,7 @@ namespace pagestore::wal_source {
 // What a server reports at the start of a connection.
 struct SourceState {
   uint64_t system_identifier = 0;
+  uint16_t major_version = 0;
   uint32_t segment_size = 0;
   bool is_standby = false;
   Lsn flushed_lsn;
@@ -27,7 +28,7 @@ Status wait_for_source_flush(ReplicationConnection& connection, SourceState& sou
                              const ReplicationConnection::WaitCheck& check_wait);
 
 // Fails unless the server has a supported major version.
-Status check_server_version(const ReplicationConnection& connection);
+Result<uint16_t> read_major_version(const ReplicationConnection& connection);
 Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection);
 
 // Starts a stream at start_lsn, through the slot unless slot_name is empty. Returns the LSN at

@@ -73,10 +73,20 @@ Result<std::optional<postgres::ForkSegment>> TarBackupSource::open_next_file() {
     }
     ASSIGN_OR_RETURN(const fs::path path, resolve_entry_path(*archive_, *entry));
     const bool has_page = entry->type == fs::file_type::regular && entry->size >= kPageSize;
-    const auto segment = has_page ? postgres::parse_segment_path(path.native()) : std::nullopt;
+    const auto segment = has_page ? parse_entry_path(path.native()) : std::nullopt;
     if (extracts_files_) RETURN_IF_ERROR(extract_entry(*entry, path, segment.has_value()));
     if (segment) return segment;
   }
+}
+
+std::optional<postgres::ForkSegment> TarBackupSource::parse_entry_path(
+    std::string_view path) const {
+  if (major_version_) return postgres::parse_segment_path(path, *major_version_);
+  for (const postgres::VersionLayouts& layouts : postgres::kVersionLayouts) {
+    if (const auto segment = postgres::parse_segment_path(path, layouts.major_version))
+      return segment;
+  }
+  return std::nullopt;
 }
 
 Status TarBackupSource::extract_entry(const TarReader::Entry& entry, const fs::path& relative_path,
@@ -142,9 +152,11 @@ Result<postgres::BaseBackupReader> open_backup_directory(const fs::path& directo
     return make_error(ErrorCode::kIoError, "cannot copy {}: {}",
                       (directory / kManifestName).string(), error.message());
   }
+  // The reader reports the cause if PG_VERSION is missing or unsupported.
+  const uint16_t major_version = postgres::read_version_file(*scratch).value_or(0);
   return postgres::BaseBackupReader::open(
       *scratch, std::make_shared<TarBackupSource>(make_file_opener(paths), scratch,
-                                                  /*extracts_files=*/false));
+                                                  /*extracts_files=*/false, major_version));
 }
 
 }  // namespace pagestore::wal_source

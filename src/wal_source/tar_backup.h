@@ -20,22 +20,27 @@ class TarBackupSource final : public postgres::RelationFileSource {
   using ArchiveOpener = std::function<Result<std::unique_ptr<TarReader>>()>;
 
   // With extracts_files, it builds a plain-format backup in directory as it reads, in which each
-  // relation file is a hole.
-  TarBackupSource(ArchiveOpener open_next_archive, ScratchDirectory directory, bool extracts_files)
+  // relation file is a hole. Without major_version, the tablespace directories of all versions have
+  // relation files.
+  TarBackupSource(ArchiveOpener open_next_archive, ScratchDirectory directory, bool extracts_files,
+                  std::optional<uint16_t> major_version = std::nullopt)
       : open_next_archive_(std::move(open_next_archive)),
         directory_(std::move(directory)),
-        extracts_files_(extracts_files) {}
+        extracts_files_(extracts_files),
+        major_version_(major_version) {}
 
   Result<std::optional<postgres::ForkSegment>> open_next_file() override;
   Status read_bytes(MutableByteSpan bytes) override { return archive_->read_bytes(bytes); }
 
  private:
+  [[nodiscard]] std::optional<postgres::ForkSegment> parse_entry_path(std::string_view path) const;
   Status extract_entry(const TarReader::Entry& entry, const std::filesystem::path& relative_path,
                        bool is_hole);
 
   const ArchiveOpener open_next_archive_;
   const ScratchDirectory directory_;
   const bool extracts_files_;
+  const std::optional<uint16_t> major_version_;
   std::unique_ptr<TarReader> archive_;
 };
 

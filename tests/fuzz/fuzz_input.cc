@@ -66,6 +66,7 @@ class StreamBuilder {
 
 WalStream build_wal_stream(const WalInput& input, ByteSpan records) {
   WalCursor cursor = make_initial_cursor(1, kSegmentLsn, kSegmentSize);
+  cursor.major_version = kOldestMajorVersion + input.version_index % kVersionLayouts.size();
   cursor.end_lsn = kSegmentLsn - input.leading_word_count * uint64_t{8};
   StreamBuilder builder(cursor);
   // The bound on the position limits the padding that segment switches add.

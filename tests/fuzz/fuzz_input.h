@@ -29,6 +29,7 @@ struct WalInput {
   uint16_t target_chunk_size = 0;
   uint16_t removed_byte_count = 0;     // From the end of the stream.
   std::array<BitFlip, 2> bit_flips{};  // Applied last, so they reach page headers and CRCs.
+  uint16_t version_index = 0;          // Into kVersionLayouts, modulo its size.
 };
 
 struct WalStream {

@@ -7,9 +7,13 @@ from tests.oracle.conftest import create_database, scratch_directory, start_serv
 __all__ = ["create_database", "scratch_directory", "start_server"]
 
 
-@pytest.fixture(autouse=True)
-def require_fuse():
+def skip_without_fuse():
     try:
         os.close(os.open("/dev/fuse", os.O_RDWR))
     except OSError as error:
         pytest.skip(f"this machine lacks FUSE: {error}")
+
+
+@pytest.fixture(autouse=True)
+def require_fuse():
+    skip_without_fuse()

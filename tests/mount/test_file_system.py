@@ -9,7 +9,7 @@ from pathlib import Path
 from tests.mount.disk_faults import evict_cached_pages
 from tests.mount.test_mount import mount, source
 from tests.support.cluster import wait_until
-from tests.support.postgres import PostgresServer
+from tests.support.postgres import PostgresServer, get_major_version
 
 __all__ = ["mount", "source"]
 
@@ -44,7 +44,7 @@ def test_dead_mount_behind_symbolic_link_is_removed(mount, scratch_directory):
         mount.start()
         mount.kill()
         mount.start()
-        assert (target_directory / "PG_VERSION").read_text() == "15\n"
+        assert (target_directory / "PG_VERSION").read_text() == f"{get_major_version()}\n"
         mount.stop()
     finally:
         mount.mount_point = target_directory

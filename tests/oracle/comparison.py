@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tests.support.postgres import get_minor_version
+from tests.support.postgres import precedes_release
 
 PAGE_SIZE = 8192
 PAGE_HEADER_SIZE = 24
@@ -14,7 +14,7 @@ SEGMENT_SIZE = 1 << 30
 ZERO_PAGE = bytes(PAGE_SIZE)
 READ_SIZE = 128 * PAGE_SIZE
 MAX_DIFFERENCE_COUNT = 50
-RELATION_DIRECTORY_PATTERNS = ("global", "base/[0-9]*", "pg_tblspc/*/PG_15_*/[0-9]*")
+RELATION_DIRECTORY_PATTERNS = ("global", "base/[0-9]*", "pg_tblspc/*/PG_*/[0-9]*")
 RELATION_FILE_PATTERN = re.compile(r"(\d+(?:_fsm|_vm|_init)?)(?:\.(\d+))?")
 BRIN_RANGE_MAP_PAGE_TYPE = b"\x92\xf0"
 GIST_PAGE_ID = b"\x81\xff"
@@ -60,7 +60,7 @@ def mask_page(fork_name: str, page: bytes) -> bytes:
     lower, upper, special = struct.unpack_from("<3H", page, 12)
     if special == PAGE_SIZE - 16 and page.endswith(GIST_PAGE_ID):
         masked[-4] &= ~GIST_TUPLES_DELETED  # Redo sets this unused flag before 15.20.
-    if page[10] & PAGE_ALL_VISIBLE and get_minor_version() < 2:
+    if page[10] & PAGE_ALL_VISIBLE and precedes_release("15.2"):
         masked[:8] = bytes(8)  # With hint logging, Heap2/VISIBLE sets pd_lsn only since 15.2.
     # A BRIN range map page keeps its content between pd_lower and pd_upper.
     is_range_map = special == PAGE_SIZE - 8 and page.endswith(BRIN_RANGE_MAP_PAGE_TYPE)

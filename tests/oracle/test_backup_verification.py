@@ -84,7 +84,7 @@ def test_import_refuses_what_pg_verifybackup_refuses(
         "manifest checksum mismatch": lambda copy: replace_bytes(
             copy / "backup_manifest", b" GMT", b" UTC"
         ),
-        "manifest version=2": lambda copy: replace_in_manifest(copy, b'n": 1', b'n": 2'),
+        "manifest version=3": lambda copy: replace_in_manifest(copy, b'n": 1', b'n": 3'),
         "duplicate path": lambda copy: replace_in_manifest(copy, b"base/5/1259", b"base/1/1259"),
         "99999 is present on disk": lambda copy: (copy / "base/5/99999").write_bytes(b""),
         "0001 is present on disk": lambda copy: (copy / "pg_xact/0001").write_bytes(b""),

@@ -102,7 +102,9 @@ def test_unusable_backups_are_refused(start_server, create_database, scratch_dir
     expect_refusal(server.data_directory, "running server")
     block_size_offset = 216
     for cause, damage in {
-        "PostgreSQL 16": lambda copy: (copy / "PG_VERSION").write_text("16\n"),
+        "PostgreSQL 14; only": lambda copy: (copy / "PG_VERSION").write_text("14\n"),
+        "PostgreSQL 19; only": lambda copy: (copy / "PG_VERSION").write_text("19\n"),
+        "but PG_VERSION has 16": lambda copy: (copy / "PG_VERSION").write_text("16\n"),
         "block_size=4096": lambda copy: postgres.set_control_field(copy, block_size_offset, 4096),
         "pg_control has CRC": lambda copy: flip_byte(copy / "global/pg_control", 40),
         "no backup_label": lambda copy: (copy / "backup_label").unlink(),

@@ -73,7 +73,7 @@ def test_backup_with_an_empty_directory_instead_of_a_link_is_refused(
     for segment_path in backup_directory.glob("pg_wal/0*"):
         segment_path.unlink()
     if not has_files:
-        shutil.rmtree(*backup_directory.glob("pg_tblspc/*/PG_15_*"))
+        shutil.rmtree(*backup_directory.glob("pg_tblspc/*/PG_*"))
 
     result = run_import(sources, backup_directory)
     if result.returncode == 1:

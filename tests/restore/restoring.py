@@ -14,7 +14,7 @@ MULTIXACT_OFFSETS_PER_SEGMENT = 32 * 2048
 # The lines of pg_controldata that a restore and stock recovery share.
 SHARED_CONTROL_FIELDS = re.compile(
     r"identifier|cluster state|NextOID|NextMulti|oldestXID|oldestMulti|oldestCommitTsXid|setting"
-    r"|checksum|nonce|full_page_writes|checkpoint's TimeLineID|Backup|Minimum recovery"
+    r"|checksum|signedness|nonce|full_page_writes|checkpoint's TimeLineID|Backup|Minimum recovery"
 )
 
 
@@ -54,7 +54,7 @@ def read_state_files(data_directory: Path) -> dict[str, bytes]:
         for name in SLRU_DIRECTORIES
         for path in (data_directory / name).iterdir()
     }
-    if postgres.get_minor_version() < 16:
+    if postgres.precedes_release("15.16", "16.12", "17.8", "18.2"):
         mask_next_multixact_offset(data_directory, files)
     files = {path: content.rstrip(b"\0") for path, content in files.items()}
     for pattern in ("**/pg_filenode.map", "**/PG_VERSION", "pg_twophase/*"):

@@ -1,4 +1,4 @@
-"""Stock PostgreSQL 15 servers on Unix sockets, base backups, and recovery to an LSN."""
+"""Stock PostgreSQL servers on Unix sockets, base backups, and recovery to an LSN."""
 
 import functools
 import os
@@ -14,9 +14,15 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
 
-BIN_DIRECTORY = Path(os.environ.get("PAGESTORE_POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
+# By major version, as scripts/install-dependencies.sh installs them.
+BIN_DIRECTORIES = {
+    15: Path("/usr/lib/postgresql/15/bin"),
+    **{major: REPOSITORY_DIRECTORY / f".tools/postgresql-{major}/bin" for major in (16, 17, 18)},
+}
+# The tests in tests/versions replace it.
+BIN_DIRECTORY = Path(os.environ.get("PAGESTORE_POSTGRES_BIN", BIN_DIRECTORIES[15])).absolute()
 TIMEOUT_SECONDS = 900
 # PostgreSQL refuses to run as root.
 SERVER_USER = "postgres" if os.geteuid() == 0 else None
@@ -101,11 +107,24 @@ def run_program(name: str, *arguments: object, input_text: str = "") -> tuple[st
 
 
 @functools.cache
-def get_minor_version() -> int:
-    return int(re.findall(r" 15\.(\d+)", run_program("postgres", "--version")[0])[0])
+def read_version(bin_directory: Path) -> tuple[int, int]:
+    """Returns the major and the minor version."""
+    output = subprocess.check_output([bin_directory / "postgres", "--version"], text=True)
+    major, minor = re.findall(r" (\d+)\.(\d+)", output)[0]
+    return int(major), int(minor)
 
 
-@functools.cache
+def get_major_version() -> int:
+    return read_version(BIN_DIRECTORY)[0]
+
+
+def precedes_release(*releases: str) -> bool:
+    """Returns whether the server is an older minor version of one of releases, such as "15.2"."""
+    major, minor = read_version(BIN_DIRECTORY)
+    versions = [release.split(".") for release in releases]
+    return any(major == int(version[0]) and minor < int(version[1]) for version in versions)
+
+
 def choose_wal_compression(method: str) -> str:
     """Returns method, or pglz with a warning if the server was built without that library."""
     if method not in ("lz4", "zstd"):
@@ -134,6 +153,8 @@ class PostgresServer:
         cls, data_directory: Path, settings: Settings, initdb_options: Sequence[str] = ()
     ) -> "PostgresServer":
         common_options = ["--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8"]
+        if get_major_version() >= 18:  # A later --data-checksums overrides it.
+            common_options.append("--no-data-checksums")
         run_program("initdb", *common_options, *initdb_options, data_directory)
         server = cls(data_directory)
         compression = choose_wal_compression(str(settings.get("wal_compression", "off")))
@@ -305,7 +326,7 @@ def compute_crc32c(data: bytes | bytearray) -> int:
 
 def set_control_field(data_directory: Path, offset: int, value: int) -> None:
     """Replaces a 32-bit field of pg_control, and updates the file's CRC."""
-    crc_offset = 288
+    crc_offset = 292 if get_major_version() >= 18 else 288
     path = data_directory / "global/pg_control"
     content = bytearray(path.read_bytes())
     struct.pack_into("<I", content, offset, value)
@@ -314,7 +335,7 @@ def set_control_field(data_directory: Path, offset: int, value: int) -> None:
 
 
 def reset_unlogged_sequences(data_directory: Path) -> None:
-    """Copies each sequence's init fork to its main fork, as recovery does since 15.19.
+    """Copies each sequence's init fork to its main fork, as recovery does since 15.19 and 18.5.
 
     Older releases copy the init fork's file before redo has written its buffer, which leaves zeros
     or an old state in the main fork.
@@ -357,5 +378,5 @@ def recover_to_lsn(
         log = server.read_log()
     if "recovery stopping before WAL location" not in log or "system is shut down" not in log:
         raise RuntimeError(f"recovery to lsn={format_lsn(lsn)} failed:\n{log[-3000:]}")
-    if get_minor_version() < 19:
+    if precedes_release("15.19", "16.15", "17.11", "18.5"):
         reset_unlogged_sequences(output_directory)

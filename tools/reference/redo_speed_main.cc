@@ -55,8 +55,9 @@ class RedoPipeline {
     }
   }
 
-  Status write_forks(const std::string& directory) {
-    ASSIGN_OR_RETURN(const auto writer, postgres::DataDirectoryWriter::create(directory));
+  Status write_forks(const std::string& directory, uint16_t major_version) {
+    ASSIGN_OR_RETURN(const auto writer,
+                     postgres::DataDirectoryWriter::create(directory, major_version));
     for (const auto& [key, value] : values_) {
       if (value.page) files_.import_page(key, *value.page);
       if (!value.size.exists) continue;
@@ -165,7 +166,7 @@ Result<nlohmann::json> run_pipeline(const Arguments& arguments) {
                                                                 {.chunker = {.until_lsn = lsn}}));
   RETURN_IF_ERROR(pipeline.replay_wal(reader));
   if (!arguments.output_directory.empty()) {
-    RETURN_IF_ERROR(pipeline.write_forks(arguments.output_directory));
+    RETURN_IF_ERROR(pipeline.write_forks(arguments.output_directory, cursor.major_version));
   }
   return pipeline.make_report();
 }

@@ -36,7 +36,10 @@ Result<nlohmann::json> run_replay(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const Lsn lsn, arguments.lsn.empty() ? kMaxLsn : parse_lsn(arguments.lsn));
   std::optional<postgres::DataDirectoryWriter> writer;
   if (!arguments.output_directory.empty()) {
-    ASSIGN_OR_RETURN(writer, postgres::DataDirectoryWriter::create(arguments.output_directory));
+    ASSIGN_OR_RETURN(const uint16_t major_version,
+                     postgres::read_version_file(arguments.base_backup_directory));
+    ASSIGN_OR_RETURN(
+        writer, postgres::DataDirectoryWriter::create(arguments.output_directory, major_version));
   }
   ReferenceReplayer replayer;
   ASSIGN_OR_RETURN(postgres::WalCursor cursor,

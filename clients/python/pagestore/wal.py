@@ -1,4 +1,4 @@
-"""Cuts raw PostgreSQL 15 WAL at record boundaries."""
+"""Cuts raw PostgreSQL WAL at record boundaries."""
 
 import ctypes
 from collections.abc import Iterator

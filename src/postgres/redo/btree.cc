@@ -261,6 +261,9 @@ void remove_tuples(VacuumRecord counts, ByteSpan block_data, PageView& page) {
 
 void vacuum_tuples(const BlockChange& change, PageView& page) {
   remove_tuples(read_prefix<VacuumRecord>(change.main_data, page), change.block.data, page);
+  if (get_layouts(change.major_version).btree_vacuum_clears_cycle_id) {
+    update_special<Special>(page, [](Special& special) { special.vacuum_cycle = 0; });
+  }
 }
 
 void delete_tuples(const BlockChange& change, PageView& page) {

@@ -21,6 +21,11 @@ constexpr TypeNames kXlogNames{"CHECKPOINT_SHUTDOWN",
                                "FPI",
                                "",
                                "OVERWRITE_CONTRECORD"};
+constexpr TypeNames kXlogNamesWithRedoRecord = [] {
+  TypeNames names = kXlogNames;
+  names[0xE] = "CHECKPOINT_REDO";
+  return names;
+}();
 constexpr TypeNames kTransactionNames{"COMMIT",          "PREPARE",        "ABORT",
                                       "COMMIT_PREPARED", "ABORT_PREPARED", "ASSIGNMENT",
                                       "INVALIDATION"};
@@ -129,13 +134,20 @@ const char* collect_database_effects(const WalRecord& record, RecordEffects& eff
   return find_read_defect(reader);
 }
 
+template <const TypeNames& kNames>
+constexpr ResourceManager make_xlog_manager() {
+  return {.name = "XLOG",
+          .get_type_name = look_up_type_name<kNames>,
+          .find_record_defect = find_xlog_defect,
+          .classify_reference = classify_xlog_reference,
+          .redo = redo_xlog};
+}
+
 }  // namespace
 
-const ResourceManager kXlogManager{.name = "XLOG",
-                                   .get_type_name = look_up_type_name<kXlogNames>,
-                                   .find_record_defect = find_xlog_defect,
-                                   .classify_reference = classify_xlog_reference,
-                                   .redo = redo_xlog};
+constinit const ResourceManager kXlogManager = make_xlog_manager<kXlogNames>();
+constinit const ResourceManager kXlogManagerWithRedoRecord =
+    make_xlog_manager<kXlogNamesWithRedoRecord>();
 const ResourceManager kTransactionManager{.name = "Transaction",
                                           .get_type_name = get_transaction_type_name,
                                           .collect_effects = collect_transaction_effects};

@@ -1,4 +1,4 @@
-// The resource managers of PostgreSQL 15 other than those in index_managers.h.
+// The resource managers other than those in index_managers.h.
 #pragma once
 
 #include "postgres/redo/resource_manager.h"
@@ -8,6 +8,9 @@ namespace pagestore::postgres {
 extern const ResourceManager kHeapManager;
 extern const ResourceManager kHeap2Manager;
 extern const ResourceManager kXlogManager;
+// These differ from the two above only in their record types.
+extern const ResourceManager kHeap2ManagerWithPruneRecords;
+extern const ResourceManager kXlogManagerWithRedoRecord;
 
 // These create, shorten, copy or remove relation files.
 extern const ResourceManager kTransactionManager;

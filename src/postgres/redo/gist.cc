@@ -73,6 +73,7 @@ void finish_child_split(const BlockChange& change, PageView& page) {
 void delete_tuples(const BlockChange& change, PageView& page) {
   PayloadReader reader(change.main_data, page);
   const auto record = reader.read<DeleteRecord>();
+  skip_catalog_flag(change, reader);
   page.delete_items(reader.read_item_numbers(record.deleted_count).get_bytes());
   update_special<Special>(page, [](Special& special) { special.flags &= ~kHasGarbage; });
 }

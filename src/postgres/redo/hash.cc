@@ -88,12 +88,18 @@ struct MoveRecord {
   uint8_t is_target_primary_page;
 };
 
+constexpr uint8_t kSqueezePage = 0x80;
+
 struct SqueezeRecord {
   BlockNumber previous_block;
   BlockNumber next_block;
   uint16_t tuple_count;
   uint8_t is_target_primary_page;
   uint8_t is_target_previous_page;
+
+  [[nodiscard]] bool changes_target() const {
+    return tuple_count != 0 || is_target_previous_page != 0;
+  }
 };
 
 struct DeleteRecord {
@@ -103,7 +109,8 @@ struct DeleteRecord {
 
 struct VacuumRecord {
   uint32_t conflict_horizon;
-  uint32_t tuple_count;
+  uint16_t tuple_count;
+  uint16_t unused_bytes;  // The catalog flag, or the high half of a 32-bit count.
 };
 
 // Calls update with the metapage's fields as a Metadata&, and stores the result.
@@ -380,11 +387,11 @@ constexpr RecordTable kRecordTable{
      "MOVE_PAGE_CONTENTS",
      MoveRecord::kLoggedSize,
      {{kBucketLockRule, {kModify, insert_moved_tuples}, {kModify, delete_moved_tuples}}}},
-    {0x80,
+    {kSqueezePage,
      "SQUEEZE_PAGE",
      sizeof(SqueezeRecord),
      {{kBucketLockRule,
-       {kModify, insert_squeezed_tuples},
+       {kModify, insert_squeezed_tuples, kOptional},
        {kModify, free_overflow_page},
        {kModify, relink_previous_page, kOptional},
        {kModify, relink_next_page, kOptional},
@@ -399,8 +406,35 @@ constexpr RecordTable kRecordTable{
      {{{kModify, vacuum_tuples}, {kModify, count_vacuumed_tuples}}}},
 };
 
+// The target page of a squeeze changes only if it gains tuples or precedes the freed page.
+ReferenceKind classify_without_unchanged_target(uint8_t info, ByteSpan main_data,
+                                                const BlockReference& block) {
+  if (info == kSqueezePage && block.id == 1 && main_data.size() >= sizeof(SqueezeRecord) &&
+      !load<SqueezeRecord>(main_data.data()).changes_target()) {
+    return ReferenceKind::kUnchanged;
+  }
+  return kRecordTable.classify_reference(info, block);
+}
+
+const char* find_hash_defect(const WalRecord& record) {
+  if (const char* defect = kRecordTable.find_record_defect(record)) return defect;
+  if (record.info != kSqueezePage || std::ranges::count(record.blocks, 1, &BlockReference::id) != 0)
+    return nullptr;
+  const bool needs_target = !get_layouts(record.major_version).hash_squeeze_skips_unchanged_page ||
+                            load<SqueezeRecord>(record.main_data.data()).changes_target();
+  return needs_target ? "a required block reference is missing" : nullptr;
+}
+
+constexpr ResourceManager make_hash_manager(bool skips_unchanged_target) {
+  ResourceManager manager = make_resource_manager<kRecordTable>("Hash");
+  manager.find_record_defect = find_hash_defect;
+  if (skips_unchanged_target) manager.classify_reference = classify_without_unchanged_target;
+  return manager;
+}
+
 }  // namespace
 
-constinit const ResourceManager kHashManager = make_resource_manager<kRecordTable>("Hash");
+constinit const ResourceManager kHashManager = make_hash_manager(false);
+constinit const ResourceManager kHashManagerWithOptionalTarget = make_hash_manager(true);
 
 }  // namespace pagestore::postgres

@@ -1,4 +1,4 @@
-// The layout of heap tuples, and of the Heap and Heap2 records of PostgreSQL 15.
+// The layout of heap tuples, and of the Heap and Heap2 records.
 #pragma once
 
 #include "postgres/page.h"
@@ -15,7 +15,8 @@ constexpr uint8_t kConfirm = 0x50;
 constexpr uint8_t kLock = 0x60;
 constexpr uint8_t kInplace = 0x70;
 
-// Record types of the Heap2 resource manager.
+// Record types of the Heap2 resource manager. With FreezeFormat::kPruneRecords, kPrune to
+// kFreezePage have one format and one meaning; see get_compaction in heap_redo.h.
 constexpr uint8_t kRewrite = 0x00;
 constexpr uint8_t kPrune = 0x10;
 constexpr uint8_t kVacuum = 0x20;
@@ -31,6 +32,10 @@ constexpr uint8_t kInitializesPage = 0x80;
 // Reference IDs. An update has kOldPageId only if the two versions are on different pages.
 constexpr uint8_t kNewPageId = 0;
 constexpr uint8_t kOldPageId = 1;
+// With VersionLayouts::has_vm_references. The last two are those of an update.
+constexpr uint8_t kVmPageId = 1;
+constexpr uint8_t kNewVmPageId = 2;
+constexpr uint8_t kOldVmPageId = 3;
 constexpr uint8_t kVisibleMapPageId = 0;
 constexpr uint8_t kVisibleHeapPageId = 1;
 
@@ -44,6 +49,15 @@ constexpr uint8_t kDeleteAbortsSpeculativeInsert = 0x08;
 constexpr uint8_t kDeleteMovesPartition = 0x10;
 constexpr uint8_t kFreezeSetsXvacFrozen = 0x02;
 constexpr uint8_t kFreezeSetsXvacInvalid = 0x04;
+constexpr uint8_t kVisibleIsCatalog = 0x04;
+
+// Bits of PruneAndFreezeData::flags. The last four announce arrays in the block data, in this
+// order. The item numbers of the frozen tuples follow those arrays.
+constexpr uint8_t kPruneMovesTuples = 0x04;
+constexpr uint8_t kPruneHasFreezePlans = 0x10;
+constexpr uint8_t kPruneHasRedirections = 0x20;
+constexpr uint8_t kPruneHasDeadItems = 0x40;
+constexpr uint8_t kPruneHasUnusedItems = 0x80;
 
 // Bits of XmaxData::info_bits.
 constexpr uint8_t kInfoIsMulti = 0x01;
@@ -130,17 +144,28 @@ struct PruneData {
   uint16_t dead_count;
 };
 
+struct PruneAndFreezeData {
+  uint8_t reason;
+  uint8_t flags;
+};
+
 struct FreezeData {
   uint32_t cutoff_xid;
-  uint16_t tuple_count;
+  uint16_t element_count;  // Of FrozenTuple or FreezePlan.
 };
 
 struct VisibleData {
   uint32_t cutoff_xid;
-  uint8_t vm_bits;
+  uint8_t vm_bits;  // And kVisibleIsCatalog.
 };
 
-// An element of the block data of FREEZE_PAGE.
+// An element of the block data of a prune.
+struct Redirection {
+  ItemNumber item_number;
+  ItemNumber target_item_number;
+};
+
+// An element of the block data of FREEZE_PAGE with FreezeFormat::kTuples.
 struct FrozenTuple {
   uint32_t xmax;
   ItemNumber item_number;
@@ -148,6 +173,16 @@ struct FrozenTuple {
   uint16_t infomask;
   uint8_t flags;
   uint8_t padding;
+};
+
+// The new header fields of the next tuple_count item numbers.
+struct FreezePlan {
+  uint32_t xmax;
+  uint16_t infomask2;
+  uint16_t infomask;
+  uint8_t flags;
+  uint8_t padding;
+  uint16_t tuple_count;
 };
 
 #pragma pack(pop)

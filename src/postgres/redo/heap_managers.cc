@@ -1,6 +1,7 @@
 // Validation of Heap and Heap2 records, and their effects on the two maps.
 #include <algorithm>
 
+#include "base/codec.h"
 #include "postgres/redo/core_managers.h"
 #include "postgres/redo/heap_format.h"
 #include "postgres/redo/heap_redo.h"
@@ -27,7 +28,15 @@ constexpr TypeNames kHeap2Names{"REWRITE",
                                 "",
                                 "",
                                 "MULTI_INSERT+INIT"};
+constexpr TypeNames kHeap2NamesWithPruneRecords = [] {
+  TypeNames names = kHeap2Names;
+  names[kPrune >> 4] = "PRUNE_ON_ACCESS";
+  names[kVacuum >> 4] = "PRUNE_VACUUM_SCAN";
+  names[kFreezePage >> 4] = "PRUNE_VACUUM_CLEANUP";
+  return names;
+}();
 
+// The block counts exclude the references to VM pages in which the record clears bits.
 struct RecordShape {
   uint8_t min_main_data_size = 0;
   uint8_t min_block_data_size = 0;  // Of the first reference, unless its image is applied.
@@ -57,6 +66,13 @@ constexpr RecordShapes kHeap2Shapes{{
     {sizeof(XmaxData), 0, 1, 1},
     {},
 }};
+constexpr RecordShapes kHeap2ShapesWithPruneRecords = [] {
+  RecordShapes shapes = kHeap2Shapes;
+  for (const uint8_t type : {kPrune, kVacuum, kFreezePage}) {
+    shapes[type >> 4].min_main_data_size = sizeof(PruneAndFreezeData);
+  }
+  return shapes;
+}();
 
 // An insertion updates the FSM only if it leaves less free space than this.
 constexpr size_t kLowFreeSpace = kPageSize / 5;
@@ -69,9 +85,44 @@ Data load_main_data(const WalRecord& record) {
   return load<Data>(record.main_data.data());
 }
 
+bool is_update(const WalRecord& record) {
+  const uint8_t type = record.info & kTypeMask;
+  return record.resource_manager == kHeapId && (type == kUpdate || type == kHotUpdate);
+}
+
+// Returns the references of the record without those to the VM pages in which it clears bits.
+std::span<const BlockReference> get_leading_references(const WalRecord& record) {
+  size_t count = record.blocks.size();
+  while (count > 1 && record.blocks[count - 1].key.fork == Fork::kVm) --count;
+  return record.blocks.first(count);
+}
+
+// heap_blocks are the record's leading references.
+const char* find_vm_reference_defect(const WalRecord& record,
+                                     std::span<const BlockReference> heap_blocks) {
+  if (!get_layouts(record.major_version).has_vm_references) {
+    return "heap page is not in the main fork";
+  }
+  const ClearedVmBits bits =
+      get_cleared_vm_bits(record.resource_manager, record.info, record.main_data);
+  for (const BlockReference& block : record.blocks.subspan(heap_blocks.size())) {
+    const bool is_old = block.id == kOldVmPageId;
+    if ((is_old ? bits.old_page : bits.new_page) == 0 ||
+        (!is_old && block.id != (is_update(record) ? kNewVmPageId : kVmPageId))) {
+      return "record clears no bits of a referenced visibility map page";
+    }
+    const PageKey& heap_key = (is_old ? heap_blocks.back() : heap_blocks.front()).key;
+    if (block.will_initialize ||
+        block.key != PageKey{heap_key.relation, Fork::kVm, get_vm_block(heap_key.block)}) {
+      return "block reference is not the heap page's visibility map page";
+    }
+  }
+  return nullptr;
+}
+
 const char* find_shape_defect(const RecordShapes& shapes, const WalRecord& record) {
   const RecordShape& shape = shapes[(record.info & kTypeMask) >> 4];
-  const std::span<const BlockReference> blocks = record.blocks;
+  const std::span<const BlockReference> blocks = get_leading_references(record);
   if (record.main_data.size() < shape.min_main_data_size) return "main data is too short";
   if (blocks.size() < shape.min_block_count || blocks.size() > shape.max_block_count) {
     return "wrong number of block references";
@@ -89,38 +140,46 @@ const char* find_shape_defect(const RecordShapes& shapes, const WalRecord& recor
       (blocks[1].will_initialize || blocks[1].key.relation != blocks[0].key.relation)) {
     return "second block reference is not an existing page of the same relation";
   }
-  return nullptr;
+  if (blocks[0].key.fork != Fork::kMain && record.resource_manager == kHeapId) {
+    return "heap page is not in the main fork";
+  }
+  return blocks.size() == record.blocks.size() ? nullptr : find_vm_reference_defect(record, blocks);
 }
 
 const char* find_heap_defect(const WalRecord& record) {
-  if (const char* defect = find_shape_defect(kHeapShapes, record)) return defect;
-  if (record.blocks.size() == 2 && record.blocks[0].key.fork != Fork::kMain) {
-    return "heap page is not in the main fork";
-  }
-  return nullptr;
+  return find_shape_defect(kHeapShapes, record);
 }
 
+template <const RecordShapes& kShapes>
 const char* find_heap2_defect(const WalRecord& record) {
-  if (const char* defect = find_shape_defect(kHeap2Shapes, record)) return defect;
+  if (const char* defect = find_shape_defect(kShapes, record)) return defect;
   if (record.info != kVisible) return nullptr;
   const PageKey& map_key = record.blocks[kVisibleMapPageId].key;
   const BlockNumber heap_block = record.blocks[kVisibleHeapPageId].key.block;
   if (map_key.fork != Fork::kVm || map_key.block != get_vm_block(heap_block)) {
     return "first block reference is not the heap page's visibility map page";
   }
-  return load_main_data<VisibleData>(record).vm_bits > kVmAllBits ? "unknown visibility map bits"
+  const uint8_t known_bits =
+      kVmAllBits | (get_layouts(record.major_version).has_catalog_flags ? kVisibleIsCatalog : 0);
+  return load_main_data<VisibleData>(record).vm_bits > known_bits ? "unknown visibility map bits"
                                                                   : nullptr;
 }
 
-ReferenceKind classify_heap2_reference(uint8_t info, ByteSpan /*main_data*/,
-                                       const BlockReference& block) {
-  if (info == kVisible && block.id == kVisibleMapPageId) return ReferenceKind::kExtending;
-  return block.will_initialize ? ReferenceKind::kInitialized : ReferenceKind::kOrdinary;
+// A record with any reference to a VM page clears bits only through its references.
+void add_implicit_vm_clears(uint8_t resource_manager, const WalRecord& record,
+                            RecordEffects& effects) {
+  const auto [old_bits, new_bits] =
+      get_cleared_vm_bits(resource_manager, record.info, record.main_data);
+  if ((old_bits | new_bits) == 0) return;
+  const PageKey& old_key = record.blocks.back().key;
+  const PageKey& new_key = record.blocks.front().key;
+  if (old_key.fork == Fork::kVm) return;
+  if (old_bits != 0) effects.vm_clears.push_back({old_key.relation, old_key.block, old_bits});
+  if (new_bits != 0) effects.vm_clears.push_back({new_key.relation, new_key.block, new_bits});
 }
 
-void add_vm_clear(bool is_flagged, const BlockReference& block, uint8_t bits,
-                  RecordEffects& effects) {
-  if (is_flagged) effects.vm_clears.push_back({block.key.relation, block.key.block, bits});
+bool sets_vm_bits(ByteSpan visible_data) {
+  return (ByteReader(visible_data).read_fixed<VisibleData>().vm_bits & kVmAllBits) != 0;
 }
 
 void add_insertion_candidate(const BlockReference& block, RecordEffects& effects) {
@@ -130,36 +189,21 @@ void add_insertion_candidate(const BlockReference& block, RecordEffects& effects
 }
 
 const char* collect_heap_effects(const WalRecord& record, RecordEffects& effects) {
+  add_implicit_vm_clears(kHeapId, record, effects);
   const uint8_t type = record.info & kTypeMask;
-  if (type == kInsert) {
-    const uint8_t flags = load_main_data<InsertData>(record).flags;
-    add_vm_clear((flags & kClearsVmBits) != 0, record.blocks[0], kVmAllBits, effects);
-    add_insertion_candidate(record.blocks[0], effects);
-  } else if (type == kUpdate || type == kHotUpdate) {
-    const uint8_t flags = load_main_data<XmaxData>(record).flags;
-    add_vm_clear((flags & kClearsVmBits) != 0, record.blocks.back(), kVmAllBits, effects);
-    add_vm_clear((flags & kUpdateClearsNewVmBits) != 0, record.blocks[0], kVmAllBits, effects);
-    if (type == kUpdate) add_insertion_candidate(record.blocks[0], effects);
-  } else if (type == kDelete || type == kLock) {
-    add_vm_clear((load_main_data<XmaxData>(record).flags & kClearsVmBits) != 0, record.blocks[0],
-                 type == kLock ? kVmAllFrozen : kVmAllBits, effects);
-  }
+  if (type == kInsert || type == kUpdate) add_insertion_candidate(record.blocks[0], effects);
   return nullptr;
 }
 
 const char* collect_heap2_effects(const WalRecord& record, RecordEffects& effects) {
+  add_implicit_vm_clears(kHeap2Id, record, effects);
   const uint8_t type = record.info & kTypeMask;
-  if (type == kPrune || type == kVacuum ||
-      (type == kVisible && load_main_data<VisibleData>(record).vm_bits != 0)) {
+  if (type == kMultiInsert) {
+    if (!record.blocks[0].image.is_applied) effects.fsm_candidate = record.blocks[0].key;
+  } else if (type == kVisible ? sets_vm_bits(record.main_data)
+                              : get_compaction(record.major_version, type, record.main_data) !=
+                                    Compaction::kNone) {
     effects.fsm_candidate = record.blocks.back().key;
-  } else if (type == kMultiInsert) {
-    const BlockReference& block = record.blocks[0];
-    const uint8_t flags = load_main_data<MultiInsertData>(record).flags;
-    add_vm_clear((flags & kClearsVmBits) != 0, block, kVmAllBits, effects);
-    if (!block.image.is_applied) effects.fsm_candidate = block.key;
-  } else if (type == kLockUpdated) {
-    add_vm_clear((load_main_data<XmaxData>(record).flags & kClearsVmBits) != 0, record.blocks[0],
-                 kVmAllFrozen, effects);
   }
   return nullptr;
 }
@@ -193,7 +237,7 @@ std::optional<uint8_t> find_insertion_fsm_value(PageView& page, bool has_run_red
 
 bool can_heap_update_fsm(uint8_t info, uint8_t block_id) {
   const uint8_t type = info & kTypeMask;
-  return type == kInsert || (type == kUpdate && block_id == kNewPageId);
+  return (type == kInsert || type == kUpdate) && block_id == kNewPageId;
 }
 
 std::optional<uint8_t> find_heap_fsm_value(const BlockChange& /*change*/, PageView& page,
@@ -201,9 +245,12 @@ std::optional<uint8_t> find_heap_fsm_value(const BlockChange& /*change*/, PageVi
   return find_insertion_fsm_value(page, has_run_redo);
 }
 
+// The types from kPrune to kLastCompactingType can free line pointers.
+template <uint8_t kLastCompactingType>
 bool can_heap2_update_fsm(uint8_t info, uint8_t block_id) {
   const uint8_t type = info & kTypeMask;
-  return type == kPrune || type == kVacuum || type == kMultiInsert ||
+  return (type >= kPrune && type <= kLastCompactingType) ||
+         (type == kMultiInsert && block_id == kNewPageId) ||
          (type == kVisible && block_id == kVisibleHeapPageId);
 }
 
@@ -211,12 +258,22 @@ std::optional<uint8_t> find_heap2_fsm_value(const BlockChange& change, PageView&
                                             bool has_run_redo) {
   const uint8_t type = change.info & kTypeMask;
   if (type == kMultiInsert) return find_insertion_fsm_value(page, has_run_redo);
-  if (type != kVisible) return to_fsm_value(get_heap_free_space(page));
-  if (change.main_data.size() >= sizeof(VisibleData) &&
-      load<VisibleData>(change.main_data.data()).vm_bits != 0) {
-    return to_fsm_value(get_free_space(page));
+  if (type == kVisible && sets_vm_bits(change.main_data)) return to_fsm_value(get_free_space(page));
+  if (get_compaction(change.major_version, type, change.main_data) == Compaction::kNone) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return to_fsm_value(get_heap_free_space(page));
+}
+
+template <const TypeNames& kNames, const RecordShapes& kShapes, uint8_t kLastCompactingType>
+constexpr ResourceManager make_heap2_manager() {
+  return {.name = "Heap2",
+          .get_type_name = look_up_type_name<kNames>,
+          .find_record_defect = find_heap2_defect<kShapes>,
+          .redo = redo_heap2,
+          .collect_effects = collect_heap2_effects,
+          .can_update_fsm = can_heap2_update_fsm<kLastCompactingType>,
+          .find_fsm_value = find_heap2_fsm_value};
 }
 
 }  // namespace
@@ -229,13 +286,10 @@ const ResourceManager kHeapManager{.name = "Heap",
                                    .collect_effects = heap::collect_heap_effects,
                                    .can_update_fsm = heap::can_heap_update_fsm,
                                    .find_fsm_value = heap::find_heap_fsm_value};
-const ResourceManager kHeap2Manager{.name = "Heap2",
-                                    .get_type_name = look_up_type_name<heap::kHeap2Names>,
-                                    .find_record_defect = heap::find_heap2_defect,
-                                    .classify_reference = heap::classify_heap2_reference,
-                                    .redo = heap::redo_heap2,
-                                    .collect_effects = heap::collect_heap2_effects,
-                                    .can_update_fsm = heap::can_heap2_update_fsm,
-                                    .find_fsm_value = heap::find_heap2_fsm_value};
+constinit const ResourceManager kHeap2Manager =
+    heap::make_heap2_manager<heap::kHeap2Names, heap::kHeap2Shapes, heap::kVacuum>();
+constinit const ResourceManager kHeap2ManagerWithPruneRecords =
+    heap::make_heap2_manager<heap::kHeap2NamesWithPruneRecords, heap::kHeap2ShapesWithPruneRecords,
+                             heap::kFreezePage>();
 
 }  // namespace pagestore::postgres

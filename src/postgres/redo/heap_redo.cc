@@ -187,7 +187,7 @@ void redo_update(RedoInput& input, PageView& page) {
   const auto data = input.main_data.read_fixed<UpdateData>();
   if (input.change.block.id == kOldPageId) {
     update_old_version(input, data, page);
-  } else if (input.change.tags.size() == 1) {
+  } else if (!input.change.find_block(kOldPageId)) {
     add_new_version(input, data, update_old_version(input, data, page), page);
   } else {
     if (input.initializes_page()) page.initialize(0);
@@ -232,44 +232,126 @@ void redo_inplace(RedoInput& input, PageView& page) {
   }
 }
 
-void set_item_states(ByteReader& item_numbers, size_t count, ItemState state, PageView& page) {
-  for (size_t index = 0; index < count; ++index) {
-    page.set_line_pointer(item_numbers.read_fixed<ItemNumber>(), {.state = state});
+// The item numbers whose line pointers a record changes.
+struct PrunedItems {
+  ByteSpan redirections;
+  ByteSpan dead;
+  ByteSpan unused;
+};
+
+void set_item_states(ByteSpan item_numbers, ItemState state, PageView& page) {
+  for (size_t index = 0; index < item_numbers.size() / sizeof(ItemNumber); ++index) {
+    page.set_line_pointer(load<ItemNumber>(&item_numbers[index * sizeof(ItemNumber)]),
+                          {.state = state});
   }
+}
+
+void prune_items(const PrunedItems& items, Compaction compaction, PageView& page) {
+  for (size_t offset = 0; offset < items.redirections.size(); offset += sizeof(Redirection)) {
+    const auto [item_number, target] = load<Redirection>(&items.redirections[offset]);
+    page.set_line_pointer(item_number, {target, ItemState::kRedirect});
+  }
+  set_item_states(items.dead, ItemState::kDead, page);
+  set_item_states(items.unused, ItemState::kUnused, page);
+  if (compaction == Compaction::kTuples) page.repair_fragmentation();
+  if (compaction == Compaction::kLinePointers) page.truncate_line_pointers();
 }
 
 void redo_prune(RedoInput& input, PageView& page) {
   const auto data = input.main_data.read_fixed<PruneData>();
-  ByteReader& item_numbers = input.block_data;
-  for (size_t index = 0; index < data.redirected_count; ++index) {
-    const auto item_number = item_numbers.read_fixed<ItemNumber>();
-    page.set_line_pointer(item_number,
-                          {item_numbers.read_fixed<ItemNumber>(), ItemState::kRedirect});
-  }
-  set_item_states(item_numbers, data.dead_count, ItemState::kDead, page);
-  set_item_states(item_numbers, item_numbers.get_remaining().size() / sizeof(ItemNumber),
-                  ItemState::kUnused, page);
-  page.repair_fragmentation();
+  ByteReader& reader = input.block_data;
+  prune_items({.redirections = reader.read_bytes(data.redirected_count * sizeof(Redirection)),
+               .dead = reader.read_bytes(data.dead_count * sizeof(ItemNumber)),
+               .unused = reader.get_remaining()},
+              Compaction::kTuples, page);
 }
 
 void redo_vacuum(RedoInput& input, PageView& page) {
-  set_item_states(input.block_data, input.main_data.read_fixed<uint16_t>(), ItemState::kUnused,
-                  page);
-  page.truncate_line_pointers();
+  const size_t item_count = input.main_data.read_fixed<uint16_t>();
+  prune_items({.unused = input.block_data.read_bytes(item_count * sizeof(ItemNumber))},
+              Compaction::kLinePointers, page);
 }
 
-void redo_freeze_page(RedoInput& input, PageView& page) {
-  const auto data = input.main_data.read_fixed<FreezeData>();
-  for (size_t index = 0; index < data.tuple_count && !page.has_failed(); ++index) {
-    const auto frozen = input.block_data.read_fixed<FrozenTuple>();
-    edit_tuple(page, frozen.item_number, [&](TupleHeader& header) {
-      header.xmax = frozen.xmax;
-      header.infomask = frozen.infomask;
-      header.infomask2 = frozen.infomask2;
-      if ((frozen.flags & kFreezeSetsXvacFrozen) != 0) header.command_id = kFrozenXid;
-      if ((frozen.flags & kFreezeSetsXvacInvalid) != 0) header.command_id = 0;
-    });
+// Fields is FrozenTuple or FreezePlan.
+template <typename Fields>
+void freeze_tuple(ItemNumber item_number, const Fields& fields, PageView& page) {
+  edit_tuple(page, item_number, [&](TupleHeader& header) {
+    header.xmax = fields.xmax;
+    header.infomask = fields.infomask;
+    header.infomask2 = fields.infomask2;
+    if ((fields.flags & kFreezeSetsXvacFrozen) != 0) header.command_id = kFrozenXid;
+    if ((fields.flags & kFreezeSetsXvacInvalid) != 0) header.command_id = 0;
+  });
+}
+
+void apply_freeze_plans(ByteSpan plans, ByteReader& item_numbers, PageView& page) {
+  for (ByteReader reader(plans); !reader.is_at_end();) {
+    const auto plan = reader.read_fixed<FreezePlan>();
+    for (size_t index = 0; index < plan.tuple_count && !page.has_failed(); ++index) {
+      freeze_tuple(item_numbers.read_fixed<ItemNumber>(), plan, page);
+    }
   }
+}
+
+void redo_freeze_page(RedoInput& input, FreezeFormat format, PageView& page) {
+  const size_t count = input.main_data.read_fixed<FreezeData>().element_count;
+  ByteReader& reader = input.block_data;
+  if (format == FreezeFormat::kPlans) {
+    return apply_freeze_plans(reader.read_bytes(count * sizeof(FreezePlan)), reader, page);
+  }
+  for (size_t index = 0; index < count && !page.has_failed(); ++index) {
+    const auto frozen = reader.read_fixed<FrozenTuple>();
+    freeze_tuple(frozen.item_number, frozen, page);
+  }
+}
+
+void redo_prune_and_freeze(RedoInput& input, PageView& page) {
+  const BlockChange& change = input.change;
+  const uint8_t flags = input.main_data.read_fixed<PruneAndFreezeData>().flags;
+  ByteReader& reader = input.block_data;
+  const auto read_array = [&](uint8_t flag, size_t element_size, size_t padding_size = 0) {
+    if ((flags & flag) == 0) return ByteSpan();
+    const size_t count = reader.read_fixed<uint16_t>();
+    page.require(count != 0, "an announced array is empty");
+    std::ignore = reader.read_bytes(padding_size);
+    return reader.read_bytes(count * element_size);
+  };
+  const ByteSpan plans = read_array(kPruneHasFreezePlans, sizeof(FreezePlan), sizeof(uint16_t));
+  prune_items({.redirections = read_array(kPruneHasRedirections, sizeof(Redirection)),
+               .dead = read_array(kPruneHasDeadItems, sizeof(ItemNumber)),
+               .unused = read_array(kPruneHasUnusedItems, sizeof(ItemNumber))},
+              get_compaction(change.major_version, change.info, change.main_data), page);
+  apply_freeze_plans(plans, reader, page);
+}
+
+// For the types kPrune, kVacuum and kFreezePage.
+void redo_cleanup(RedoInput& input, PageView& page) {
+  const FreezeFormat format = get_layouts(input.change.major_version).freeze_format;
+  if (format == FreezeFormat::kPruneRecords) return redo_prune_and_freeze(input, page);
+  const uint8_t type = input.change.info & kTypeMask;
+  if (type == kPrune) return redo_prune(input, page);
+  if (type == kVacuum) return redo_vacuum(input, page);
+  redo_freeze_page(input, format, page);
+}
+
+bool is_vm_clear(const BlockChange& change) {
+  return change.block.key.fork == Fork::kVm && change.block.id != kVisibleMapPageId;
+}
+
+// An update has one reference if both of its heap pages have the same VM page. Unlike an implicit
+// clear, this one sets pd_lsn if it changes a bit.
+void redo_vm_clear(const BlockChange& change, PageView& page) {
+  const auto [old_bits, new_bits] =
+      get_cleared_vm_bits(change.resource_manager, change.info, change.main_data);
+  const std::optional<BlockNumber> new_block = change.find_block(kNewPageId);
+  if (!page.require(new_block && (old_bits | new_bits) != 0, "record clears no VM bits")) return;
+  const auto clear_bits = [&](BlockNumber heap_block, uint8_t bits) {
+    if (get_vm_block(heap_block) != change.block.key.block) return;
+    if ((get_vm_bits(page.get_page(), heap_block) & bits) != 0) page.set_lsn(change.end_lsn);
+    clear_vm_bits(page.get_page(), heap_block, bits);
+  };
+  clear_bits(change.find_block(kOldPageId).value_or(*new_block), old_bits);
+  if (change.block.id != kOldVmPageId) clear_bits(*new_block, new_bits);
 }
 
 // Returns true if the change advances pd_lsn.
@@ -281,8 +363,9 @@ bool redo_visible(RedoInput& input, PageView& page) {
   }
   const std::optional<BlockNumber> heap_block = input.change.find_block(kVisibleHeapPageId);
   if (!page.require(heap_block.has_value(), "reference to the heap page is missing")) return false;
-  const bool changes_bits = get_vm_bits(page.get_page(), *heap_block) != data.vm_bits;
-  set_vm_bits(page.get_page(), *heap_block, data.vm_bits);
+  const uint8_t bits = data.vm_bits & kVmAllBits;
+  const bool changes_bits = get_vm_bits(page.get_page(), *heap_block) != bits;
+  set_vm_bits(page.get_page(), *heap_block, bits);
   return changes_bits;
 }
 
@@ -293,7 +376,25 @@ void check_input(const RedoInput& input, PageView& page) {
 
 }  // namespace
 
+Compaction get_compaction(uint16_t major_version, uint8_t info, ByteSpan main_data) {
+  const uint8_t type = info & kTypeMask;
+  if (type < kPrune || type > kFreezePage || !is_supported_version(major_version)) {
+    return Compaction::kNone;
+  }
+  if (get_layouts(major_version).freeze_format != FreezeFormat::kPruneRecords) {
+    if (type == kFreezePage) return Compaction::kNone;
+    return type == kPrune ? Compaction::kTuples : Compaction::kLinePointers;
+  }
+  const uint8_t flags = ByteReader(main_data).read_fixed<PruneAndFreezeData>().flags;
+  if ((flags & (kPruneHasRedirections | kPruneHasDeadItems | kPruneHasUnusedItems)) == 0) {
+    return Compaction::kNone;
+  }
+  return (flags & kPruneMovesTuples) != 0 ? Compaction::kTuples : Compaction::kLinePointers;
+}
+
 void redo_heap(const BlockChange& change, PageView& page) {
+  if (is_vm_clear(change)) [[unlikely]]
+    return redo_vm_clear(change, page);
   RedoInput input{change, ByteReader(change.main_data), ByteReader(change.block.data)};
   switch (change.info & kTypeMask) {
     case kInsert:
@@ -323,17 +424,15 @@ void redo_heap(const BlockChange& change, PageView& page) {
 }
 
 void redo_heap2(const BlockChange& change, PageView& page) {
+  if (is_vm_clear(change)) [[unlikely]]
+    return redo_vm_clear(change, page);
   RedoInput input{change, ByteReader(change.main_data), ByteReader(change.block.data)};
   bool advances_lsn = true;
   switch (change.info & kTypeMask) {
     case kPrune:
-      redo_prune(input, page);
-      break;
     case kVacuum:
-      redo_vacuum(input, page);
-      break;
     case kFreezePage:
-      redo_freeze_page(input, page);
+      redo_cleanup(input, page);
       break;
     case kVisible:
       advances_lsn = redo_visible(input, page);

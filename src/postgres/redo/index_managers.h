@@ -7,6 +7,8 @@ namespace pagestore::postgres {
 
 extern const ResourceManager kBtreeManager;
 extern const ResourceManager kHashManager;
+// For VersionLayouts::hash_squeeze_skips_unchanged_page.
+extern const ResourceManager kHashManagerWithOptionalTarget;
 extern const ResourceManager kGinManager;
 extern const ResourceManager kGistManager;
 extern const ResourceManager kSpgistManager;

@@ -176,4 +176,9 @@ inline void append_index_tuples(PayloadReader& reader, PageView& page) {
   while (!reader.is_at_end()) page.append_item(reader.read_index_tuple());
 }
 
+// Skips that flag and its padding, if they precede the item numbers in this version.
+inline void skip_catalog_flag(const BlockChange& change, PayloadReader& reader) {
+  if (get_layouts(change.major_version).has_catalog_flags) std::ignore = reader.read<uint16_t>();
+}
+
 }  // namespace pagestore::postgres::index_redo

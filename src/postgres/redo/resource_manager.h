@@ -63,8 +63,8 @@ struct ResourceManager {
   // reference with an applied image usually has no data. Optional.
   const char* (*find_record_defect)(const WalRecord& record) = nullptr;
 
-  // Optional; the default is kInitialized if block.will_initialize, or else kOrdinary. main_data
-  // may not have passed find_record_defect.
+  // Optional; the default is kInitialized if block.will_initialize, kExtending for a VM page, and
+  // otherwise kOrdinary. main_data may not have passed find_record_defect.
   ReferenceKind (*classify_reference)(uint8_t info, ByteSpan main_data,
                                       const BlockReference& block) = nullptr;
 
@@ -94,7 +94,8 @@ struct ResourceManager {
   if (manager.classify_reference != nullptr) {
     return manager.classify_reference(info, main_data, block);
   }
-  return block.will_initialize ? ReferenceKind::kInitialized : ReferenceKind::kOrdinary;
+  if (block.will_initialize) return ReferenceKind::kInitialized;
+  return block.key.fork == Fork::kVm ? ReferenceKind::kExtending : ReferenceKind::kOrdinary;
 }
 
 }  // namespace pagestore::postgres

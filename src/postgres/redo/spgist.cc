@@ -228,6 +228,7 @@ void vacuum_root_page(const BlockChange& change, PageView& page) {
 void vacuum_redirects(const BlockChange& change, PageView& page) {
   PayloadReader reader(change.main_data, page);
   const auto record = reader.read<VacuumRedirectRecord>();
+  skip_catalog_flag(change, reader);
   expire_redirects(page, reader.read_item_numbers(record.expired_count));
   if (record.first_trailing_placeholder != 0) {
     remove_trailing_placeholders(page, record.first_trailing_placeholder);

@@ -24,7 +24,8 @@ constexpr std::array kSlrus{kTransactionSlru, kOffsetSlru, kMemberSlru, kCommitT
 Result<Bytes> convert_whole_file(const Bytes& content) { return encode_state_file(content); }
 
 // The stored form is the main data of the PREPARE record, which has no CRC.
-Result<Bytes> convert_prepared_file(uint32_t transaction_id, const Bytes& content) {
+Result<Bytes> convert_prepared_file(const std::string& name, uint32_t transaction_id,
+                                    const Bytes& content) {
   constexpr uint32_t kMagic = 0x57F94534;
   if (content.size() >= sizeof(PrepareHeader) + sizeof(uint32_t)) {
     const auto header = load<PrepareHeader>(content.data());
@@ -36,9 +37,9 @@ Result<Bytes> convert_prepared_file(uint32_t transaction_id, const Bytes& conten
     }
   }
   return make_error(ErrorCode::kCorruption,
-                    "pg_twophase/{:08X} is damaged: its magic number, size={}, transaction ID or "
+                    "pg_twophase/{} is damaged: its magic number, size={}, transaction ID or "
                     "CRC checksum is wrong",
-                    transaction_id, content.size());
+                    name, content.size());
 }
 
 Result<Bytes> convert_status_segment(const Bytes& content) {
@@ -52,11 +53,12 @@ Result<Bytes> convert_status_segment(const Bytes& content) {
 }
 
 // Returns the names in directory that are hexadecimal numbers, with their values.
-Result<std::map<uint32_t, std::string>> list_numbered_files(const fs::path& directory) {
-  std::map<uint32_t, std::string> files;
+template <typename Number = uint32_t>
+Result<std::map<Number, std::string>> list_numbered_files(const fs::path& directory) {
+  std::map<Number, std::string> files;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
   for (const std::string& name : names) {
-    if (const auto number = parse_number<uint32_t>(name, 16)) files[*number] = name;
+    if (const auto number = parse_number<Number>(name, 16)) files[*number] = name;
   }
   return files;
 }
@@ -66,6 +68,7 @@ Result<std::map<uint32_t, std::string>> list_numbered_files(const fs::path& dire
 Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relations) {
   BackupStateReader reader;
   reader.directory_ = relations.get_directory();
+  reader.major_version_ = relations.get_cursor().major_version;
   reader.add_control_file(relations);
   RETURN_IF_ERROR(reader.add_slru_files());
   RETURN_IF_ERROR(reader.add_prepared_transactions());
@@ -84,15 +87,14 @@ void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
       [directory = directory_, backup = relations.get_pending_backup(),
        end_lsn = relations.get_cursor().consistent_lsn](const Bytes& content) -> Result<Bytes> {
     ASSIGN_OR_RETURN(const ControlFile file, parse_control_file(content));
-    ControlState state{
-        .format_version = ControlState::kFormatVersion,
-        .backup_start_lsn = backup.start_lsn,
-        .consistent_lsn = end_lsn,
-        .checkpoint = file.checkpoint,
-        .parameters = file.parameters,
-        .backup_control_file = load<decltype(state.backup_control_file)>(content.data()),
-        .has_checked_wal = !is_test_hook_active("defect.wal.accept_minimal_level"),
-        .imported_backup = backup};
+    ControlState state{.format_version = ControlState::kFormatVersion,
+                       .backup_start_lsn = backup.start_lsn,
+                       .consistent_lsn = end_lsn,
+                       .checkpoint = file.checkpoint,
+                       .parameters = file.parameters,
+                       .has_checked_wal = !is_test_hook_active("defect.wal.accept_minimal_level"),
+                       .imported_backup = backup};
+    state.set_backup_control_content(load<ControlFileContent>(content.data()));
     // The checkpoint can precede the start or the end of tracking.
     apply_tracking_state(state);
     Page page{};
@@ -129,14 +131,17 @@ Status BackupStateReader::add_slru_files() {
 }
 
 Status BackupStateReader::add_prepared_transactions() {
-  ASSIGN_OR_RETURN(const auto files, list_numbered_files(directory_ / "pg_twophase"));
-  for (const auto& [transaction_id, name] : files) {
+  ASSIGN_OR_RETURN(const auto files, list_numbered_files<uint64_t>(directory_ / "pg_twophase"));
+  for (const auto& [full_id, name] : files) {
+    const auto transaction_id = static_cast<uint32_t>(full_id);
+    if (full_id != transaction_id && !get_layouts(major_version_).has_epoch_in_prepared_file_names)
+      continue;
     // As in recovery. The record that has ended the transaction can precede the backup.
     const TransactionStatus status = read_transaction_status(directory_, transaction_id);
     if (status == TransactionStatus::kCommitted || status == TransactionStatus::kAborted) continue;
     sources_.push_back({"pg_twophase/" + name,
                         {make_state_relation(StateKind::kPreparedTransaction, transaction_id)},
-                        std::bind_front(convert_prepared_file, transaction_id)});
+                        std::bind_front(convert_prepared_file, name, transaction_id)});
   }
   return {};
 }
@@ -146,17 +151,19 @@ Status BackupStateReader::add_database_directories(bool has_tablespace_map) {
   for (const uint32_t oid : tablespace_oids) {
     // The validation requires the WAL to create or drop such a tablespace.
     if (std::error_code error;
-        has_tablespace_map && !fs::exists(directory_ / get_tablespace_path(oid), error)) {
+        has_tablespace_map &&
+        !fs::exists(directory_ / get_tablespace_path(oid, major_version_), error)) {
       continue;
     }
-    sources_.push_back({get_tablespace_path(oid),
+    sources_.push_back({get_tablespace_path(oid, major_version_),
                         {make_state_relation(StateKind::kTablespace, oid)},
                         convert_whole_file,
                         true});
   }
-  ASSIGN_OR_RETURN(const auto directories, list_database_directories(directory_));
+  ASSIGN_OR_RETURN(const auto directories, list_database_directories(directory_, major_version_));
   for (const DirectoryId& directory : directories) {
-    std::string path = fmt::format("{}/{}", get_directory_path(directory), kRelationMapFileName);
+    std::string path =
+        fmt::format("{}/{}", get_directory_path(directory, major_version_), kRelationMapFileName);
     if (std::error_code error; !fs::exists(directory_ / path, error)) continue;
     sources_.push_back({std::move(path), {make_relation_map_id(directory)}, convert_whole_file});
   }
@@ -164,7 +171,7 @@ Status BackupStateReader::add_database_directories(bool has_tablespace_map) {
 }
 
 Status BackupStateReader::add_configuration_files() {
-  ASSIGN_OR_RETURN(const auto files, read_imported_configuration(directory_));
+  ASSIGN_OR_RETURN(const auto files, read_imported_configuration(directory_, major_version_));
   for (uint32_t file_number = 0; const BackupFile& file : files) {
     sources_.push_back({.first_key = {make_state_relation(StateKind::kBackupFile, ++file_number)},
                         .convert = [file](const Bytes& /*content*/) {

@@ -40,6 +40,7 @@ class BackupStateReader {
   Status load_source(const Source& source);
 
   std::filesystem::path directory_;
+  uint16_t major_version_ = 0;
   std::vector<Source> sources_;
   size_t source_index_ = 0;
   BaseBackupReader::PageRun unread_pages_;

@@ -156,9 +156,38 @@ const ControlRecordType* find_type(uint8_t resource_manager, uint8_t info) {
 
 }  // namespace
 
+ControlFileContent ControlState::get_backup_control_content() const {
+  static_assert(sizeof(ControlFileContent) ==
+                sizeof(backup_control_file) + sizeof(backup_control_file_end));
+  ControlFileContent content;
+  store(content.data(), backup_control_file);
+  store(&content[backup_control_file.size()], backup_control_file_end);
+  return content;
+}
+
+void ControlState::set_backup_control_content(const ControlFileContent& content) {
+  backup_control_file = load<decltype(backup_control_file)>(content.data());
+  backup_control_file_end =
+      load<decltype(backup_control_file_end)>(&content[backup_control_file.size()]);
+}
+
 size_t get_control_data_size(uint8_t resource_manager, uint8_t info) {
   const ControlRecordType* type = find_type(resource_manager, info);
   return type == nullptr ? 0 : type->data_size;
+}
+
+bool append_control_data(Bytes& output, const WalRecord& record) {
+  const size_t size = get_control_data_size(record.resource_manager, record.info);
+  const bool has_page_number =
+      record.resource_manager == kClogId || record.resource_manager == kCommitTsId;
+  constexpr size_t kPrefixSize = sizeof(uint32_t);
+  const size_t skipped_size =
+      has_page_number ? get_layouts(record.major_version).slru_page_number_size - kPrefixSize : 0;
+  CHECK(size >= kPrefixSize);
+  if (record.main_data.size() < size + skipped_size) return false;
+  output.append(record.main_data.first(kPrefixSize));
+  output.append(record.main_data.subspan(kPrefixSize + skipped_size, size - kPrefixSize));
+  return true;
 }
 
 void update_control_state(ControlState& state, uint8_t resource_manager, uint8_t info,

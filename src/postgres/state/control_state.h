@@ -3,6 +3,7 @@
 
 #include "postgres/control_file.h"
 #include "postgres/pending_backup.h"
+#include "postgres/wal_record.h"
 
 namespace pagestore::postgres {
 
@@ -33,18 +34,26 @@ struct ControlState {
   Checkpoint checkpoint;
   ServerParameters parameters;
   uint32_t padding = 0;
-  std::array<uint8_t, kControlFileContentSize> backup_control_file{};
+  std::array<uint8_t, 288> backup_control_file{};  // The start of its ControlFileContent.
   // The fields below are 0 in a page that version 0.1.0 has stored.
   uint64_t has_checked_wal = 0;  // 1 if every record has passed check_recoverable.
   Lsn minimal_wal_lsn;           // The end of the first record that set wal_level to minimal, or 0.
   // As of the import, for the log. All 0 in a page that version 0.2.0 or earlier has imported.
   PendingBackup imported_backup;
+  std::array<uint8_t, 8> backup_control_file_end{};
+
+  [[nodiscard]] ControlFileContent get_backup_control_content() const;
+  void set_backup_control_content(const ControlFileContent& content);
 };
 static_assert(std::has_unique_object_representations_v<ControlState>);
 
-// Returns the number of leading bytes of main data that update_control_state needs, or 0 if the
+// Returns the size of the data that update_control_state needs, or 0 if the
 // record type does not change the control state.
 [[nodiscard]] size_t get_control_data_size(uint8_t resource_manager, uint8_t info);
+
+// Appends that data: the start of the main data, with a 32-bit SLRU page number in every version.
+// Returns false if the main data is too short.
+[[nodiscard]] bool append_control_data(Bytes& output, const WalRecord& record);
 
 // Applies one record. data has get_control_data_size bytes.
 void update_control_state(ControlState& state, uint8_t resource_manager, uint8_t info,

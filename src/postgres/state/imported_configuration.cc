@@ -39,7 +39,7 @@ class ConfigurationReader {
  public:
   explicit ConfigurationReader(fs::path directory) : directory_(std::move(directory)) {}
 
-  Result<std::vector<BackupFile>> read_files();
+  Result<std::vector<BackupFile>> read_files(uint16_t major_version);
 
  private:
   struct Assignment {
@@ -165,6 +165,22 @@ Status ConfigurationReader::add_rules(const fs::path& source_path, const fs::pat
                               (path.parent_path() / included_path).lexically_normal(),
                               has_only_names ? SIZE_MAX : 0, depth + 1));
   }
+  for (const auto& [name, value] : rules.directives) {
+    ASSIGN_OR_RETURN(const auto source_paths,
+                     list_included_files(directory_, source_path, {.name = name, .value = value}));
+    if (!source_paths) {
+      log_warning("included_rules_not_imported", {{"path", path.string()}, {"value", value}});
+      continue;
+    }
+    const fs::path target = (path.parent_path() / value).lexically_normal();
+    const bool is_directory = name == "include_dir";
+    if (is_directory) directories_.insert(target);
+    for (const fs::path& source : *source_paths) {
+      RETURN_IF_ERROR(add_rules(source.lexically_normal(),
+                                is_directory ? target / source.filename() : target,
+                                name_field_count, depth + 1));
+    }
+  }
   return {};
 }
 
@@ -209,8 +225,8 @@ Status ConfigurationReader::log_omissions() const {
   return {};
 }
 
-Result<std::vector<BackupFile>> ConfigurationReader::read_files() {
-  contents_["PG_VERSION"] = "15\n";
+Result<std::vector<BackupFile>> ConfigurationReader::read_files(uint16_t major_version) {
+  contents_["PG_VERSION"] = format_version_file(major_version);
   RETURN_IF_ERROR(add_settings("postgresql.conf", 0));
   RETURN_IF_ERROR(add_settings(kAutomaticConfigurationName, 0));
   write_assignments();
@@ -242,8 +258,9 @@ Result<std::vector<BackupFile>> ConfigurationReader::read_files() {
 
 }  // namespace
 
-Result<std::vector<BackupFile>> read_imported_configuration(const fs::path& directory) {
-  return ConfigurationReader(directory).read_files();
+Result<std::vector<BackupFile>> read_imported_configuration(const fs::path& directory,
+                                                            uint16_t major_version) {
+  return ConfigurationReader(directory).read_files(major_version);
 }
 
 }  // namespace pagestore::postgres

@@ -32,7 +32,13 @@ constexpr std::string_view kTextSettings =
     "synchronous_commit synchronous_standby_names syslog_facility syslog_ident temp_tablespaces "
     "timezone timezone_abbreviations trace_recovery_messages track_functions "
     "unix_socket_directories unix_socket_group wal_compression wal_consistency_checking wal_level "
-    "wal_sync_method xmlbinary xmloption";
+    "wal_sync_method xmlbinary xmloption "
+    // Since PostgreSQL 16, 17 or 18.
+    "composite_type_mismatch createrole_self_grant debug_io_direct "
+    "debug_logical_replication_streaming debug_parallel_query extension_control_path "
+    "file_copy_method file_extend_method icu_validation_level io_method log_connections "
+    "oauth_validator_libraries output_plugin_libraries ssl_groups ssl_tls13_ciphers "
+    "synchronized_standby_slots";
 constexpr std::string_view kModules =
     "auth_delay auto_explain pg_prewarm pg_stat_statements pg_trgm pgaudit plpgsql";
 constexpr std::string_view kBooleans = "on of off t tr tru true f fa fal fals false y ye yes n no";
@@ -44,7 +50,7 @@ constexpr std::string_view kAuthenticationOptions =
     "clientcert clientname compat_realm include_realm krb_realm ldapbasedn ldapbinddn ldapport "
     "ldapprefix ldapscheme ldapsearchattribute ldapsearchfilter ldapserver ldapsuffix ldaptls "
     "ldapurl map pam_use_hostname pamservice radiusidentifiers radiusports radiusservers "
-    "upn_username";
+    "upn_username delegate_ident_mapping issuer scope validator";
 
 bool contains_word(std::string_view words, std::string_view word) {
   while (!words.empty()) {
@@ -101,6 +107,11 @@ void append_rule(std::string_view line, size_t name_field_count, FilteredRules& 
     if (!continues_field) ++field_index;
   }
   if (tokens.empty()) return;
+  if (tokens.size() == 2 &&
+      contains_word("include include_dir include_if_exists", tokens[0].text)) {
+    rules.directives.push_back({std::string(tokens[0].text), std::string(tokens[1].text)});
+    std::erase(rules.directives.back().value, '"');
+  }
   // The separator keeps a last backslash from continuing the line.
   if (!tokens.back().text.ends_with('\\')) rules.text.pop_back();
   rules.text += '\n';

@@ -16,8 +16,15 @@ struct FilteredRules {
     bool has_only_names = false;  // Otherwise it can have options.
   };
 
+  // A line of the type include, include_if_exists or include_dir, since PostgreSQL 16.
+  struct Directive {
+    std::string name;
+    std::string value;
+  };
+
   std::string text;
   std::vector<Include> includes;
+  std::vector<Directive> directives;
   bool has_removed_value = false;
 };
 

@@ -46,11 +46,22 @@ Status write_backup_file(const DataDirectoryWriter& writer, const Buffer& stored
 // The directory with a relation map is the database's default one, which also has PG_VERSION.
 Status write_relation_map(const DataDirectoryWriter& writer, const DirectoryId& directory,
                           ByteSpan content) {
-  const std::string prefix = get_directory_path(directory) + "/";
+  const std::string prefix = get_directory_path(directory, writer.get_major_version()) + "/";
   if (directory.database_oid != 0) {
-    RETURN_IF_ERROR(writer.write_file(prefix + "PG_VERSION", to_bytes("15\n")));
+    RETURN_IF_ERROR(writer.write_file(prefix + "PG_VERSION",
+                                      to_bytes(format_version_file(writer.get_major_version()))));
   }
   return writer.write_file(prefix + std::string(kRelationMapFileName), content);
+}
+
+std::string get_prepared_file_path(const ControlState& state, uint32_t transaction_id,
+                                   uint16_t major_version) {
+  if (!get_layouts(major_version).has_epoch_in_prepared_file_names) {
+    return fmt::format("pg_twophase/{:08X}", transaction_id);
+  }
+  const uint64_t next_id = get_unused_transaction_id(state);
+  return fmt::format("pg_twophase/{:016X}",
+                     next_id - static_cast<uint32_t>(next_id - transaction_id));
 }
 
 Checkpoint make_checkpoint(const ControlState& state, const RestorePoint& point, Lsn segment_lsn) {
@@ -77,6 +88,7 @@ Status write_wal(const DataDirectoryWriter& writer, const ControlFile& backup,
   const uint32_t segment_size = backup.wal_segment_size;
   const Lsn segment_lsn = checkpoint.redo_lsn - sizeof(WalSegmentHeader);
   WalCursor cursor = make_initial_cursor(backup.system_identifier, segment_lsn, segment_size);
+  cursor.major_version = backup.major_version;
   cursor.timeline = checkpoint.timeline;
   Bytes main_data;
   append_fixed(main_data, checkpoint);
@@ -95,9 +107,7 @@ Status write_wal(const DataDirectoryWriter& writer, const ControlFile& backup,
 }  // namespace
 
 Result<ControlFile> parse_backup_control_file(const ControlState& state) {
-  Bytes bytes(state.backup_control_file);
-  append_fixed(bytes, compute_crc32c(bytes));
-  return parse_control_file(bytes);
+  return parse_control_content(state.get_backup_control_content());
 }
 
 ControlState decode_control_state(ByteSpan control_page) {
@@ -132,20 +142,22 @@ bool is_restored_whole(const RelationId& relation) {
          has_kind(relation, StateKind::kTablespace) || has_kind(relation, StateKind::kBackupFile);
 }
 
-Status write_state_relation(const DataDirectoryWriter& writer, const RelationId& relation,
-                            const Buffer& pages) {
+Status write_state_relation(const DataDirectoryWriter& writer, const ControlState& state,
+                            const RelationId& relation, const Buffer& pages) {
   if (has_kind(relation, StateKind::kReplicationOrigins)) {
     return writer.write_file(kOriginFilePath, make_origin_file(pages));
   }
   if (has_kind(relation, StateKind::kTablespace)) {
-    return writer.create_directory(get_tablespace_path(relation.relation_number));
+    return writer.create_directory(
+        get_tablespace_path(relation.relation_number, writer.get_major_version()));
   }
   ASSIGN_OR_RETURN(const Buffer content, decode_state_file(pages));
   if (has_kind(relation, StateKind::kBackupFile)) return write_backup_file(writer, content);
   if (has_kind(relation, StateKind::kPreparedTransaction)) {
     Bytes file(content);
     append_fixed(file, compute_crc32c(content));
-    return writer.write_file(fmt::format("pg_twophase/{:08X}", relation.relation_number), file);
+    return writer.write_file(
+        get_prepared_file_path(state, relation.relation_number, writer.get_major_version()), file);
   }
   return write_relation_map(writer, relation.directory, content);
 }
@@ -165,9 +177,13 @@ Result<Bytes> write_startup_files(const DataDirectoryWriter& writer, const Contr
                                        .replaces_source = point.replaces_source}));
   // The new WAL starts in a new segment, above the LSN of every page.
   const Lsn segment_lsn{(point.lsn.value / backup.wal_segment_size + 1) * backup.wal_segment_size};
-  const Checkpoint checkpoint = make_checkpoint(state, point, segment_lsn);
+  Checkpoint checkpoint = make_checkpoint(state, point, segment_lsn);
+  if (get_layouts(backup.major_version).has_wal_level_in_checkpoint) {
+    checkpoint.wal_level = state.parameters.wal_level;
+  }
   RETURN_IF_ERROR(write_wal(writer, backup, checkpoint, point.lsn));
-  return make_shutdown_control_file(state.backup_control_file, checkpoint, state.parameters);
+  return make_shutdown_control_file(state.get_backup_control_content(), checkpoint,
+                                    state.parameters);
 }
 
 Status publish_control_file(const DataDirectoryWriter& writer, ByteSpan content) {

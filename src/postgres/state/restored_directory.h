@@ -22,8 +22,8 @@ Result<ControlFile> parse_backup_control_file(const ControlState& state);
 
 // Writes the file or directory of a relation that is_restored_whole from all of its pages. Returns
 // kCorruption if they are malformed, or name a path outside the directory.
-Status write_state_relation(const DataDirectoryWriter& writer, const RelationId& relation,
-                            const Buffer& pages);
+Status write_state_relation(const DataDirectoryWriter& writer, const ControlState& state,
+                            const RelationId& relation, const Buffer& pages);
 
 struct RestorePoint {
   Lsn lsn;

@@ -44,7 +44,8 @@ double parse_mebibytes(const std::string& value) {
 
 // The source can have had these settings on its command line, or in files outside its data
 // directory.
-std::string format_missing_settings(const SettingValues& values, const RequiredSettings& required) {
+std::string format_missing_settings(const SettingValues& values, const RequiredSettings& required,
+                                    uint16_t major_version) {
   const auto get_value = [&](std::string_view name, const std::string& default_value) {
     const auto entry = values.find(name);
     return entry != values.end() ? entry->second : default_value;
@@ -61,9 +62,9 @@ std::string format_missing_settings(const SettingValues& values, const RequiredS
   if (parse_mebibytes(get_value("max_wal_size", "1GB")) < 2 * segment_mib) {
     text += fmt::format("max_wal_size = {}MB\n", 64 * segment_mib);
   }
-  if (std::strtoull(get_value("max_replication_slots", "10").c_str(), nullptr, 0) <
-      required.origin_count) {
-    text += fmt::format("max_replication_slots = {}\n", required.origin_count);
+  const std::string_view origin_setting = get_layouts(major_version).origin_limit_setting;
+  if (std::strtoull(get_value(origin_setting, "10").c_str(), nullptr, 0) < required.origin_count) {
+    text += fmt::format("{} = {}\n", origin_setting, required.origin_count);
   }
   if (required.has_tablespaces) text += "allow_in_place_tablespaces = on\n";
   return text;
@@ -89,7 +90,8 @@ Status append_automatic_settings(const DataDirectoryWriter& writer, std::string_
 Status write_restored_settings(const DataDirectoryWriter& writer,
                                const RequiredSettings& required) {
   RETURN_IF_ERROR(
-      write_if_missing(writer, "postgresql.conf", format_missing_settings({}, required)));
+      write_if_missing(writer, "postgresql.conf",
+                       format_missing_settings({}, required, writer.get_major_version())));
   RETURN_IF_ERROR(write_if_missing(writer, "pg_hba.conf", "local all all peer\n"));
   RETURN_IF_ERROR(write_if_missing(writer, "pg_ident.conf", ""));
   RETURN_IF_ERROR(append_automatic_settings(
@@ -99,7 +101,8 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
     RETURN_IF_ERROR(append_automatic_settings(writer, "max_logical_replication_workers = 0\n"));
   }
   ASSIGN_OR_RETURN(const SettingValues values, detach_configuration(writer));
-  return append_automatic_settings(writer, format_missing_settings(values, required));
+  return append_automatic_settings(
+      writer, format_missing_settings(values, required, writer.get_major_version()));
 }
 
 }  // namespace pagestore::postgres

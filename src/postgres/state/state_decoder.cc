@@ -111,7 +111,10 @@ void StateDecoder::set_origin(uint16_t origin_id, uint64_t entry, StateOperation
 
 void StateDecoder::zero_page(const Slru& slru) {
   const auto page_number = reader_.read_fixed<BlockNumber>();
-  if (page_number >= slru.get_page_count()) {
+  const bool has_high_half =
+      get_layouts(record_.major_version).slru_page_number_size > sizeof(page_number);
+  if (page_number >= slru.get_page_count() ||
+      (has_high_half && reader_.read_fixed<uint32_t>() != 0)) {
     defect_ = "page number is beyond the range of 32-bit IDs";
   } else if (slru.kind == StateKind::kMultiXactOffsets) {
     // Before release 15.16, the creation of the previous page's last multixact can precede this
@@ -259,11 +262,10 @@ const char* StateDecoder::decode_record() {
     if (manager == kTablespaceId) decode_tablespace_record();
     if (manager == kRelMapId) decode_relation_map_record();
     if (manager == kReplicationOriginId) decode_origin_record();
-    if (const size_t size = get_control_data_size(manager, info); size != 0) {
-      if (size > record_.main_data.size()) return "main data is too short";
+    if (get_control_data_size(manager, info) != 0) {
       select_page(kControlKey, StateOperation::kUpdateControl);
       effects_.operands.append(std::array{manager, info});
-      effects_.operands.append(record_.main_data.first(size));
+      if (!append_control_data(effects_.operands, record_)) reader_.set_failed();
     }
   }
   return reader_.has_failed() ? "main data is too short" : defect_;
