@@ -46,7 +46,7 @@ def start_recording(
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     command = (
         f"taskset -c {min(os.sched_getaffinity(0))}"  # No loop reserves the first CPU.
-        " perf record -q -N -B --no-bpf-event -k mono -m 128 -g --switch-events --per-thread"
+        " perf record -q -N -B --no-bpf-event -k mono -m 128 -g --switch-events --per-thread -T"
         f" -e cpu-clock/period={SAMPLE_PERIOD_NS}/ -e context-switches/period=1/"
         f" -p {','.join(map(str, process_ids))}"
     )

@@ -455,6 +455,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   CO_ASSIGN_OR_RETURN(ReadDecision decision,
                       co_await admit(request.target, request.keys, kNeedsLease<Request>, deadline));
   if (auto* refusal = std::get_if<Refusal>(&decision)) co_return Response(std::move(*refusal));
+  trace_read(TraceEvent::kReadAdmitted, request);
   ReadSource source{std::move(std::get<ReadSnapshot>(decision)), *channel, deadline};
   ShardReplica& replica = *source.replica;
   source.is_delayed = was_delayed(context_.runtime, request.target, deadline);
