@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/metrics.h"
 #include "base/trace.h"
 
 namespace pagestore {
@@ -10,10 +11,14 @@ namespace {
 constexpr Duration kMinTracedStepDuration = 200us;
 constexpr Duration kLoadWindowDuration = 100ms;
 
+DurationHistogram step_durations(
+    "loop_step_seconds", "Time that a worker's event loop worked between two polls for I/O");
+
 }  // namespace
 
 void StepMonitor::record_step(TimePoint start_time, TimePoint end_time) {
   const Duration duration = end_time - start_time;
+  step_durations.observe(duration);
   if (duration >= kMinTracedStepDuration) {
     trace_event(TraceEvent::kLongStep, start_time.time_since_epoch().count());
   }
