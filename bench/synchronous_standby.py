@@ -1,6 +1,7 @@
-"""Compares pgbench's rate with pagestore and with a stock server as the synchronous standby.
+"""Compares pgbench's rate with pagestore as the synchronous standby, and with stock standbys.
 
 Usage: python3 -m bench.synchronous_standby [--directory DIR] [--seconds 10] [--runs 3]
+"quorum" is `ANY 1` of two stock standbys, and "stock" a single one.
 Each run starts a copy of one primary with each standby in turn. Everything syncs to DIR's disk.
 """
 
@@ -12,8 +13,9 @@ import statistics
 import sys
 import tempfile
 from collections import defaultdict
-from collections.abc import Iterator
-from contextlib import contextmanager, redirect_stdout
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, redirect_stdout
+from functools import partial
 from pathlib import Path
 
 from tests.oracle.database import OracleDatabase
@@ -35,10 +37,14 @@ def create_directory(parent: Path | None) -> Iterator[Path]:
 
 
 @contextmanager
-def run_stock_standby(primary: PostgresServer, directory: Path) -> Iterator[None]:
-    backup = primary.take_base_backup(directory / "standby", "--write-recovery-conf")
-    with PostgresServer(backup) as standby:
-        standby.start(ready_message="started streaming WAL")
+def run_stock_standbys(primary: PostgresServer, directory: Path, count: int) -> Iterator[None]:
+    with ExitStack() as stack:
+        for index in range(count):
+            backup = primary.take_base_backup(
+                directory / f"standby-{index}", "--write-recovery-conf"
+            )
+            standby = stack.enter_context(PostgresServer(backup))
+            standby.start(ready_message="started streaming WAL")
         yield
 
 
@@ -52,13 +58,18 @@ def run_pagestore_standby(primary: PostgresServer, directory: Path) -> Iterator[
         yield
 
 
-STANDBYS = {"stock": run_stock_standby, "pagestore": run_pagestore_standby}
+STANDBYS: dict[str, Callable[[PostgresServer, Path], AbstractContextManager[None]]] = {
+    "stock": partial(run_stock_standbys, count=1),
+    "quorum": partial(run_stock_standbys, count=2),
+    "pagestore": run_pagestore_standby,
+}
 
 
 def make_standby_synchronous(primary: PostgresServer) -> None:
-    primary.run_sql("ALTER SYSTEM SET synchronous_standby_names = '*'; SELECT pg_reload_conf()")
-    query = "SELECT sync_state FROM pg_stat_replication"
-    wait_until(lambda: primary.run_sql(query) == "sync", "the standby is synchronous")
+    primary.run_sql("ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'")
+    primary.run_sql("SELECT pg_reload_conf()")
+    query = "SELECT DISTINCT sync_state FROM pg_stat_replication"
+    wait_until(lambda: primary.run_sql(query) == "quorum", "the standbys are synchronous")
 
 
 def measure_rate(primary: PostgresServer, client_count: int, seconds: int) -> int:
@@ -103,7 +114,7 @@ def main() -> None:
             "client_count": client_count,
             "transactions_per_s": by_name,
             "ratio": round(
-                statistics.median(by_name["pagestore"]) / statistics.median(by_name["stock"]), 2
+                statistics.median(by_name["pagestore"]) / statistics.median(by_name["quorum"]), 2
             ),
         }
         for client_count, by_name in rates.items()
