@@ -6,8 +6,8 @@
 
 namespace pagestore {
 
-// Holds the end of the journal's acknowledged frames. It is written after these are durable and
-// before they are acknowledged, so an invalid or missing frame below it is damage, not a torn tail.
+// Holds an end of the journal's frames. It is written after these are synced, so an invalid or
+// missing frame below it is damage, not a torn tail.
 // The record fits in one sector, and is overwritten in place.
 class DurableEndFile {
  public:

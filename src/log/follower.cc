@@ -55,7 +55,7 @@ void apply_leader_state(const ReplicaPtr& replica, const ReplicateRequest::Item&
   }
 }
 
-// Called when the item's entries are durable. The replica may have changed meanwhile.
+// Called when the item's entries are synced. The replica may have changed meanwhile.
 ReplicateRequest::Reply make_reply(Replica* replica, const ReplicateRequest::Item& item,
                                    const ItemResult& result) {
   ReplicateRequest::Reply reply{result.outcome};
@@ -150,21 +150,26 @@ Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environmen
     apply_leader_state(replicas[index], items[index], results[index].last_index);
   }
   for (ReplicateRequest::Item& item : items) item.entries.clear();
+  const bool needs_durable_end =
+      std::ranges::any_of(items, &ReplicateRequest::Item::needs_durable_end);
   if (!environment.defects.acknowledges_before_sync) {
-    co_await environment.journal.wait_until_durable(ticket);
+    if (needs_durable_end) co_await environment.journal.wait_until_durable(ticket);
+    co_await environment.journal.wait_until_synced(ticket);
   }
 
+  Journal::Ticket checkpoint_ticket = 0;
   ReplicateRequest::Response replies;
   for (size_t index = 0; index < items.size(); ++index) {
     Replica* replica = replicas[index].get();
     replies.push_back(make_reply(replica, items[index], results[index]));
+    replies.back().has_durable_end = needs_durable_end;
     // Waits for the record that clears the flag, which a concurrent request may have appended.
     if (replica != nullptr && !replica->is_incomplete() && replica->is_incomplete_on_disk()) {
-      ticket = environment.journal.get_last_ticket();
+      checkpoint_ticket = environment.journal.get_last_ticket();
     }
   }
   if (!environment.defects.acknowledges_before_sync) {
-    co_await environment.journal.wait_until_durable(ticket);
+    co_await environment.journal.wait_until_durable(checkpoint_ticket);
   }
   const Duration handling_duration = environment.runtime.get_time() - arrival_time;
   for (ReplicateRequest::Reply& reply : replies) reply.handling_us = handling_duration / 1us;

@@ -59,7 +59,12 @@ bool FollowerStream::has_work() const {
   return is_item_due_ || sent_index_ < replica_->get_last_index() ||
          sent_commit_index_ < replica_->get_commit_index() ||
          sent_archived_index_ < replica_->get_archived_index() ||
-         sent_round_ < owner_.get_confirmation_round();
+         sent_round_ < owner_.get_confirmation_round() || should_request_durable_end();
+}
+
+bool FollowerStream::should_request_durable_end() const {
+  return sent_index_ > std::max(requested_durable_index_, replica_->get_commit_index()) &&
+         owner_.needs_durable_ends();
 }
 
 bool FollowerStream::leave_queue() {
@@ -109,6 +114,8 @@ ReplicateRequest::Item FollowerStream::make_item(std::vector<StoredEntry> entrie
   sent_commit_index_ = replica_->get_commit_index();
   sent_archived_index_ = replica_->get_archived_index();
   sent_round_ = owner_.get_confirmation_round();
+  const bool needs_durable_end = should_request_durable_end();
+  if (needs_durable_end) requested_durable_index_ = sent_index_;
   return {.database_id = replica_->get_database_id(),
           .epoch = epoch_,
           .instance_id = instance_id_,
@@ -117,7 +124,8 @@ ReplicateRequest::Item FollowerStream::make_item(std::vector<StoredEntry> entrie
           .archived_index = sent_archived_index_,
           .previous = previous,
           .entries = std::move(entries),
-          .delegation = replica_->get_delegation()};
+          .delegation = replica_->get_delegation(),
+          .needs_durable_end = needs_durable_end};
 }
 
 void FollowerStream::handle_reply(const ReplicateRequest::Reply& reply, uint64_t last_index,
@@ -131,6 +139,7 @@ void FollowerStream::handle_reply(const ReplicateRequest::Reply& reply, uint64_t
     return;
   }
   match_index_ = std::max(match_index_, last_index);
+  if (reply.has_durable_end) durable_index_ = std::max(durable_index_, last_index);
   is_recovering_ = is_recovering_ && reply.is_recovering;
   if (!is_recovering_) confirmed_round_ = std::max(confirmed_round_, round);
   has_journal_space_ = reply.has_journal_space;
@@ -144,8 +153,9 @@ void FollowerStream::complete_handshake(const ReplicateRequest::Reply& reply) {
     instance_id_ = reply.instance_id;
     recovery_index_ = replica_->get_last_index();
     is_recovering_ = true;
-    match_index_ = 0;
+    match_index_ = durable_index_ = 0;
   }
+  requested_durable_index_ = 0;
   phase_ = Phase::kStreaming;
   sent_index_ = replica_->find_common_index(reply.outline);
   is_item_due_ = true;

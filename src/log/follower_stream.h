@@ -14,6 +14,8 @@ class StreamOwner {
   virtual void on_newer_epoch() = 0;
   // Each item carries the current round, so that its reply confirms the leadership as of then.
   [[nodiscard]] virtual uint64_t get_confirmation_round() const = 0;
+  // Returns true if commits do not wait for every voter, and so need durable ends.
+  [[nodiscard]] virtual bool needs_durable_ends() const = 0;
 };
 
 // A leader's replication of one log to one follower: a handshake, then pipelined entries. Holds no
@@ -36,8 +38,10 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   [[nodiscard]] PeerLink& get_link() const { return *link_; }
   // As of the last reply.
   [[nodiscard]] bool has_journal_space() const { return has_journal_space_ && !is_recovering_; }
-  // The follower has this index durably. 0 while it is recovering.
+  // The follower has synced this index. 0 while it is recovering.
   [[nodiscard]] uint64_t get_counted_index() const { return is_recovering_ ? 0 : match_index_; }
+  // The same, and its durable end covers the index.
+  [[nodiscard]] uint64_t get_durable_index() const { return is_recovering_ ? 0 : durable_index_; }
   [[nodiscard]] uint64_t get_confirmed_round() const { return confirmed_round_; }
   // The follower is answering, and is at most about one window behind.
   [[nodiscard]] bool is_caught_up() const;
@@ -65,6 +69,7 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   };
 
   [[nodiscard]] bool has_work() const;
+  [[nodiscard]] bool should_request_durable_end() const;
   [[nodiscard]] ReplicateRequest::Item make_item(std::vector<StoredEntry> entries);
   void complete_handshake(const ReplicateRequest::Reply& reply);
 
@@ -85,9 +90,11 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   bool has_journal_space_ = false;
   uint64_t recovery_index_ = 0;
   uint64_t match_index_ = 0;
+  uint64_t durable_index_ = 0;
   uint64_t confirmed_round_ = 0;
 
   uint64_t sent_index_ = 0;
+  uint64_t requested_durable_index_ = 0;
   uint64_t sent_commit_index_ = 0;
   uint64_t sent_archived_index_ = 0;
   uint64_t sent_round_ = 0;

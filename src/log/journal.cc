@@ -16,6 +16,8 @@ Counter& written_bytes =
 constexpr size_t kMaxFrameRecordCount = 512;
 // A release of archived entries takes less, so a journal that recycles its files stays healthy.
 constexpr Duration kMaxSpaceWait = 1s;
+// Frames wait for a longer write of the end, which bounds the acknowledged frames above it.
+constexpr Duration kMaxEndWriteDuration = 100ms;
 
 }  // namespace
 
@@ -36,12 +38,12 @@ Journal::Journal(Runtime& runtime, std::string directory, std::string_view disk_
 }
 
 Journal::Ticket Journal::append(uint64_t key, Buffer metadata, Buffer payload,
-                                DurabilityHandler on_durable) {
+                                SyncHandler on_synced) {
   if (pending_.empty()) progress_time_ = runtime_.get_time();
   unsynced_bytes_ += sizeof(PendingRecord) + metadata.size() + payload.size();
   pending_.push_back({.record = {key, std::move(metadata)},
                       .payload = std::move(payload),
-                      .on_durable = std::move(on_durable)});
+                      .on_synced = std::move(on_synced)});
   append_signal_.notify_all();
   return get_last_ticket();
 }
@@ -55,15 +57,15 @@ void Journal::flush() {
   }
 }
 
-Future<bool> Journal::wait_until_durable(Ticket ticket) {
-  if (ticket <= durable_ticket_) return make_ready_future(true);
-  return waiters_.wait(ticket);
+Future<bool> Journal::wait_until_synced(Ticket ticket) {
+  if (ticket <= synced_ticket_) return make_ready_future(true);
+  return sync_waiters_.wait(ticket);
 }
 
 std::optional<Journal::ClosedSegment> Journal::find_oldest_closed_segment() const {
   if (segments_.empty()) return std::nullopt;
   const auto& [sequence, segment] = *segments_.begin();
-  if (sequence >= durable_end_.sequence) return std::nullopt;
+  if (sequence >= synced_end_.sequence) return std::nullopt;
   if (!pending_.empty() && !pending_.front().record.location.empty() &&
       pending_.front().record.location.front().segment_sequence <= sequence) {
     return std::nullopt;
@@ -79,7 +81,7 @@ void Journal::release_oldest_segment() {
 
 bool Journal::is_healthy() const {
   if (lacks_space() && runtime_.get_time() >= progress_time_ + kMaxSpaceWait) return false;
-  return is_healthy_ &&
+  return is_healthy_ && !is_end_write_stalled(options_.disk_stall_timeout) &&
          (pending_.empty() || runtime_.get_time() < progress_time_ + options_.disk_stall_timeout);
 }
 
@@ -87,7 +89,7 @@ bool Journal::has_unwritten_data() const {
   // A segment can be released, or its end erased, only after a frame of a later one.
   const bool needs_successor = !segments_.empty() && frames_.empty() &&
                                segments_.begin()->first <= ended_sequence_ &&
-                               durable_end_.sequence <= ended_sequence_;
+                               synced_end_.sequence <= ended_sequence_;
   return needs_successor || framed_record_count_ < pending_.size() ||
          (!released_segments_.empty() && written_first_live_sequence_ < first_live_sequence_);
 }
@@ -112,7 +114,7 @@ Task<> Journal::complete_writes() {
     flush();
     Status status;
     if (!frames_.empty()) {
-      status = co_await complete_written_frames();
+      status = co_await complete_oldest_frame();
       if (status) backoff.reset();
     } else if (has_unwritten_data()) {
       status = co_await start_segment();
@@ -121,46 +123,34 @@ Task<> Journal::complete_writes() {
     }
     if (status) continue;
     report_failure(status.error());
+    is_healthy_ = false;
     co_await abandon_segment();
     co_await backoff.sleep();
   }
 }
 
-// Waits for the oldest frame. The frames that have completed with it share one write of end_file_.
-Task<Status> Journal::complete_written_frames() {
-  Status status;
-  size_t frame_count = 0;
-  do {
-    status = co_await frames_[frame_count].write;
-    if (status) ++frame_count;
-  } while (status && frame_count < frames_.size() && frames_[frame_count].write.is_ready());
-  if (frame_count == 0) co_return status;
-  // A failed write of the end may have taken effect, so these frames cannot be abandoned.
-  const SegmentEnd end{sequence_, frames_[frame_count - 1].end_offset};
-  for (Backoff backoff(runtime_, 10ms, 1s);; co_await backoff.sleep()) {
-    const Status stored = co_await end_file_.store_end(end);
-    if (stored) break;
-    report_failure(stored.error());
-  }
-  for (; frame_count > 0; --frame_count) {
-    const PendingFrame frame = std::move(frames_.front());
-    frames_.pop_front();
-    complete_frame(frame);
-  }
-  co_return status;
+Task<Status> Journal::complete_oldest_frame() {
+  CO_RETURN_IF_ERROR(co_await frames_.front().write);
+  while (is_end_write_stalled(kMaxEndWriteDuration)) co_await end_completion_signal_.wait();
+  const PendingFrame frame = std::move(frames_.front());
+  frames_.pop_front();
+  const bool was_covered = synced_end_ == durable_end_;
+  complete_frame(frame);
+  if (was_covered || is_end_awaited()) end_request_signal_.notify_all();
+  co_return {};
 }
 
 Task<Status> Journal::start_segment() {
   file_ = nullptr;
-  if (!end_file_.is_open()) {
-    const Status status = co_await end_file_.store_end(durable_end_);
+  if (!end_file_.is_open() && !end_write_start_time_) {
+    const Status status = co_await end_file_.store_end(synced_end_);
     if (!status) pool_.remove_spare_file();  // Frees space for the next attempt.
     CO_RETURN_IF_ERROR(status);
   }
   CO_ASSIGN_OR_RETURN(SegmentFile storage, co_await pool_.take_file());
   file_ = storage.file;
   nonce_ = runtime_.get_random();
-  previous_segment_ = durable_end_;
+  previous_segment_ = synced_end_;
   write_offset_ = durable_offset_ = 0;
   segments_.emplace(++sequence_, Segment{.storage = std::move(storage), .nonce = nonce_});
   if (segments_.size() == 1) first_live_sequence_ = sequence_;
@@ -170,8 +160,7 @@ Task<Status> Journal::start_segment() {
 
 void Journal::report_failure(const Error& error) {
   failures.Increment();
-  if (is_healthy_) log_error("journal_write_failed", {{"error", error}});
-  is_healthy_ = false;
+  if (is_healthy_ && !has_end_write_failed_) log_error("journal_write_failed", {{"error", error}});
 }
 
 Task<> Journal::abandon_segment() {
@@ -247,7 +236,7 @@ void Journal::complete_frame(const PendingFrame& frame) {
   progress_time_ = runtime_.get_time();
   meter_.add_write(frame.payload_bytes, frame.start_time, progress_time_);
   durable_offset_ = frame.end_offset;
-  durable_end_ = {sequence_, durable_offset_};
+  synced_end_ = {sequence_, durable_offset_};
   Segment& current = segments_.at(sequence_);
   current.durable_bytes = durable_offset_;
   if (durable_offset_ >= options_.segment_bytes) {
@@ -258,13 +247,13 @@ void Journal::complete_frame(const PendingFrame& frame) {
     PendingRecord pending = std::move(pending_.front());
     pending_.pop_front();
     --framed_record_count_;
-    if (++durable_ticket_ % (options_.max_entry_count / 16 + 1) == 0) growth_signal_.notify_all();
+    if (++synced_ticket_ % (options_.max_entry_count / 16 + 1) == 0) growth_signal_.notify_all();
     unsynced_bytes_ -=
         sizeof(PendingRecord) + pending.record.metadata.size() + pending.payload.size();
     add_key(pending.record);
-    if (pending.on_durable) pending.on_durable(durable_ticket_, std::move(pending.record.location));
+    if (pending.on_synced) pending.on_synced(synced_ticket_, std::move(pending.record.location));
   }
-  waiters_.notify_through(durable_ticket_);
+  sync_waiters_.notify_through(synced_ticket_);
   while (!released_segments_.empty() &&
          released_segments_.begin()->first < frame.first_live_sequence) {
     const uint64_t sequence = released_segments_.begin()->first;

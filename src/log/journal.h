@@ -34,13 +34,16 @@ class JournalVisitor {
 // A sequence of records that become durable in order, with group commit. A record has a key, small
 // metadata, which is checksummed and replayed, and a payload, which the caller verifies on reading.
 //
-// After a failed write the segment is abandoned, and the records that were not yet durable are
+// A record is first synced: it survives a power loss, but later damage can look like a torn write.
+// It is durable once DurableEndFile covers it too, so that open reports any such damage.
+//
+// After a failed write the segment is abandoned, and the records that were not yet synced are
 // written again from memory to another file.
 class Journal {
  public:
   // Numbers the records of one run of the process, from 1.
   using Ticket = uint64_t;
-  using DurabilityHandler = absl::AnyInvocable<void(Ticket, JournalLocation)>;
+  using SyncHandler = absl::AnyInvocable<void(Ticket, JournalLocation)>;
 
   struct ClosedSegment {
     uint64_t sequence = 0;
@@ -55,9 +58,11 @@ class Journal {
   // may be called again with a new visitor.
   Task<Status> open(JournalVisitor& visitor);
 
-  // The write starts at flush, or before the loop polls. on_durable is called from the event loop.
-  Ticket append(uint64_t key, Buffer metadata, Buffer payload, DurabilityHandler on_durable);
+  // The write starts at flush, or before the loop polls. on_synced is called from the event loop.
+  Ticket append(uint64_t key, Buffer metadata, Buffer payload, SyncHandler on_synced);
   void flush();
+  Future<bool> wait_until_synced(Ticket ticket);
+  // Writes the durable end as soon as the record is synced, instead of after durable_end_delay.
   Future<bool> wait_until_durable(Ticket ticket);
 
   // Returns the payloads, unverified; one whose segment has been released is an error or garbage.
@@ -104,8 +109,11 @@ class Journal {
 
   [[nodiscard]] size_t get_live_bytes() const { return segments_.size() * options_.segment_bytes; }
   [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_; }
-  [[nodiscard]] size_t get_waiter_count() const { return waiters_.get_waiter_count(); }
-  [[nodiscard]] Ticket get_last_ticket() const { return durable_ticket_ + pending_.size(); }
+  [[nodiscard]] size_t get_waiter_count() const {
+    return sync_waiters_.get_waiter_count() + durability_waiters_.get_waiter_count();
+  }
+  [[nodiscard]] Ticket get_synced_ticket() const { return synced_ticket_; }
+  [[nodiscard]] Ticket get_last_ticket() const { return synced_ticket_ + pending_.size(); }
   // True if the disk has no space for another segment, and a release would provide one. No entry
   // may be appended then: it would take the reserve from the checkpoints that a release needs.
   [[nodiscard]] bool lacks_space() const { return pool_.is_exhausted() && segments_.size() > 1; }
@@ -127,7 +135,7 @@ class Journal {
     JournalRecord record;
     Buffer payload;
     size_t framed_bytes = 0;
-    DurabilityHandler on_durable;
+    SyncHandler on_synced;
   };
   struct PendingFrame {
     Future<Status> write;
@@ -153,6 +161,11 @@ class Journal {
   // journal_erasure.cc
   Task<> erase_segment_end(uint64_t sequence);
 
+  // journal_end.cc
+  Task<> store_durable_ends();
+  // Returns true if a write of the end is in progress, and has failed or taken timeout.
+  [[nodiscard]] bool is_end_write_stalled(Duration timeout) const;
+
   // journal.cc
   Task<> start_writes();
   Task<> complete_writes();
@@ -163,8 +176,11 @@ class Journal {
   [[nodiscard]] bool is_segment_writable() const;
   void write_frame();
   size_t fill_frame(std::vector<Buffer>& payloads, std::vector<JournalRecord>& records);
-  Task<Status> complete_written_frames();
+  Task<Status> complete_oldest_frame();
   void complete_frame(const PendingFrame& frame);
+  [[nodiscard]] bool is_end_awaited() const {
+    return !awaited_tickets_.empty() && *awaited_tickets_.begin() <= synced_ticket_;
+  }
   void add_key(const JournalRecord& record);
 
   Runtime& runtime_;
@@ -191,7 +207,7 @@ class Journal {
   uint64_t write_offset_ = 0;
   uint64_t durable_offset_ = 0;
   SegmentEnd previous_segment_;
-  SegmentEnd durable_end_;
+  SegmentEnd synced_end_;
   bool is_healthy_ = true;
   TimePoint progress_time_;  // Since then, a record has waited and no write has completed.
 
@@ -199,8 +215,17 @@ class Journal {
   size_t framed_record_count_ = 0;  // The prefix of pending_ that is in frames_.
   std::deque<PendingFrame> frames_;
   size_t unsynced_bytes_ = 0;
+  Ticket synced_ticket_ = 0;
+  PositionWaiters<Ticket> sync_waiters_{runtime_};
+
+  SegmentEnd durable_end_;
   Ticket durable_ticket_ = 0;
-  PositionWaiters<Ticket> waiters_{runtime_};
+  absl::btree_set<Ticket> awaited_tickets_;  // Of durability_waiters_.
+  PositionWaiters<Ticket> durability_waiters_{runtime_};
+  std::optional<TimePoint> end_write_start_time_;  // Set during that write and its repetitions.
+  bool has_end_write_failed_ = false;
+  Signal end_request_signal_{runtime_};
+  Signal end_completion_signal_{runtime_};
 
   Signal append_signal_;
   Signal completion_signal_;

@@ -50,7 +50,7 @@ Task<> Journal::erase_segment_end(uint64_t sequence) {
       segment.has_failed || (sequence <= replayed_sequence_ && segment.durable_bytes == 0);
   if (needs_release) close_segments(sequence);
   end_segments(sequence);
-  if (needs_release || sequence >= durable_end_.sequence) {
+  if (needs_release || sequence >= synced_end_.sequence) {
     co_await sleep_for(runtime_, kPollInterval);
     co_return;
   }

@@ -45,7 +45,7 @@ struct Journal::RecoveredFile {
 Task<Status> Journal::open(JournalVisitor& visitor) {
   segments_.clear();
   sequence_ = 0;
-  durable_end_ = {};
+  synced_end_ = {};
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentFile> storages, co_await pool_.open_files());
   std::vector<std::shared_ptr<File>> reference_files;
   reference_files.reserve(storages.size());
@@ -92,6 +92,8 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
     // A new segment at each start would use up the reserve.
     if (pool_.is_exhausted()) co_await resume_segment(files.back());
   }
+  durable_end_ = synced_end_;
+  tasks_.spawn(store_durable_ends());
   tasks_.spawn(start_writes());
   tasks_.spawn(complete_writes());
   co_return {};
@@ -108,12 +110,12 @@ Task<> Journal::resume_segment(const RecoveredFile& file) {
   const size_t end_offset = std::max<size_t>(options_.segment_bytes,
                                              *file_bytes / kDirectIoAlignment * kDirectIoAlignment);
   // Valid frames after a torn one have the same nonce, and must never follow a new frame.
-  if (!co_await pool_.write_zeros(file.storage.file, durable_end_.offset, end_offset)) co_return;
+  if (!co_await pool_.write_zeros(file.storage.file, synced_end_.offset, end_offset)) co_return;
   segments_.at(sequence_).storage.first_stale_sequence = SegmentFile::kNoStaleBytes;
   file_ = file.storage.file;
   nonce_ = file.identity.segment_nonce;
   previous_segment_ = file.identity.previous_segment;
-  write_offset_ = durable_offset_ = durable_end_.offset;
+  write_offset_ = durable_offset_ = synced_end_.offset;
 }
 
 Task<Status> Journal::recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor) {
@@ -126,12 +128,12 @@ Task<Status> Journal::recover_durable_end(Result<SegmentEnd> stored_end, Journal
     visitor.on_damage();
     // The next segment links to the missing one, so later starts also report the damage.
     sequence_ = stored_end->sequence;
-    durable_end_ = *stored_end;
+    synced_end_ = *stored_end;
   }
   // Frames above stored_end can be acknowledged from now on.
-  if (sequence_ == 0 || (end_file_.is_open() && durable_end_ == *stored_end)) co_return {};
+  if (sequence_ == 0 || (end_file_.is_open() && synced_end_ == *stored_end)) co_return {};
   const bool needs_free_space = !end_file_.is_open();
-  const Status status = co_await end_file_.store_end(durable_end_);
+  const Status status = co_await end_file_.store_end(synced_end_);
   if (status || !needs_free_space) co_return status;
   // A full disk must stay readable. start_segment creates the file before any new frame.
   log_warning("journal_end_not_created", {{"error", status.error()}});
@@ -175,7 +177,7 @@ Task<Status> Journal::replay_files(std::vector<RecoveredFile>& files, JournalVis
   CO_RETURN_IF_ERROR(co_await files.back().storage.file->sync());
   CO_ASSIGN_OR_RETURN(const ParsedSegment last_segment, co_await load_segment(files.back()));
   sequence_ = files.back().identity.segment_sequence;
-  durable_end_ = {sequence_, last_segment.end_offset};
+  synced_end_ = {sequence_, last_segment.end_offset};
   first_live_sequence_ = last_segment.first_live_sequence;
   files.back().has_intact_frames = last_segment.end_offset > 0 && !files.back().has_bad_block &&
                                    std::ranges::all_of(last_segment.items, [](const auto& item) {

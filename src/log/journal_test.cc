@@ -201,6 +201,24 @@ TEST(JournalTest, DamagedLastFrameIsNotATornTail) {
   }
 }
 
+TEST(JournalTest, FailingEndWriteStopsLaterFramesAndIsUnhealthy) {
+  JournalFixture fixture;
+  fixture.append_durably(1);
+  fixture.simulator.run_for(1s);
+  fixture.simulator.run_task(fixture.journal->wait_until_synced(fixture.append(1000)));
+  DiskFaults& faults = fixture.node.get_disk().get_faults();
+  faults.write_failure_probability = 1;
+  fixture.simulator.run_for(5s);
+  EXPECT_FALSE(fixture.journal->is_healthy());
+  faults.write_failure_probability = 0;
+  fixture.append(1000);
+  fixture.simulator.run_for(1ms);  // The write of the end is not repeated yet.
+  EXPECT_EQ(fixture.durable_key, 2);
+  fixture.simulator.run_for(2s);
+  EXPECT_EQ(fixture.durable_key, 3);
+  EXPECT_TRUE(fixture.journal->is_healthy());
+}
+
 TEST(JournalTest, TruncatedNewestSegmentOrEndFileIsDamage) {
   for (const auto& [path, byte_count] :
        {std::pair("journal/segment-00000002", 0), std::pair("journal/segment-00000002", 8192),

@@ -42,6 +42,7 @@ struct LogDefects {
   bool votes_while_recovering = is_test_hook_active("defect.log.vote_while_recovering");
   bool skips_previous_entry_check = is_test_hook_active("defect.log.skip_previous_entry_check");
   bool commits_without_own_epoch = is_test_hook_active("defect.log.commit_without_own_epoch");
+  bool commits_without_durable_end = is_test_hook_active("defect.log.commit_without_durable_end");
   bool ignores_writer_fencing = is_test_hook_active("defect.log.ignore_writer_fencing");
 };
 

@@ -33,6 +33,8 @@ struct LogOptions {
   // Size limit of one journal write.
   size_t max_frame_bytes = kMiB;
   size_t max_concurrent_writes = 4;
+  // The durable end covers a frame this long after its sync, unless a commit needs that earlier.
+  Duration durable_end_delay = 10ms;
   // Up to half of these are written ahead of need; the others are recycled segments.
   size_t max_spare_segment_count = 8;
   // The journal keeps at least this much recent history before it recycles segments. It covers
@@ -71,6 +73,9 @@ struct LogOptions {
   // Target size of one replication request, and the limit of unanswered bytes to one peer.
   size_t max_batch_bytes = kMiB;
   size_t replication_window_bytes = 16 * kMiB;
+  // Once a majority has an entry, the leader waits this long for the other voters before it asks
+  // for durable ends. That is about as long as those take; see journal/one-durable-write.md.
+  Duration late_voter_timeout = 500us;
   // Timeout of a small request to a peer. A large one gets more time.
   Duration peer_timeout = 1s;
   // A candidate whose election makes no progress for this long asks for another one.

@@ -36,7 +36,7 @@ Replica::Replica(LogEnvironment& environment, DatabaseId database_id, RecoveredL
       base_(apply_state_change(recovered.base)),
       archived_index_(get_base_index()),
       commit_index_(get_base_index()),
-      durable_index_(get_base_index() + recovered.entries.size()),
+      synced_index_(get_base_index() + recovered.entries.size()),
       checkpoint_segment_(recovered.checkpoint_segment),
       archive_mutex_(environment.runtime, 1) {
   for (RecoveredLog::Entry& entry : recovered.entries) {
@@ -267,23 +267,23 @@ void Replica::write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool
   last_ticket_ = slot.ticket = environment_.journal.append(
       static_cast<uint64_t>(database_id_), encode_tagged(record), std::move(payload),
       [self = shared_from_this(), index, pinned](Journal::Ticket ticket, JournalLocation location) {
-        self->mark_durable(index, ticket, std::move(location));
+        self->mark_synced(index, ticket, std::move(location));
       });
 }
 
-void Replica::mark_durable(uint64_t index, Journal::Ticket ticket, JournalLocation location) {
+void Replica::mark_synced(uint64_t index, Journal::Ticket ticket, JournalLocation location) {
   if (index <= get_base_index() || index > get_last_index()) return;
   Slot& slot = slots_[index - get_base_index() - 1];
   if (slot.ticket != ticket) return;
   slot.location = std::move(location);
-  if (index <= durable_index_) return;
-  durable_index_ = index;
-  if (listeners_.on_durable) listeners_.on_durable();
+  if (index <= synced_index_) return;
+  synced_index_ = index;
+  if (listeners_.on_synced) listeners_.on_synced();
 }
 
 void Replica::truncate(uint64_t last_index) {
   for (; get_last_index() > last_index; slots_.pop_back()) --environment_.entry_count;
-  durable_index_ = std::min(durable_index_, last_index);
+  synced_index_ = std::min(synced_index_, last_index);
   announced_entries_.erase(announced_entries_.upper_bound(last_index), announced_entries_.end());
 }
 
@@ -291,7 +291,7 @@ void Replica::reset(LogState base) {
   truncate(get_base_index());
   base_ = std::move(base);
   archived_index_ = commit_index_ = get_base_index();
-  durable_index_ = 0;
+  synced_index_ = 0;
 }
 
 void Replica::install_snapshot(const StateChange& snapshot) {
@@ -356,8 +356,8 @@ void Replica::write_checkpoint() {
                                                                   const JournalLocation& location) {
         self->checkpoint_segment_ = location.front().segment_sequence;
         if (std::exchange(self->is_incomplete_on_disk_, is_incomplete) && !is_incomplete &&
-            self->listeners_.on_durable) {
-          self->listeners_.on_durable();
+            self->listeners_.on_synced) {
+          self->listeners_.on_synced();
         }
       });
 }

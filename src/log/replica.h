@@ -34,8 +34,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
     uint64_t payload_bytes = 0;
     uint64_t cumulative_bytes = 0;  // Of the payloads up to this one, from an arbitrary origin.
     Journal::Ticket ticket = 0;     // Of the newest record.
-    JournalLocation location;       // Empty until the entry is durable.
-    // Never expires before the entry is durable. Read it with get_cached_payload.
+    JournalLocation location;       // Empty until the entry is synced.
+    // Never expires before the entry is synced. Read it with get_cached_payload.
     std::weak_ptr<const Buffer> cached_payload;
   };
 
@@ -79,7 +79,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] uint64_t get_archived_index() const { return archived_index_; }
   // Returns when the archived index last advanced.
   [[nodiscard]] TimePoint get_archive_time() const { return archive_time_; }
-  [[nodiscard]] uint64_t get_durable_index() const { return durable_index_; }
+  [[nodiscard]] uint64_t get_synced_index() const { return synced_index_; }
   [[nodiscard]] Journal::Ticket get_last_ticket() const { return last_ticket_; }
   // index is between the base index and the last index.
   [[nodiscard]] const LogState& get_state(uint64_t index) const;
@@ -140,7 +140,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void delete_log();
 
   struct Listeners {
-    Callback on_durable;   // The durable index has advanced, or is_incomplete_on_disk has ended.
+    Callback on_synced;    // The synced index has advanced, or is_incomplete_on_disk has ended.
     Callback on_archived;  // The archived index has advanced.
     Callback on_deposed;   // The promised epoch or the instance has changed.
   };
@@ -159,7 +159,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   Slot& push_slot(const EntrySummary& summary, uint64_t payload_bytes);
   void write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool is_copy);
-  void mark_durable(uint64_t index, Journal::Ticket ticket, JournalLocation location);
+  void mark_synced(uint64_t index, Journal::Ticket ticket, JournalLocation location);
   void truncate(uint64_t last_index);
   void reset(LogState base);
   void start_incomplete_instance();
@@ -182,7 +182,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // base index <= archived_index_ <= commit_index_ <= last index.
   uint64_t archived_index_;
   uint64_t commit_index_;
-  uint64_t durable_index_;
+  uint64_t synced_index_;
   Journal::Ticket last_ticket_ = 0;
   uint64_t checkpoint_segment_;
   TimePoint archive_time_ = TimePoint::min();

@@ -42,7 +42,7 @@ struct FenceRequest {
   std::vector<Item> items;
 };
 
-// Answered when the entries are durable.
+// Answered when the entries are synced.
 struct ReplicateRequest {
   static constexpr uint16_t kType = 161;
   struct Item {
@@ -59,6 +59,7 @@ struct ReplicateRequest {
     std::optional<StateChange> snapshot;
     std::vector<StoredEntry> entries;
     LogDelegation delegation;
+    bool needs_durable_end = false;  // The reply waits until the durable end covers the log.
   };
   struct Reply {
     ReplicaOutcome outcome = ReplicaOutcome::kNoReplica;
@@ -68,6 +69,7 @@ struct ReplicateRequest {
     uint64_t archived_index = 0;
     uint64_t handling_us = 0;        // From the request's arrival to this reply.
     bool has_journal_space = false;  // It is a quarter below the limits of a leader.
+    bool has_durable_end = false;    // It covers previous and the item's entries.
   };
   using Response = std::vector<Reply>;
 
