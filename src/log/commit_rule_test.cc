@@ -24,9 +24,9 @@ class CommitScenario : public LogScenario {
   void set_write_latencies() {
     for (size_t index = 0; index < servers.size(); ++index) set_write_latency(index, kWriteLatency);
   }
-  Duration measure_append() {
+  Duration measure_append(size_t byte_count = 1000) {
     const TimePoint start_time = simulator.get_time();
-    append(1);
+    append(1, byte_count);
     return simulator.get_time() - start_time;
   }
 
@@ -140,6 +140,14 @@ TEST(CommitRuleTest, CommitTakesOneWriteAndTwoWhileAnyVoterIsLate) {
     log.simulator.run_for(1s);
     log.append(2);
     EXPECT_EQ(log.measure_append() / kWriteLatency, 1);
+  }
+}
+
+TEST(CommitRuleTest, CommitAtTheEndOfASegmentTakesOneWrite) {
+  CommitScenario log;
+  log.set_write_latencies();
+  for (int append_index = 0; append_index < 70; ++append_index) {
+    EXPECT_EQ(log.measure_append(10'000) / kWriteLatency, 1) << append_index;
   }
 }
 

@@ -95,7 +95,18 @@ bool Journal::has_unwritten_data() const {
 }
 
 bool Journal::is_segment_writable() const {
-  return file_ != nullptr && sequence_ > ended_sequence_ && write_offset_ < options_.segment_bytes;
+  return file_ != nullptr && sequence_ > ended_sequence_ &&
+         write_offset_ < options_.segment_bytes && !should_start_next_segment(write_offset_);
+}
+
+// A record that spans two segments takes two consecutive writes.
+bool Journal::should_start_next_segment(size_t offset) const {
+  const size_t free_bytes = options_.segment_bytes - std::min(offset, options_.segment_bytes);
+  if (free_bytes >= options_.segment_bytes / 16 || framed_record_count_ == pending_.size()) {
+    return false;
+  }
+  const PendingRecord& next = pending_[framed_record_count_];
+  return next.record.location.empty() && next.payload.size() + kDirectIoAlignment > free_bytes;
 }
 
 Task<> Journal::start_writes() {
@@ -209,6 +220,7 @@ size_t Journal::fill_frame(std::vector<Buffer>& payloads, std::vector<JournalRec
     PendingRecord& pending = pending_[framed_record_count_];
     JournalLocation& location = pending.record.location;
     const bool is_first_in_frame = payloads.empty() && records.empty();
+    if (!is_first_in_frame && should_start_next_segment(offset)) break;
     const size_t byte_count = std::min(pending.payload.size() - pending.framed_bytes, free_bytes);
     if (byte_count > 0 || location.empty()) {
       location.push_back(

@@ -174,6 +174,7 @@ class Journal {
   void report_failure(const Error& error);
   [[nodiscard]] bool has_unwritten_data() const;
   [[nodiscard]] bool is_segment_writable() const;
+  [[nodiscard]] bool should_start_next_segment(size_t offset) const;
   void write_frame();
   size_t fill_frame(std::vector<Buffer>& payloads, std::vector<JournalRecord>& records);
   Task<Status> complete_oldest_frame();
