@@ -51,6 +51,9 @@ class LogObserver {
   // left out. The leader calls this before it sends the acknowledgements.
   virtual void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) = 0;
 
+  // If this returns false, on_commit gets no entries, which saves their verification and decoding.
+  [[nodiscard]] virtual bool needs_entries(DatabaseId /*database_id*/) { return true; }
+
   // The journal is about to drop the archived entries up to index. Returns the last of them that
   // no consumer may need; the journal keeps the later ones if they are few. A leader also calls
   // this a quarter of its journal earlier, so that the consumers can flush in time.

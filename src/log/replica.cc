@@ -315,12 +315,17 @@ void Replica::advance_commit_index(uint64_t index) {
   advance_archived_index(state.tail.first_index - 1);
   if (environment_.observer == nullptr || !state.map) return;
   std::vector<LogEntryPtr> entries;
-  for (; index > previous_index && entries.size() < kMaxNotifiedEntryCount; --index) {
+  const size_t max_entry_count =
+      environment_.observer->needs_entries(database_id_) ? kMaxNotifiedEntryCount : 0;
+  for (; index > previous_index && entries.size() < max_entry_count; --index) {
+    if (const auto announced = announced_entries_.find(index);
+        announced != announced_entries_.end()) {
+      entries.push_back(announced->second);
+      continue;
+    }
     const Buffer payload = get_cached_payload(index);
     if (payload.empty()) break;
-    const auto announced = announced_entries_.find(index);
-    Result<LogEntryPtr> entry =
-        announced != announced_entries_.end() ? announced->second : decode_entry(payload);
+    Result<LogEntryPtr> entry = decode_entry(payload);
     if (!entry) break;
     entries.push_back(apply_legacy_hint_logging(std::move(*entry), get_state(index).tail.cursor));
   }

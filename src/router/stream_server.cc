@@ -134,6 +134,10 @@ void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryP
   if (release_task_.get_task_count() == 0) release_task_.spawn(release_idle_cursors());
 }
 
+bool StreamServer::needs_entries(DatabaseId database_id) {
+  return find_streams(database_id) != nullptr;
+}
+
 void StreamServer::on_remove(DatabaseId database_id) {
   watches_.remove_database(database_id);
   if (DatabaseStreams* streams = find_streams(database_id)) {

@@ -23,6 +23,7 @@ class StreamServer : public LogObserver {
   uint64_t prepare_trim(DatabaseId database_id, uint64_t index) override {
     return watches_.prepare_trim(database_id, index);
   }
+  bool needs_entries(DatabaseId database_id) override;
   void on_remove(DatabaseId database_id) override;
   [[nodiscard]] bool should_throttle(DatabaseId database_id) override;
 
