@@ -19,7 +19,7 @@ struct LinkLimitOptions {
 // When a journal's disk counts as the limit of commits; see disk_meter.h.
 struct DiskLimitOptions {
   Duration window_duration = 100ms;
-  double min_busy_fraction = 0.75;
+  double min_busy_fraction = 0.9;
   // Of payloads. Below this rate, the number of writes keeps a disk busy, and not their size.
   double min_bytes_per_second = 24e6;
   // How long after the last limited window writers compress.
