@@ -30,7 +30,10 @@ struct JobBudgets {
   // Each is held for one batch of heap pages. A background batch holds both.
   Semaphore fsm_replay_permits{runtime, 4};
   Semaphore background_replay_permits{runtime, 1};
+  // Every replay of heap pages is charged to both. Optional work waits for the first, and the
+  // preparation of retention for the second. See journal/long-run-collapse.md.
   DeviceReadBudget fsm_replay_budget{};
+  DeviceReadBudget retention_budget{1000, 256};
 
   // Of all Verifiers.
   DeviceReadBudget verification_budget{};

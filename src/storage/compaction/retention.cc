@@ -152,7 +152,10 @@ class Preparation {
         co_await state_.changed.wait();
       }
       const Status status = co_await image_key(keys[index]);
-      co_await yield_to_io(runtime);
+      // The heap pages of a leaf are spread evenly over the shards, so this worker's replays stand
+      // for those of the others. A slower round covers more log with one replay of each page.
+      co_await sleep_for(runtime,
+                         state_.context.jobs.retention_budget.get_delay(runtime.get_time()));
       co_return status;
     };
     CO_RETURN_IF_ERROR(

@@ -44,6 +44,7 @@ class GroupSearch {
         if (!window.is_listed) continue;
       }
       if (!find_unresolved_versions(window).empty()) {
+        remove_unneeded_entries(window);
         CO_RETURN_IF_ERROR(co_await resolve_window(window));
       }
       for (const FsmEntry& entry : window.entries) {
@@ -106,6 +107,7 @@ class GroupSearch {
   // Returns the versions from which a slot can come, and against which evidence is queued.
   [[nodiscard]] std::vector<PageVersion> find_unverified_versions(const EntryWindow& window) const {
     std::vector<PageVersion> versions;
+    if (is_background_) return versions;
     SlotSet slots = slots_;
     for (const FsmEntry& entry : window.entries) {
       const size_t slot = get_slot(entry.heap_block);
@@ -127,7 +129,16 @@ class GroupSearch {
     co_return {};
   }
 
-  // Returns the newest unresolved entry that the goal needs, for up to kPagesPerReplay pages.
+  // Each replay passes over the window several times.
+  void remove_unneeded_entries(EntryWindow& window) const {
+    std::erase_if(window.entries, [this](const FsmEntry& entry) {
+      if (!slots_[get_slot(entry.heap_block)]) return true;
+      return entry.is_resolved() && (!entry.is_update() || goal_ == Goal::kResolution);
+    });
+  }
+
+  // Returns the newest unresolved entry that the goal needs, for the first kPagesPerReplay pages
+  // that have one. Neighbors share their blocks and device reads.
   [[nodiscard]] std::vector<PageVersion> find_unresolved_versions(const EntryWindow& window) const {
     std::vector<PageVersion> versions;
     SlotSet slots = slots_;
@@ -140,7 +151,11 @@ class GroupSearch {
       }
       slots.reset(slot);
       versions.push_back({{range_.group.relation, Fork::kMain, entry.heap_block}, entry.lsn});
-      if (versions.size() == kPagesPerReplay) break;
+    }
+    if (versions.size() > kPagesPerReplay) {
+      std::ranges::nth_element(versions, versions.begin() + kPagesPerReplay, {},
+                               [](const PageVersion& version) { return version.key.block; });
+      versions.resize(kPagesPerReplay);
     }
     return versions;
   }

@@ -20,6 +20,7 @@ struct ReplayJob {
   std::optional<FsmResolver::ReplayedPage> continuation;
   bool is_for_outline = false;  // Its LSN is the store's position when it is loaded.
   bool is_loaded = false;       // And has not run yet.
+  bool has_been_loaded = false;
   std::optional<ReplayedUpdates> result;
   postgres::HeapOutline outline;
   Lsn outline_lsn = version.lsn;
@@ -95,6 +96,37 @@ struct JobBatch {
   size_t chain_bytes = 0;
 };
 
+void set_chain(StoreState& state, const LayerSet& layers, Chain chain, ReplayJob& job) {
+  job.chain = std::move(chain);
+  job.payload_owners = layers.memory_layers;
+  job.quarantine = layers.quarantine;
+  job.continuation = find_continuation(state, job.version);
+  job.is_loaded = job.has_been_loaded = true;
+}
+
+void charge_device_reads(StorageContext& context, size_t read_count) {
+  const TimePoint now = context.runtime.get_time();
+  context.jobs.fsm_replay_budget.add_reads(now, static_cast<int64_t>(read_count));
+  context.jobs.retention_budget.add_reads(now, static_cast<int64_t>(read_count));
+}
+
+Task<> load_jobs_together(StoreState& state, std::span<ReplayJob> jobs) {
+  const LayerSetPtr layers = state.get_layers();
+  std::vector<PageVersion> versions;
+  for (ReplayJob& job : jobs) {
+    if (job.is_for_outline) job.version.lsn = job.outline_lsn = state.get_position().lsn;
+    if (!state.can_read_at(job.version.lsn)) co_return;
+    versions.push_back(job.version);
+  }
+  ChainBatch batch = co_await state.reader.load_chains(layers, versions, /*uses_page_cache=*/true);
+  charge_device_reads(state.context, batch.device_read_count);
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    if (!batch.chains[index]) continue;
+    co_await state.context.background_slicer.wait_for_turn();
+    set_chain(state, *layers, std::move(*batch.chains[index]), jobs[index]);
+  }
+}
+
 Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
   // Each further batch waits for the thread pool, which delays the recovery after an outage.
   if (batch.chain_bytes > state.context.chain_budget.get_max_batch_bytes() &&
@@ -103,6 +135,7 @@ Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
   }
   ReplayJob& job = batch.remaining_jobs.front();
   batch.remaining_jobs = batch.remaining_jobs.subspan(1);
+  if (job.has_been_loaded) co_return {};
   co_await state.context.background_slicer.wait_for_turn();
   if (job.is_for_outline) job.version.lsn = job.outline_lsn = state.get_position().lsn;
   const LayerSetPtr layers = state.get_layers();
@@ -110,20 +143,16 @@ Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
   if (!layers->is_loaded || lsn > state.get_position().lsn) co_return {};
   Result<Chain> chain = co_await state.reader.load_chain(*layers, key, lsn);
   if (!chain) co_return {};
-  state.context.jobs.fsm_replay_budget.add_reads(state.context.runtime.get_time(),
-                                                 chain->device_read_count);
+  charge_device_reads(state.context, chain->device_read_count);
   batch.chain_bytes += count_owned_bytes(*chain);
-  job.chain = std::move(*chain);
-  job.payload_owners = layers->memory_layers;
-  job.quarantine = layers->quarantine;
-  job.continuation = find_continuation(state, job.version);
-  job.is_loaded = true;
+  set_chain(state, *layers, std::move(*chain), job);
   co_return {};
 }
 
 Task<> load_and_run_jobs(StoreState& state, std::vector<ReplayJob>& jobs) {
   Runtime& runtime = state.context.runtime;
   const Semaphore::Permit permit = co_await state.context.jobs.fsm_replay_permits.acquire();
+  co_await load_jobs_together(state, jobs);
   for (size_t remaining_count = jobs.size(); remaining_count > 0;) {
     JobBatch batch{std::span(jobs).last(remaining_count)};
     (void)co_await run_concurrently(runtime, remaining_count, kConcurrentLoadCount,
@@ -145,7 +174,8 @@ void add_outline_jobs(StoreState& state, std::span<const PageVersion> versions,
                       std::vector<ReplayJob>& jobs) {
   if (state.is_sealed || state.get_layers()->memory_layers.empty()) return;
   for (const PageVersion& version : versions) {
-    if (!find_continuation(state, version) &&
+    // A change that is about to expire says nothing about the next ones.
+    if (version.lsn > state.target_lsn && !find_continuation(state, version) &&
         state.context.fsm_resolver.take_outline_request(state.get_store_id(), version.key)) {
       jobs.push_back({.version = version, .is_for_outline = true});
     }
@@ -243,6 +273,7 @@ Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(
   std::vector<Result<ReplayedUpdates>> results;
   std::optional<Error> outage;  // Every further read would wait for it too.
   for (ReplayJob& job : jobs) {
+    co_await context.background_slicer.wait_for_turn();
     if (job.result) keep_results(state, job);
     if (job.is_for_outline) continue;
     if (job.result) {

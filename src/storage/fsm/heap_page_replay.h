@@ -5,11 +5,6 @@
 
 namespace pagestore::storage {
 
-struct PageVersion {
-  PageKey key;
-  Lsn lsn;
-};
-
 // Every update of a page above after_lsn, which is below the LSN of the version, in ascending
 // order.
 struct ReplayedUpdates {

@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kMaxBlocksPerRead = 8;
 // A query for fewer pieces reads one block at a time.
 constexpr size_t kMinMultiBlockPieceCount = 1024;
-// A read of blocks that takes less has come from the kernel's cache.
-constexpr Duration kMinDeviceReadDuration = 40us;
 // Decoding a cached block costs about this fraction of reading it from the device.
 constexpr size_t kCachedBlockCostDivisor = 4;
 constexpr double kMaxPrefetchedDiskShare = 0.9;

@@ -10,6 +10,8 @@ namespace pagestore::storage {
 // One read of a block occupies the device for as long as a merge of this many bytes does. See
 // journal/cold-reads.md.
 constexpr uint32_t kDeviceReadCostBytes = 6 * kKiB;
+// A read of blocks that takes less has come from the kernel's cache.
+constexpr Duration kMinDeviceReadDuration = 40us;
 
 struct KeyQuery {
   LayerKey key;

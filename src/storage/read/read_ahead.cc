@@ -10,6 +10,9 @@ namespace {
 
 // Reading this many unneeded bytes costs less than a second device read.
 constexpr size_t kMaxGapBytes = 8 * kKiB;
+// The same for the time of the event loop alone.
+constexpr size_t kMaxBackgroundGapBytes = 32 * kKiB;
+constexpr size_t kMaxConcurrentBackgroundReadCount = 4;
 constexpr size_t kMaxExtentBytes = 240 * kKiB;
 constexpr size_t kMaxConcurrentReadCount = 64;
 constexpr int kIndexDepth = 2;
@@ -24,10 +27,10 @@ Task<Status> cache_index(ReadContext& context, LayerFile& file, BlockReference b
 
 }  // namespace
 
-bool BlockRuns::Run::try_extend(std::span<const IndexEntry> next_blocks) {
+bool BlockRuns::Run::try_extend(std::span<const IndexEntry> next_blocks, size_t max_gap_bytes) {
   const BlockExtent extent = get_block_extent(blocks);
   const BlockExtent addition = get_block_extent(next_blocks);
-  if (addition.offset < extent.offset || addition.offset > extent.get_end() + kMaxGapBytes ||
+  if (addition.offset < extent.offset || addition.offset > extent.get_end() + max_gap_bytes ||
       addition.get_end() - extent.offset > kMaxExtentBytes) {
     return false;
   }
@@ -37,6 +40,7 @@ bool BlockRuns::Run::try_extend(std::span<const IndexEntry> next_blocks) {
 
 void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t> sorted_indexes,
                            MissingIndexes& missing_indexes) {
+  const size_t max_gap_bytes = is_background_ ? kMaxBackgroundGapBytes : kMaxGapBytes;
   const Lsn max_lsn = entry.layer->info.max_lsn;
   LeafLookup lookup;
   for (const size_t index : sorted_indexes) {
@@ -62,7 +66,8 @@ void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t
     const IndexBlockPtr& leaf = *lookup.leaf;
     if (!leaf->may_have_key(query.key_hash)) continue;
     const std::span<const IndexEntry> blocks = find_blocks(*leaf, query);
-    if (runs_.empty() || runs_.back().leaf != leaf || !runs_.back().try_extend(blocks)) {
+    if (runs_.empty() || runs_.back().leaf != leaf ||
+        !runs_.back().try_extend(blocks, max_gap_bytes)) {
       runs_.push_back({&entry, lookup.file, leaf, blocks});
     }
     plan.parts.push_back({runs_.size() - 1, blocks});
@@ -84,6 +89,7 @@ Task<> BlockRuns::plan_runs() {
     for (const KeyQuery& query : queries_) plans_.push_back({.after_lsn = query.after_lsn});
     MissingIndexes missing_indexes;
     for (size_t index = layers_->layers.size(); index-- > 0;) {
+      if (is_background_) co_await context_.background_slicer.wait_for_turn();
       plan_layer(layers_->layers[index], sorted_indexes, missing_indexes);
     }
     if (missing_indexes.empty() || depth == kIndexDepth) co_return;
@@ -108,6 +114,35 @@ Task<> BlockRuns::load_blocks() {
   if (runs_.empty()) co_return;
   (void)co_await run_concurrently(context_.runtime, runs_.size(), kMaxConcurrentReadCount,
                                   [this](size_t index) { return read_run(runs_[index]); });
+}
+
+Task<Status> BlockRuns::read_run_in_background(Run& run, size_t& device_read_count) {
+  const Semaphore::Permit permit = co_await context_.batch_read_permits.acquire();
+  co_await context_.background_slicer.wait_for_turn();
+  // The kernel's cache copies at least this fast.
+  constexpr size_t kBytesPerNanosecond = 2;
+  const TimePoint cached_end_time =
+      context_.runtime.get_time() + kMinDeviceReadDuration +
+      Duration(get_block_extent(run.blocks).byte_count / kBytesPerNanosecond);
+  CO_RETURN_IF_ERROR(co_await read_run(run));
+  if (!run.stored.empty() &&
+      (context_.options.uses_direct_io || context_.runtime.get_time() >= cached_end_time)) {
+    ++device_read_count;
+  }
+  co_return {};
+}
+
+Task<size_t> BlockRuns::load_blocks_in_background(ChainBudget::Account& account) {
+  is_background_ = true;
+  co_await plan_runs();
+  size_t byte_count = 0;
+  for (const Run& run : runs_) byte_count += get_block_extent(run.blocks).byte_count;
+  size_t device_read_count = 0;
+  if (runs_.empty() || !account.charge_bytes(byte_count)) co_return 0;
+  (void)co_await run_concurrently(
+      context_.runtime, runs_.size(), kMaxConcurrentBackgroundReadCount,
+      [&](size_t index) { return read_run_in_background(runs_[index], device_read_count); });
+  co_return device_read_count;
 }
 
 bool BlockRuns::collect_versions(size_t query_index, Chain& chain) {

@@ -13,8 +13,12 @@ class BlockRuns {
       : context_(context), layers_(std::move(layers)), queries_(std::move(queries)) {}
 
   Task<> load_blocks();
+  // As load_blocks, in turns of the background_slicer and with few device reads at a time. Reads
+  // nothing if account refuses the blocks. Returns the number of reads that the device has served.
+  Task<size_t> load_blocks_in_background(ChainBudget::Account& account);
   // Adds the stored pieces of a query to chain. Returns false if the chain can need others. The
   // payloads are valid until the next call. A block is decoded once if the calls are in key order.
+  // May run on any thread.
   [[nodiscard]] bool collect_versions(size_t query_index, Chain& chain);
 
   [[nodiscard]] const LayerSet& get_layers() const { return *layers_; }
@@ -36,7 +40,7 @@ class BlockRuns {
     PieceCursor cursor;
 
     // Returns false if next_blocks are not close behind those of the run.
-    bool try_extend(std::span<const IndexEntry> next_blocks);
+    bool try_extend(std::span<const IndexEntry> next_blocks, size_t max_gap_bytes);
   };
   struct RunPart {
     size_t run_index = 0;
@@ -53,12 +57,14 @@ class BlockRuns {
                   MissingIndexes& missing_indexes);
   Task<> plan_runs();
   Task<Status> read_run(Run& run);
+  Task<Status> read_run_in_background(Run& run, size_t& device_read_count);
 
   ReadContext& context_;
   LayerSetPtr layers_;
   std::vector<KeyQuery> queries_;
   std::vector<KeyPlan> plans_;  // One for each query.
   std::vector<Run> runs_;
+  bool is_background_ = false;
   std::vector<Piece> pieces_;  // Scratch space of collect_versions.
 };
 

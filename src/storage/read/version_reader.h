@@ -27,6 +27,16 @@ struct VersionRead {
   Lsn first_lsn;  // The key has the result from here to lsn.
 };
 
+struct PageVersion {
+  PageKey key;
+  Lsn lsn;
+};
+
+struct ChainBatch {
+  std::vector<std::optional<Chain>> chains;  // Finished; one for each version.
+  size_t device_read_count = 0;
+};
+
 // In every method, `layers` is loaded, holds all pieces up to lsn, and outlives the call and its
 // result. They return kLsnTooOld below layers.oldest_lsn, and kNotFound if an object is missing.
 class VersionReader final : public CopySourceReader {
@@ -81,6 +91,11 @@ class VersionReader final : public CopySourceReader {
   [[nodiscard]] Lsn find_cached_lsn(const LayerSet& layers, const PageKey& key, Lsn lsn);
   // Returns a chain for replay_chain. key is not dependent.
   Task<Result<Chain>> load_chain(const LayerSet& layers, PageKey key, Lsn lsn);
+  // As load_chain, or without uses_page_cache as gather_chain, for a background job. Reads adjacent
+  // blocks together, and decodes them on the thread pool. Leaves to those two methods each version
+  // that has an error, a block that is not local, a database copy or a very long chain.
+  Task<ChainBatch> load_chains(LayerSetPtr layers, std::span<const PageVersion> versions,
+                               bool uses_page_cache);
 
   // Returns the chain from the cached value of key to lsn, if the in-memory layers have all of it.
   // If it has no pieces, the cached value becomes valid up to lsn.
