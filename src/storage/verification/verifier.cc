@@ -12,6 +12,8 @@ constexpr size_t kRoundSize = 64;
 // Of a worker. More samples would raise its rate, delay suspects and keep idle stores open.
 constexpr size_t kMaxQueuedSampleCount = 24;
 constexpr size_t kConcurrentLoadCount = 8;
+// Fewer versions, as those of one read, do not pay for two further calls of the thread pool.
+constexpr size_t kMinBatchSize = 8;
 // The next store repeats fewer reads in less time than a manifest is worth.
 constexpr size_t kMinReadCountForNewManifest = 256;
 constexpr Duration kRetryDelay = 1s;
@@ -376,6 +378,17 @@ Task<Status> Verifier::verify_round(std::vector<PendingVersion> versions) {
   Status status;
   std::vector<VersionCheck> checks;
   std::vector<PendingVersion> checked_versions;
+  if (versions.size() >= kMinBatchSize) {
+    std::vector<std::optional<VersionCheck>> loaded =
+        co_await load_version_checks(state_, versions);
+    std::vector<PendingVersion> remaining_versions;
+    for (size_t index = 0; index < versions.size(); ++index) {
+      (loaded[index] ? checked_versions : remaining_versions).push_back(versions[index]);
+      if (loaded[index]) checks.push_back(std::move(*loaded[index]));
+    }
+    versions = std::move(remaining_versions);
+    co_await run_version_checks(state_, std::exchange(checks, {}));
+  }
   size_t batch_bytes = 0;
   // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto load_version = [&](size_t index) -> Task<Status> {

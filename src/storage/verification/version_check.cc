@@ -15,6 +15,46 @@ Task<Result<Chain>> load_stored_chain(StoreState& state, const LayerSet& layers,
   co_return co_await state.reader.load_chain(layers, key, lsn);
 }
 
+// Returns true if chain starts with an image at lsn that can describe the previous version.
+bool needs_previous_version(const LayerSet& layers, const PageKey& key, Lsn lsn,
+                            const Chain& chain) {
+  const std::optional<Piece>& base = chain.base_piece;
+  return base && base->kind == PieceKind::kBlockBase && base->lsn == lsn &&
+         !layers.find_barrier(key, lsn - 1, lsn);
+}
+
+using VersionChecks = std::vector<std::optional<VersionCheck>>;
+
+Task<VersionChecks> load_checks_together(StoreState& state, LayerSetPtr layers,
+                                         std::vector<PageVersion> versions) {
+  ChainBatch batch = co_await state.reader.load_chains(layers, versions, /*uses_page_cache=*/false);
+  VersionChecks checks(versions.size());
+  std::vector<PageVersion> previous_versions;
+  std::vector<size_t> check_indexes;  // One for each of previous_versions.
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const auto& [key, lsn] = versions[index];
+    if (!batch.chains[index] || lsn <= layers->oldest_lsn) continue;
+    if (needs_previous_version(*layers, key, lsn, *batch.chains[index])) {
+      previous_versions.push_back({key, lsn - 1});
+      check_indexes.push_back(index);
+    } else {
+      checks[index] = {.key = key, .chain = std::move(*batch.chains[index])};
+    }
+  }
+  ChainBatch previous =
+      co_await state.reader.load_chains(layers, previous_versions, /*uses_page_cache=*/false);
+  for (size_t index = 0; index < previous_versions.size(); ++index) {
+    if (!previous.chains[index]) continue;
+    checks[check_indexes[index]] = {.key = previous_versions[index].key,
+                                    .chain = std::move(*previous.chains[index]),
+                                    .next_chain = std::move(*batch.chains[check_indexes[index]])};
+  }
+  state.context.jobs.verification_budget.add_reads(
+      state.context.runtime.get_time(),
+      static_cast<int64_t>(batch.device_read_count + previous.device_read_count));
+  co_return checks;
+}
+
 struct FailedVersion {
   FailedKey failure;
   ValuePtr value;  // Null unless an image of the page before its record contradicts it.
@@ -59,13 +99,27 @@ Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet&
   }
   VersionCheck check{.key = key, .payload_owners = layers.memory_layers};
   CO_ASSIGN_OR_RETURN(check.chain, co_await load_stored_chain(state, layers, key, lsn));
-  const std::optional<Piece>& base = check.chain.base_piece;
-  if (base && base->kind == PieceKind::kBlockBase && base->lsn == lsn &&
-      !layers.find_barrier(key, lsn - 1, lsn)) {
+  if (needs_previous_version(layers, key, lsn, check.chain)) {
     check.next_chain = std::move(check.chain);
     CO_ASSIGN_OR_RETURN(check.chain, co_await load_stored_chain(state, layers, key, lsn - 1));
   }
   co_return check;
+}
+
+Task<VersionChecks> load_version_checks(StoreState& state,
+                                        std::span<const PendingVersion> versions) {
+  std::vector<PageVersion> page_versions;
+  for (const PendingVersion& version : versions) {
+    if (!state.can_read_at(version.lsn)) co_return VersionChecks(versions.size());
+    page_versions.push_back({version.key, version.lsn});
+  }
+  state.is_recently_used = true;
+  state.context.trim_caches();
+  const LayerSetPtr layers = state.get_layers();
+  std::optional<VersionChecks> checks = co_await state.context.snapshots.run_read(
+      *layers, state.context.runtime.get_time(),
+      load_checks_together(state, layers, std::move(page_versions)));
+  co_return checks ? std::move(*checks) : VersionChecks(versions.size());
 }
 
 Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,

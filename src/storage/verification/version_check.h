@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/store_state.h"
+#include "storage/verification/evidence_index.h"
 
 namespace pagestore::storage {
 
@@ -15,6 +16,10 @@ struct VersionCheck {
 
 Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
                                               PageKey key, Lsn lsn);
+// As load_version_check for each of versions, with most of the work on the thread pool. Leaves to
+// that function the versions that VersionReader::load_chains omits.
+Task<std::vector<std::optional<VersionCheck>>> load_version_checks(
+    StoreState& state, std::span<const PendingVersion> versions);
 // layers supplies the database copies. If it is null, those of the store do.
 Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,
                           const LayerSet* layers = nullptr);
