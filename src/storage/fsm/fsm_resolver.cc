@@ -13,12 +13,23 @@ constexpr Duration kMaxQueueDuration = 500ms;
 constexpr size_t kMinChangeBytes = 2 * kKiB;
 // If the thread pool falls this far behind, and by half the table's capacity, the table is emptied.
 constexpr size_t kMinQueueLimitBytes = 32 * kMiB;
+constexpr size_t kPrefetchedPieceCount = 32;
 constexpr size_t kRequestTagCount = 65536;
 constexpr Duration kRequestInterval = 20s;
 
 Counter& overflow_counter =
     get_counter("storage_fsm_index_overflows_total",
                 "Overflows of the queue of redo on outlines, each of which drops the outlines.");
+
+// Replaces pieces by the next ones that can change an outline. Returns false for malformed bytes.
+bool read_outline_pieces(PieceReader& reader, std::vector<Piece>& pieces) {
+  pieces.clear();
+  for (Piece piece; pieces.size() < kPrefetchedPieceCount && !reader.is_at_end();) {
+    if (!reader.read(piece)) return false;
+    if (piece.key.fork == Fork::kMain || is_barrier(piece.kind)) pieces.push_back(piece);
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -50,20 +61,24 @@ void FsmResolver::check_position(uint64_t store_id, const LogPosition& position)
 void FsmResolver::apply_batch(uint64_t store_id, const Batch& batch, OutlineTable& table,
                               UnresolvedRanges& unresolved) {
   auto next_cell = batch.cells.begin();
-  Piece piece;
+  std::vector<Piece> pieces;
+  pieces.reserve(kPrefetchedPieceCount);
   for (PieceReader reader(batch.pieces); !reader.is_at_end();) {
     // The bytes were valid when they were ingested.
-    if (!reader.read(piece)) return table.remove_store(store_id);
-    const FsmOutcome outcome = table.apply_piece(store_id, piece);
-    if (!has_fsm_entry(piece)) continue;
-    CHECK(next_cell != batch.cells.end());
-    OutcomeCell& cell = **next_cell++;
-    if (outcome != FsmOutcome::kUnresolved) {
-      cell.set_outcome(outcome);
-      continue;
+    if (!read_outline_pieces(reader, pieces)) return table.remove_store(store_id);
+    table.prefetch_outlines(store_id, pieces);
+    for (const Piece& piece : pieces) {
+      const FsmOutcome outcome = table.apply_piece(store_id, piece);
+      if (!has_fsm_entry(piece)) continue;
+      CHECK(next_cell != batch.cells.end());
+      OutcomeCell& cell = **next_cell++;
+      if (outcome != FsmOutcome::kUnresolved) {
+        cell.set_outcome(outcome);
+        continue;
+      }
+      const PageKey group = get_slot_group(piece.key, batch.stripe_size_pages);
+      unresolved.try_emplace({store_id, group}, piece.lsn, Lsn{}).first->second.second = piece.lsn;
     }
-    const PageKey group = get_slot_group(piece.key, batch.stripe_size_pages);
-    unresolved.try_emplace({store_id, group}, piece.lsn, Lsn{}).first->second.second = piece.lsn;
   }
 }
 

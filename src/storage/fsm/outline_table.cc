@@ -1,6 +1,10 @@
 #include "storage/fsm/outline_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+
+#include "base/prefetch.h"
 
 namespace pagestore::storage {
 namespace {
@@ -40,6 +44,22 @@ FsmOutcome OutlineTable::apply_piece(uint64_t store_id, const Piece& piece) {
     return apply_page_piece(stores_[store_id], piece);
   }
   return FsmOutcome::kNoUpdate;
+}
+
+void OutlineTable::prefetch_outlines(uint64_t store_id, std::span<const Piece> pieces) const {
+  const auto store = stores_.find(store_id);
+  if (store == stores_.end()) return;
+  absl::InlinedVector<std::pair<const RelationPages*, BlockNumber>, 64> lookups;
+  for (const Piece& piece : pieces) {
+    const auto relation = store->second.find(piece.key.relation);
+    if (relation == store->second.end()) continue;
+    relation->second.prefetch(piece.key.block);
+    lookups.emplace_back(&relation->second, piece.key.block);
+  }
+  for (const auto& [pages, block] : lookups) {
+    const auto page = pages->find(block);
+    if (page != pages->end()) prefetch_bytes(page->second.outline.get_bytes());
+  }
 }
 
 FsmOutcome OutlineTable::apply_page_piece(StorePages& store, const Piece& piece) {

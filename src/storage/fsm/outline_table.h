@@ -17,6 +17,8 @@ class OutlineTable {
 
   // Returns what piece writes to its page's slot, or kUnresolved if the page has no outline.
   FsmOutcome apply_piece(uint64_t store_id, const Piece& piece);
+  // Loads the outlines of pieces into the CPU's cache, so that their cache misses overlap.
+  void prefetch_outlines(uint64_t store_id, std::span<const Piece> pieces) const;
   // outline is the state of key before its next piece. Returns false, having changed nothing, if it
   // is empty or the table has the page.
   bool add_page(uint64_t store_id, const PageKey& key, postgres::HeapOutline outline);
