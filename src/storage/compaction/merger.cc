@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/prefetch.h"
 #include "storage/verification/evidence.h"
 
 namespace pagestore::storage {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr size_t kPieceOverheadBytes = 8;
 constexpr size_t kEncodedBarrierBytes = 16;
+// The payloads of a flush are scattered, and those of one step exceed the CPU's second-level cache.
+constexpr size_t kPrefetchDistance = 12;
 // Times image_delta_count. Inside a key's history the limit exceeds 1, so that joining two layers
 // that have their own images adds none.
 constexpr size_t kSegmentLengthFactor = 2;
@@ -198,7 +201,11 @@ std::vector<FileChunk> Merger::encode_step(const std::vector<std::optional<Chain
     const auto pieces = std::span(pieces_).subspan(begin_index, segment.end_index - begin_index);
     begin_index = segment.end_index;
     if (segment.base_source == BaseSource::kNoImage) {
-      for (const Piece& piece : pieces) encode_piece(segment.key, piece);
+      for (const Piece& piece : pieces) {
+        const size_t index = &piece - pieces_.data();
+        prefetch_bytes(pieces_[std::min(index + kPrefetchDistance, pieces_.size() - 1)].payload);
+        encode_piece(segment.key, piece);
+      }
       continue;
     }
     previous_image_ = compute_image(
