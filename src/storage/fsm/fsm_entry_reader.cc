@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kWindowSizeFactor = 4;
 // The layers that are read at once after the ChainBudget has refused a window.
 constexpr size_t kMaxUnmeteredReadCount = 4;
+// More entries take over 100 microseconds to sort.
+constexpr size_t kMaxInlineSortCount = 2048;
 
 // Returns the LSN above which layers have every entry of the group.
 Lsn get_unlisted_lsn(const LayerSet& layers, const LayerKey& group_key) {
@@ -50,12 +52,14 @@ void collect_from_memory(const LayerSet& layers, size_t max_count, EntryWindow& 
 struct LayerRead {
   const Layer* layer = nullptr;
   KeyQuery query;
+  bool is_background = false;
   std::optional<std::vector<FsmEntry>> entries;
 };
 
 // Leaves read.entries unset if account refuses a charge. account may be null.
 Task<Status> read_entries(StorageContext& context, LayerRead& read, ChainBudget::Account* account) {
   if (read.entries) co_return {};
+  if (read.is_background) co_await context.background_slicer.wait_for_turn();
   KeyQuery query = read.query;
   query.account = account;
   CO_ASSIGN_OR_RETURN(const LayerVersions versions,
@@ -97,7 +101,7 @@ Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers,
     context.metrics.layer_probes.Increment();
     if (!find_cached_leaf(context, *entry->layer, query).may_have_key(query)) continue;
     query.after_lsn = std::max(window.range.after_lsn, entry->covered_lsn);
-    reads.push_back({entry->layer.get(), query});
+    reads.push_back({entry->layer.get(), query, window.is_background});
   }
   if (reads.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await read_all_entries(context, reads));
@@ -109,17 +113,31 @@ Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers,
   co_return {};
 }
 
-void finish_window(const LayerSet& layers, EntryWindow& window) {
+// Of two entries at one LSN, the resolved one is first.
+constexpr auto kEntryOrder = [](const FsmEntry& left, const FsmEntry& right) {
+  return std::tie(right.lsn, left.outcome) < std::tie(left.lsn, right.outcome);
+};
+
+std::vector<FsmEntry> sort_entries(std::vector<FsmEntry> entries) {
+  std::ranges::sort(entries, kEntryOrder);
+  return entries;
+}
+
+Task<> finish_window(Runtime& runtime, const LayerSet& layers, EntryWindow& window) {
   std::vector<FsmEntry>& entries = window.entries;
   std::erase_if(entries,
                 [&](const FsmEntry& entry) { return entry.lsn <= window.range.after_lsn; });
-  // Of two entries at one LSN, the resolved one is first.
-  const auto precedes = [](const FsmEntry& left, const FsmEntry& right) {
-    return std::tie(right.lsn, left.outcome) < std::tie(left.lsn, right.outcome);
-  };
-  if (!std::ranges::is_sorted(entries, precedes)) std::ranges::sort(entries, precedes);
+  if (!std::ranges::is_sorted(entries, kEntryOrder)) {
+    if (window.is_background && entries.size() > kMaxInlineSortCount) {
+      entries = co_await run_offloaded(runtime, [unsorted = std::move(entries)]() mutable {
+        return sort_entries(std::move(unsorted));
+      });
+    } else {
+      entries = sort_entries(std::move(entries));
+    }
+  }
   entries.erase(std::ranges::unique(entries, {}, &FsmEntry::lsn).begin(), entries.end());
-  if (!layers.quarantine) return;
+  if (!layers.quarantine) co_return;
   for (FsmEntry& entry : entries) {
     const PageKey key{window.range.group.relation, Fork::kMain, entry.heap_block};
     if (has_failed_by(layers, key, entry.lsn)) entry.outcome = FsmOutcome::kUnresolved;
@@ -128,7 +146,9 @@ void finish_window(const LayerSet& layers, EntryWindow& window) {
 
 Task<Result<EntryWindow>> collect_window(StoreState& state, const LayerSet& layers,
                                          GroupRange range,
-                                         std::span<const Layer* const> skipped_layers) {
+                                         std::span<const Layer* const> skipped_layers,
+                                         bool is_background) {
+  if (is_background) co_await state.context.background_slicer.wait_for_turn();
   const KeyQuery query{
       .key = make_group_layer_key(range.group, state.identity.stripe_size_pages),
       .key_hash = compute_key_hash(range.group),
@@ -136,38 +156,42 @@ Task<Result<EntryWindow>> collect_window(StoreState& state, const LayerSet& laye
       .max_piece_count = kWindowSizeFactor * state.context.options.dependent_image_piece_count,
       .database_id = state.identity.database_id};
   const Lsn unlisted_lsn = get_unlisted_lsn(layers, query.key);
-  EntryWindow window{.range = range, .is_listed = range.lsn > unlisted_lsn};
+  EntryWindow window{
+      .range = range, .is_listed = range.lsn > unlisted_lsn, .is_background = is_background};
   if (!window.is_listed) co_return window;
   window.range.after_lsn = std::max(range.after_lsn, unlisted_lsn);
   window.read_layers.assign(skipped_layers.begin(), skipped_layers.end());
   collect_from_memory(layers, query.max_piece_count, window);
   CO_RETURN_IF_ERROR(co_await collect_from_files(state.context, layers, query, window));
-  finish_window(layers, window);
+  co_await finish_window(state.context.runtime, layers, window);
   co_return window;
 }
 
 Task<Result<EntryWindow>> read_window(StoreState& state, GroupRange range,
-                                      std::span<const Layer* const> skipped_layers) {
-  return state.read_layers<EntryWindow>([&state, range, skipped_layers](const LayerSet& layers) {
+                                      std::span<const Layer* const> skipped_layers,
+                                      bool is_background) {
+  return state.read_layers<EntryWindow>([=, &state](const LayerSet& layers) {
     if (range.lsn > state.get_position().lsn) {
       return state.refuse_future_lsn<EntryWindow>(range.lsn);
     }
-    return collect_window(state, layers, range, skipped_layers);
+    return collect_window(state, layers, range, skipped_layers, is_background);
   });
 }
 
 }  // namespace
 
-Task<Result<EntryWindow>> read_entry_window(StoreState& state, GroupRange range) {
-  return read_window(state, range, {});
+Task<Result<EntryWindow>> read_entry_window(StoreState& state, GroupRange range,
+                                            bool is_background) {
+  return read_window(state, range, {}, is_background);
 }
 
 Task<Status> refresh_entry_window(StoreState& state, EntryWindow& window) {
   // A merge can have joined entries that are too many for one window.
   GroupRange range = window.range;
   for (auto entry = window.entries.begin(); range.lsn > range.after_lsn;) {
-    CO_ASSIGN_OR_RETURN(const EntryWindow current,
-                        co_await read_window(state, range, window.read_layers));
+    CO_ASSIGN_OR_RETURN(
+        const EntryWindow current,
+        co_await read_window(state, range, window.read_layers, window.is_background));
     for (const FsmEntry& current_entry : current.entries) {
       while (entry != window.entries.end() && entry->lsn > current_entry.lsn) ++entry;
       if (entry != window.entries.end() && entry->lsn == current_entry.lsn &&

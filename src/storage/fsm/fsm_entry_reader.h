@@ -10,6 +10,7 @@ struct EntryWindow {
   // If false, the layers can lack entries of range: they were written without, or retention has
   // dropped them, or they are lost.
   bool is_listed = true;
+  bool is_background = false;
   // All those of range, newest first. The entries of a page that has failed a check are unresolved
   // from the failure onwards, so that replay decides whether they may be used.
   std::vector<FsmEntry> entries;
@@ -18,8 +19,9 @@ struct EntryWindow {
 };
 
 // Returns a window that ends at range.lsn. It starts above range.after_lsn if the range has many
-// entries or is only partly listed.
-Task<Result<EntryWindow>> read_entry_window(StoreState& state, GroupRange range);
+// entries or is only partly listed. With is_background, it works in turns of the background_slicer.
+Task<Result<EntryWindow>> read_entry_window(StoreState& state, GroupRange range,
+                                            bool is_background);
 
 // Adds to window the outcomes that have been resolved since it was read. Reads only new layers.
 Task<Status> refresh_entry_window(StoreState& state, EntryWindow& window);

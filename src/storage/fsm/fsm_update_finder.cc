@@ -30,7 +30,7 @@ class GroupSearch {
 
   Task<Result<std::vector<FsmSlotUpdate>>> run() {
     while (range_.lsn > range_.after_lsn && slots_.any()) {
-      CO_ASSIGN_OR_RETURN(EntryWindow window, co_await read_entry_window(state_, range_));
+      CO_ASSIGN_OR_RETURN(EntryWindow window, co_await read_window());
       if (!window.is_listed) {
         if (goal_ != Goal::kResolution) CO_RETURN_IF_ERROR(co_await replay_unlisted_range());
         break;
@@ -40,7 +40,7 @@ class GroupSearch {
           !versions.empty()) {
         CO_RETURN_IF_ERROR(co_await verify_versions(versions));
         // A failure resets the outcomes of its page.
-        CO_ASSIGN_OR_RETURN(window, co_await read_entry_window(state_, range_));
+        CO_ASSIGN_OR_RETURN(window, co_await read_window());
         if (!window.is_listed) continue;
       }
       if (!find_unresolved_versions(window).empty()) {
@@ -62,6 +62,11 @@ class GroupSearch {
     std::optional<Semaphore::Permit> background_permit;
     std::optional<StoreKeyMutexes::Lock> lock;
   };
+
+  // Nearly all lookups up to target_lsn come from the preparation of retention.
+  Task<Result<EntryWindow>> read_window() {
+    return read_entry_window(state_, range_, is_background_ || lookup_lsn_ <= state_.target_lsn);
+  }
 
   Task<> begin_turn(ReplayTurn& turn) {
     if (is_background_) {
