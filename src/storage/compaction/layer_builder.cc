@@ -76,6 +76,7 @@ class LayerBuilder {
       input.add_memory_source(*job_.memory_input);
       layers_.memory_layers.push_back(*job_.memory_input);
     }
+    next_reads_.resize(scanners_.size());
     merger_ = std::make_shared<Merger>(context_.options, rules, std::move(input));
   }
   LayerBuilder(const LayerBuilder&) = delete;
@@ -226,13 +227,28 @@ class LayerBuilder {
     return state_.versions.check_writer(job_.writer_term);
   }
 
+  // Starts the following read, which overlaps the step on the thread pool. Each read waits for
+  // several iterations of a busy event loop, and a slow merge makes that loop busier.
+  Task<Result<Buffer>> take_next_blocks(size_t index) {
+    const auto start_read = [&] {
+      return start_task(context_.runtime, read_group_, scanners_[index].read_next_blocks());
+    };
+    std::optional<Future<Result<Buffer>>> read = std::exchange(next_reads_[index], std::nullopt);
+    if (!read) read = start_read();
+    Result<Buffer> blocks = co_await *read;
+    if (blocks && !blocks->empty() && !context_.options.is_short_of_memory()) {
+      next_reads_[index] = start_read();
+    }
+    co_return blocks;
+  }
+
   Task<Status> fill_input(size_t index) {
     MergeInput& input = merger_->get_input();
     const std::array salvagers{job_.salvager, job_.duplicate_salvager};
     LayerSalvager* const salvager = index < salvagers.size() ? salvagers[index] : nullptr;
     while (input.needs_blocks(index, context_.options.merge_step_bytes)) {
       Task<Result<Buffer>> read =
-          salvager != nullptr ? salvager->read_next_blocks() : scanners_[index].read_next_blocks();
+          salvager != nullptr ? salvager->read_next_blocks() : take_next_blocks(index);
       CO_ASSIGN_OR_RETURN(Buffer blocks, co_await read);
       input.add_blocks(index, std::move(blocks));
     }
@@ -241,7 +257,6 @@ class LayerBuilder {
 
   Task<Result<std::vector<FileChunk>>> run_step() {
     CO_RETURN_IF_ERROR(check_role());
-    // Each read waits for several iterations of a busy event loop.
     if (!scanners_.empty()) {
       CO_RETURN_IF_ERROR(
           co_await run_concurrently(context_.runtime, scanners_.size(), kConcurrentInputCount,
@@ -397,6 +412,8 @@ class LayerBuilder {
   MergeJob job_;
   LayerSet layers_;
   std::vector<LayerScanner> scanners_;
+  std::vector<std::optional<Future<Result<Buffer>>>> next_reads_;  // One for each scanner.
+  TaskGroup read_group_;
   std::shared_ptr<Merger> merger_;
   Layer layer_;
   LayerFilePtr open_file_;
