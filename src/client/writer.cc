@@ -13,6 +13,7 @@ constexpr Duration kMonitorInterval = 10ms;
 // Without an acknowledgement for this long, the writer looks for a new leader.
 constexpr Duration kSuspicionDelay = 100ms;
 constexpr size_t kPartBytes = kMiB;
+constexpr size_t kMinOffloadedBytes = 16 * kKiB;
 
 // No other append is sent along with such a chunk.
 bool needs_parts(const AppendContent& content) {
@@ -31,6 +32,14 @@ AppendPartRequest make_part(const DatabaseRoute& route, const AppendEntry& entry
           {offset, is_last},
           {chunk.start_lsn, chunk.bytes.get_slice(offset, byte_count),
            is_last ? chunk.digests : Buffer()}};
+}
+
+Future<std::optional<Buffer>> start_compression(Scheduler& scheduler, const AppendEntry& entry) {
+  const Promise<std::optional<Buffer>> promise(scheduler);
+  const auto frames = std::make_shared<std::optional<Buffer>>();
+  scheduler.offload_urgently([frames, entry] { *frames = compress_entry(encode(entry)); },
+                             [frames, promise] { promise.set_value(std::move(*frames)); });
+  return promise.get_future();
 }
 
 }  // namespace
@@ -80,6 +89,11 @@ void Writer::send_waiting_appends() {
     const PendingAppend& pending = pending_[sent_count_];
     const bool has_parts = needs_parts(pending.entry.content);
     if (has_parts && sent_count_ > 0) return;
+    if (compresses_ && !pending.is_compression_done && pending.byte_count >= kMinOffloadedBytes &&
+        pending.byte_count <= kMaxCompressedEntryBytes) {
+      if (!is_compressing_) compression_task_.spawn(compress_and_send(pending.entry));
+      return;
+    }
     ++sent_count_;
     sent_bytes_ += pending.byte_count;
     if (has_parts) {
@@ -88,12 +102,29 @@ void Writer::send_waiting_appends() {
     }
     const DatabaseRoute& route = routes_.get_route();
     CompressibleAppendRequest request{route.database_id, route.map.version, pending.entry};
-    if (compresses_ && pending.byte_count <= kMaxCompressedEntryBytes) {
+    if (pending.compressed_entry) {
+      request.entry = *pending.compressed_entry;
+    } else if (compresses_ && pending.byte_count < kMinOffloadedBytes) {
       if (auto frames = compress_entry(encode(pending.entry))) request.entry = std::move(*frames);
     }
     response_tasks_.spawn(receive_response(pending.entry.sequence, attempt_,
                                            channel_->call(request, kMaxRequestTimeout)));
   }
+}
+
+// The loop also serves reads, which would wait 2 microseconds for each KiB.
+Task<> Writer::compress_and_send(AppendEntry entry) {
+  is_compressing_ = true;
+  std::optional<Buffer> frames = co_await start_compression(runtime_, entry);
+  is_compressing_ = false;
+  // Meanwhile the append can have failed, or an earlier attempt can have saved it.
+  if (!pending_.empty() && entry.sequence >= pending_.front().entry.sequence &&
+      entry.sequence <= pending_.back().entry.sequence) {
+    PendingAppend& pending = pending_[entry.sequence - pending_.front().entry.sequence];
+    pending.is_compression_done = true;
+    pending.compressed_entry = std::move(frames);
+  }
+  send_waiting_appends();
 }
 
 // entry is the first pending append, until it is acknowledged or fails.

@@ -36,9 +36,12 @@ class Writer {
     size_t byte_count = 0;
     Promise<Result<Lsn>> promise;
     size_t staged_bytes = 0;  // The parts that the leader has confirmed.
+    bool is_compression_done = false;
+    std::optional<Buffer> compressed_entry;  // Absent if compression saves too little.
   };
 
   void send_waiting_appends();
+  Task<> compress_and_send(AppendEntry entry);
   void resend_all();
   Task<> receive_response(uint64_t sequence, uint64_t attempt,
                           Future<Result<CompressibleAppendRequest::Response>> future);
@@ -70,13 +73,15 @@ class Writer {
   uint64_t attempt_ = 0;
   uint64_t attempt_epoch_ = 0;
   bool compresses_ = false;  // As the leader's last response has asked.
-  RpcChannelPtr channel_;    // Null between attempts.
-  size_t sent_count_ = 0;    // The first pending appends, which this attempt has sent.
+  bool is_compressing_ = false;
+  RpcChannelPtr channel_;  // Null between attempts.
+  size_t sent_count_ = 0;  // The first pending appends, which this attempt has sent.
   size_t sent_bytes_ = 0;
   TimePoint progress_time_;
   TimePoint timer_start_time_;         // The later of progress_time_ and the start of the attempt.
   uint64_t received_frame_count_ = 0;  // Of channel_ at timer_start_time_.
   Error last_error_;
+  TaskGroup compression_task_;
   TaskGroup monitor_task_;
   TaskGroup response_tasks_;
 };
