@@ -483,7 +483,7 @@ components:
       type: object
       additionalProperties: false
       required: [id, state, hash_range, start_lsn, end_lsn, server, replicas, hot_stripe,
-        parent_id]
+        parent_id, partitions]
       properties:
         id: {type: integer}
         state: {enum: [staged, active, sealed]}
@@ -494,6 +494,16 @@ components:
         replicas: {type: array, items: {type: string}}
         hot_stripe: {type: [string, "null"]}
         parent_id: {type: [integer, "null"]}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+    Partition:
+      type: object
+      additionalProperties: false
+      required: [id, hash_range, server, worker]
+      properties:
+        id: {type: integer, description: "As shard_id in logs, error messages and object names"}
+        hash_range: {type: string, pattern: "^[0-9a-f]{8}-[0-9a-f]{8}$"}
+        server: {type: string, description: "Differs from the shard's only while that moves"}
+        worker: {type: integer}
     DeletedDatabase:
       type: object
       additionalProperties: false
@@ -510,8 +520,11 @@ components:
     Replica:
       type: object
       additionalProperties: false
-      required: [id, server, replayed_lsn, published_lsn, stored_bytes, read_count, error]
+      required: [id, partition_id, server, worker, replayed_lsn, published_lsn, stored_bytes,
+        read_count, error]
       properties:
+        partition_id: {type: integer}
+        worker: {type: integer}
         id: {type: integer}
         server: {type: string}
         replayed_lsn: {$ref: "#/components/schemas/OptionalLsn"}
@@ -589,8 +602,9 @@ components:
       additionalProperties: false
       required: [id, state, hash_range, start_lsn, end_lsn, server, replicas, hot_stripe,
         parent_id, reads_per_second, ingested_bytes_per_second, lag_bytes, stored_bytes,
-        is_reachable]
+        is_reachable, partitions]
       properties:
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         is_reachable: {type: [boolean, "null"], description: "Null if the primary was not asked"}
         id: {type: integer}
         state: {enum: [staged, active, sealed]}

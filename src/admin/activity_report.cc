@@ -5,6 +5,7 @@
 
 #include "admin/controller_directory.h"
 #include "admin/database_operations.h"
+#include "sharding/logical_shard.h"
 
 namespace pagestore {
 namespace {
@@ -45,18 +46,35 @@ Json describe_lag(const LogStatus& log, ShardId shard_id, const ShardStatus& sta
 
 Json describe_shard_activity(const DatabaseActivity& database, const DatabaseProgress& progress,
                              const ShardInfo& shard) {
-  const auto found = std::ranges::find(database.shards, shard.id, &ShardActivity::shard_id);
-  const ShardActivity activity = found != database.shards.end() ? *found : ShardActivity{};
-  const auto measured = progress.shards.find(shard.id);
-  const bool is_measured = measured != progress.shards.end();
+  ShardActivity total;
+  Json is_reachable;
+  Json lag_bytes = 0;
+  Json stored_bytes = 0;
+  for (const ShardInfo* partition : list_last_partitions(database.route.map, shard)) {
+    for (const ShardActivity& activity : database.shards) {
+      if (activity.shard_id != partition->id) continue;
+      total.reads_per_second += activity.reads_per_second;
+      total.ingested_bytes_per_second += activity.ingested_bytes_per_second;
+    }
+    const auto measured = progress.shards.find(partition->id);
+    const bool is_measured = measured != progress.shards.end();
+    const ShardStatus* status = is_measured && measured->second ? &*measured->second : nullptr;
+    if (is_measured && is_reachable != Json(false)) is_reachable = status != nullptr;
+    const Json lag = status != nullptr && progress.log
+                         ? describe_lag(*progress.log, partition->id, *status)
+                         : Json();
+    lag_bytes = lag.is_null() || lag_bytes.is_null() ? Json() : std::max(lag, lag_bytes);
+    const Json size = status != nullptr ? describe_stored_bytes(*status) : Json();
+    stored_bytes = size.is_null() || stored_bytes.is_null()
+                       ? Json()
+                       : Json(size.get<uint64_t>() + stored_bytes.get<uint64_t>());
+  }
   Json document = describe_shard(database.route, shard);
-  document["reads_per_second"] = activity.reads_per_second;
-  document["ingested_bytes_per_second"] = activity.ingested_bytes_per_second;
-  const ShardStatus* status = is_measured && measured->second ? &*measured->second : nullptr;
-  document["is_reachable"] = is_measured ? Json(status != nullptr) : Json();
-  document["lag_bytes"] =
-      status != nullptr && progress.log ? describe_lag(*progress.log, shard.id, *status) : Json();
-  document["stored_bytes"] = status != nullptr ? describe_stored_bytes(*status) : Json();
+  document["reads_per_second"] = total.reads_per_second;
+  document["ingested_bytes_per_second"] = total.ingested_bytes_per_second;
+  document["is_reachable"] = is_reachable;
+  document["lag_bytes"] = lag_bytes;
+  document["stored_bytes"] = stored_bytes;
   return document;
 }
 
@@ -114,7 +132,8 @@ Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bo
     progress = co_await measure_progress(session.endpoint, route);
   }
   Json shards = Json::array();
-  for (const ShardInfo& shard : route.map.shards) {
+  const ShardMap logical_map = route.map.get_logical_map();
+  for (const ShardInfo& shard : logical_map.shards) {
     if (is_listed_shard(route, shard))
       shards.push_back(describe_shard_activity(activity, progress, shard));
   }

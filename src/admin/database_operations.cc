@@ -4,6 +4,7 @@
 
 #include "base/parse_number.h"
 #include "protocol/writer_messages.h"
+#include "sharding/logical_shard.h"
 #include "sharding/piece.h"
 
 namespace pagestore {
@@ -18,9 +19,12 @@ Json list_member_names(const std::vector<LogMember>& members) {
   return names;
 }
 
-Json describe_replica(ShardId shard_id, const WorkerLocation& replica,
+Json describe_replica(const ShardInfo& partition, const WorkerLocation& replica,
                       const Result<ShardStatus>& status) {
-  Json row{{"id", shard_id}, {"server", replica.node_name}};
+  Json row{{"id", partition.get_logical_id()},
+           {"partition_id", partition.id},
+           {"server", replica.node_name},
+           {"worker", replica.worker_index}};
   for (const char* key : {"replayed_lsn", "published_lsn", "stored_bytes", "read_count", "error"}) {
     row[key] = nullptr;
   }
@@ -55,11 +59,12 @@ Task<Result<bool>> has_live_writer(AdminSession session, Database& database) {
 // Returns the committed split of the requested shard, if it is at the requested cut.
 std::optional<SplitShardRequest::Response> find_committed_change(const DatabaseRoute& route,
                                                                  const SplitShardRequest& request) {
-  const ShardInfo* left = route.map.find_left_child(request.shard_id);
-  if (left == nullptr || left->state == ShardState::kStaged || route.map.is_merged(*left)) {
+  const ShardMap map = route.map.get_logical_map();
+  const ShardInfo* left = map.find_left_child(request.shard_id);
+  if (left == nullptr || left->state == ShardState::kStaged || map.is_merged(*left)) {
     return std::nullopt;
   }
-  const ShardInfo* right = route.map.find_shard(get_right_child_id(left->id));
+  const ShardInfo* right = map.find_shard(get_right_child_id(left->id));
   if (right == nullptr || right->parent_id != request.shard_id ||
       request.cut_hash.value_or(right->range.first) != right->range.first) {
     return std::nullopt;
@@ -70,11 +75,12 @@ std::optional<SplitShardRequest::Response> find_committed_change(const DatabaseR
 // Returns the committed merge of the two requested shards.
 std::optional<MergeShardsRequest::Response> find_committed_change(
     const DatabaseRoute& route, const MergeShardsRequest& request) {
-  for (const ShardInfo& shard : route.map.shards) {
+  const ShardMap map = route.map.get_logical_map();
+  for (const ShardInfo& shard : map.shards) {
     const bool is_committed =
         shard.state == ShardState::kActive || shard.state == ShardState::kSealed;
-    if (!is_committed || !route.map.is_merged(shard)) continue;
-    const ShardInfo* right = route.map.find_right_parent(shard);
+    if (!is_committed || !map.is_merged(shard)) continue;
+    const ShardInfo* right = map.find_right_parent(shard);
     if (right != nullptr && std::minmax(shard.parent_id, right->id) ==
                                 std::minmax(request.shard_id, request.adjacent_id)) {
       return {{shard, route}};
@@ -91,8 +97,7 @@ Task<Result<typename Request::Response>> request_map_change(Client& client, Requ
   GetRouteRequest route_request{request.name, request.database_id};
   CO_ASSIGN_OR_RETURN(const auto first_route, co_await client.call_controller(route_request));
   request.database_id = route_request.database_id = first_route.database_id;
-  const ShardInfo* parent = first_route.map.find_shard(request.shard_id);
-  const bool was_active = parent != nullptr && parent->state == ShardState::kActive;
+  const bool was_active = !first_route.map.list_partitions(request.shard_id).empty();
   auto response = co_await send_request(request);
   if (response || response.error().code != ErrorCode::kConflict || !was_active) co_return response;
   CO_ASSIGN_OR_RETURN(const auto route, co_await client.call_controller(route_request));
@@ -112,11 +117,20 @@ Json describe_database_summary(const DatabaseSummary& summary) {
 }
 
 Json describe_shard(const DatabaseRoute& route, const ShardInfo& shard) {
-  Json servers = Json::array();
+  std::vector<std::string> servers;
   Json hot_stripe;
-  if (const ShardPlacement* placement = route.find_placement(shard.id)) {
+  Json partitions = Json::array();
+  for (const ShardInfo* partition : list_last_partitions(route.map, shard)) {
+    const ShardPlacement* placement = route.find_placement(partition->id);
+    if (placement == nullptr) continue;
+    partitions.push_back({{"id", partition->id},
+                          {"hash_range", to_string(partition->range)},
+                          {"server", placement->replicas.front().node_name},
+                          {"worker", placement->replicas.front().worker_index}});
     if (placement->hot_stripe_hash) hot_stripe = fmt::format("{:08x}", *placement->hot_stripe_hash);
-    for (const WorkerLocation& replica : placement->replicas) servers.push_back(replica.node_name);
+    for (const WorkerLocation& replica : placement->replicas) {
+      if (std::ranges::count(servers, replica.node_name) == 0) servers.push_back(replica.node_name);
+    }
   }
   const bool has_started = shard.state != ShardState::kStaged;
   return {{"id", shard.id},
@@ -124,8 +138,9 @@ Json describe_shard(const DatabaseRoute& route, const ShardInfo& shard) {
           {"hash_range", to_string(shard.range)},
           {"start_lsn", has_started ? Json(to_string(shard.start_lsn)) : Json()},
           {"end_lsn", shard.end_lsn != kMaxLsn ? Json(to_string(shard.end_lsn)) : Json()},
-          {"server", servers.empty() ? Json() : servers.front()},
+          {"server", servers.empty() ? Json() : Json(servers.front())},
           {"replicas", servers},
+          {"partitions", partitions},
           {"hot_stripe", hot_stripe},
           {"parent_id", shard.parent_id != ShardId::kNone ? Json(shard.parent_id) : Json()}};
 }
@@ -155,10 +170,16 @@ Json describe_validation(const Validation& validation, std::string_view database
 // The commit LSN and the map come from the log, which can be ahead of the controller.
 Task<Result<Json>> describe_database(Database& database) {
   CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
-  const DatabaseRoute& route = database.get_route();
+  // A division since the route was fetched would leave its shard without a server.
+  if (!log.map.logical_shards->empty()) {
+    co_await database.get_route_cache().confirm_route(kNoDeadline);
+  }
+  DatabaseRoute route = database.get_route();
+  route.map = log.map;
   const Lsn consistent_lsn = log.cursor.consistent_lsn;
   Json shards = Json::array();
-  for (const ShardInfo& shard : log.map.shards) {
+  const ShardMap logical_map = log.map.get_logical_map();
+  for (const ShardInfo& shard : logical_map.shards) {
     if (is_listed_shard(route, shard)) shards.push_back(describe_shard(route, shard));
   }
   co_return Json{
@@ -193,7 +214,7 @@ Task<Json> describe_replicas(AdminSession session, DatabaseRoute route) {
   for (const ShardPlacement& placement : route.shards) {
     for (const WorkerLocation& replica : placement.replicas) {
       const Result<ShardStatus> status = co_await statuses[rows.size()];
-      rows.push_back(describe_replica(placement.shard_id, replica, status));
+      rows.push_back(describe_replica(route.map.get_shard(placement.shard_id), replica, status));
     }
   }
   co_return Json{{"replicas", rows}};
@@ -233,7 +254,8 @@ Task<Result<Json>> split_shard(AdminSession session, SplitShardRequest request) 
                       co_await request_map_change(session.client, request, send_request));
   Json children = Json::array();
   for (const ShardId child_id : {split.left_id, split.right_id}) {
-    children.push_back(describe_shard(split.route, *split.route.map.find_shard(child_id)));
+    children.push_back(
+        describe_shard(split.route, split.route.map.get_logical_map().get_shard(child_id)));
   }
   co_return Json{{"cutover_lsn", to_string(split.cutover_lsn)},
                  {"parent_id", request.shard_id},
@@ -254,18 +276,27 @@ Task<Result<Json>> merge_shards(AdminSession session, MergeShardsRequest request
 
 Task<Result<Json>> migrate_shard(AdminSession session, DatabaseRoute route, ShardId shard_id,
                                  std::string target_name) {
-  const ShardPlacement* placement = route.find_placement(shard_id);
-  if (placement == nullptr) {
+  const ShardInfo shard = route.map.get_logical_map().get_shard(shard_id);
+  // An active partition takes the others of its shard along. A sealed one migrates alone.
+  std::vector<MigrateShardRequest> requests;
+  for (const ShardPlacement& placement : route.shards) {
+    const ShardInfo& partition = route.map.get_shard(placement.shard_id);
+    if (partition.get_logical_id() == shard_id && partition.state == shard.state &&
+        (shard.state != ShardState::kActive || partition.range.first == shard.range.first)) {
+      requests.push_back(
+          {route.database_id, partition.id, placement.replicas.front().node_name, target_name});
+    }
+  }
+  if (requests.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
                          route.name, shard_id);
   }
-  const MigrateShardRequest request{route.database_id, shard_id,
-                                    placement->replicas.front().node_name, target_name};
-  if (request.source_node_name != target_name) {
+  for (const MigrateShardRequest& request : requests) {
+    if (request.source_node_name == target_name) continue;
     CO_ASSIGN_OR_RETURN(route,
                         co_await session.client.call_controller(request, kMaxShardOperationTime));
   }
-  co_return describe_shard(route, *route.map.find_shard(shard_id));
+  co_return describe_shard(route, route.map.get_logical_map().get_shard(shard_id));
 }
 
 }  // namespace pagestore

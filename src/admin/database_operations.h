@@ -8,6 +8,7 @@
 namespace pagestore {
 
 [[nodiscard]] Json describe_database_summary(const DatabaseSummary& summary);
+// shard is a logical shard.
 [[nodiscard]] Json describe_shard(const DatabaseRoute& route, const ShardInfo& shard);
 // Returns false for an aborted child, and for a parent that ends below the retention LSN.
 [[nodiscard]] bool is_listed_shard(const DatabaseRoute& route, const ShardInfo& shard);

@@ -32,7 +32,7 @@ Task<Result<ServerNamesByAddress>> list_workers(Client& client, const DatabaseRo
 
 Json describe_entry(const QuarantineEntry& entry, const std::string& server_name) {
   return {{"database", entry.database_name},
-          {"shard_id", entry.shard_id},
+          {"shard_id", entry.logical_id},
           {"server", server_name},
           {"keys", entry.keys},
           {"first_lsn", to_string(entry.first_lsn)},

@@ -122,7 +122,8 @@ class ExplainCommand final : public PageCommand {
            {"quarantine", version.quarantine.empty() ? Json() : Json(version.quarantine)}});
     }
     const DatabaseRoute& route = database.get_route();
-    const ShardInfo* shard = route.map.find_owner(key_, lsn);
+    const ShardMap logical_map = route.map.get_logical_map();
+    const ShardInfo* shard = logical_map.find_owner(key_, lsn);
     if (shard == nullptr) {
       co_return make_error(ErrorCode::kLsnTooOld, "lsn={} has expired during the call", lsn);
     }

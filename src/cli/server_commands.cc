@@ -40,6 +40,9 @@ void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& op
   arguments.require_minimum(1);
   arguments.add_option("--load-operations", "N", options.max_load_operation_count,
                        "Concurrent automatic splits and migrations for load or size; 0 for none");
+  arguments.add_option("--max-partitions", "N", options.max_partition_count,
+                       "Workers of its server that one busy shard may use; at most 8 count");
+  arguments.require_minimum(1);
   arguments.add_duration("--rebalance-delay", options.rebalance_delay,
                          "Time from a server's arrival, return or departure to a rebalancing");
   arguments.add_option("--rebalance-moves", "N", options.max_rebalance_move_count,

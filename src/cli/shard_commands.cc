@@ -90,9 +90,9 @@ class StatusCommand final : public DatabaseCommand {
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     const Json document = co_await describe_replicas(context, database.get_route());
     context.options.print_result(
-        document,
-        format_table(document["replicas"], {"id", "server", "replayed_lsn", "published_lsn",
-                                            "stored_bytes", "read_count", "error"}));
+        document, format_table(document["replicas"],
+                               {"id", "partition_id", "server", "worker", "replayed_lsn",
+                                "published_lsn", "stored_bytes", "read_count", "error"}));
     co_return {};
   }
 };

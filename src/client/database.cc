@@ -8,6 +8,7 @@
 #include "client/reply_check.h"
 #include "protocol/audit_messages.h"
 #include "runtime/retry.h"
+#include "sharding/logical_shard.h"
 
 namespace pagestore {
 namespace {
@@ -284,20 +285,43 @@ Task<Result<std::vector<PageData>>> Database::get_pages(std::vector<PageKey> key
 
 Task<Result<PageData>> Database::get_page_from_shard(ShardId shard_id, PageKey key, Lsn lsn,
                                                      Lsn not_modified_since) {
-  const ShardInfo* shard = get_route().map.find_shard(shard_id);
-  if (shard == nullptr) {
+  const ShardMap map = get_route().map;
+  const StripeHash hash = compute_stripe_hash(key, map.stripe_size_pages);
+  const auto get_shard = [&]() -> ShardInfo {
+    return get_route().map.get_logical_map().get_shard(shard_id);
+  };
+  const auto is_owner = [&] {
+    return get_shard().range.contains(hash) && get_shard().owns_lsn(lsn);
+  };
+  const std::vector<const ShardInfo*> partitions = list_last_partitions(map, get_shard());
+  if (get_shard().id != shard_id || partitions.empty()) {
     co_return make_error(ErrorCode::kNotFound, "database '{}' has no shard_id={}", get_route().name,
                          shard_id);
   }
-  const RouteCache::AddressList addresses = routes_.get_replica_addresses(shard_id);
+  const ShardInfo* partition = is_owner() ? map.find_owner(key, lsn) : nullptr;
+  if (partition == nullptr) partition = partitions.front();
+  const RouteCache::AddressList addresses = routes_.get_replica_addresses(partition->id);
   if (addresses.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "shard_id={} has no server", shard_id);
   }
-  const GetPagesRequest request{make_target(*shard, lsn, not_modified_since), {key}};
+  const GetPagesRequest request{make_target(*partition, lsn, not_modified_since), {key}};
   const Duration timeout = std::min(timeout_, ShardCaller::kCallTimeout);
-  CO_ASSIGN_OR_RETURN(
-      auto results, unwrap_response(co_await endpoint_.call(*addresses.front(), request, timeout)));
-  CO_ASSIGN_OR_RETURN(auto replies, unwrap_items(request, std::move(results)));
+  auto results = unwrap_response(co_await endpoint_.call(*addresses.front(), request, timeout));
+  if (!results && get_route().map.version > map.version && is_owner()) {
+    // The partition has divided or rejoined.
+    co_return co_await get_page_from_shard(shard_id, key, lsn, not_modified_since);
+  }
+  CO_RETURN_IF_ERROR(results);
+  // One of several partitions can outlive the shard, whose end only the log then knows.
+  if (partitions.size() > 1 && get_shard().state == ShardState::kActive) {
+    CO_ASSIGN_OR_RETURN(LogStatus log, co_await get_log_status());
+    routes_.update_map(std::move(log.map));
+  }
+  if (!map.logical_shards->empty() && !is_owner()) {
+    co_return make_error(ErrorCode::kWrongShard, "shard_id={} does not own key={} at lsn={}",
+                         shard_id, key, lsn);
+  }
+  CO_ASSIGN_OR_RETURN(auto replies, unwrap_items(request, std::move(*results)));
   co_return make_page_data(std::move(replies.front()));
 }
 

@@ -158,6 +158,8 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
   cold_shards_.on_database_change(current);
   map_pruner_.on_database_change(current);
   migrator_.on_database_change(current);
+  worker_mover_.on_database_change(current);
+  partitions_.on_database_change(current);
   retention_.on_database_change(previous, current);
   reporter_.on_database_change(previous, current);
 }
@@ -224,7 +226,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
     const DatabaseRecord* database = find_reported_database(worker, activity.database_id);
     if (database == nullptr) continue;
     const ShardRecord* shard = database->find_shard(activity.shard_id);
-    if (shard == nullptr || std::ranges::count(shard->replicas, worker) == 0) {
+    if (shard == nullptr || std::ranges::count(shard->list_workers(), worker) == 0) {
       publisher_.publish_route_to(worker, database->id);
       continue;
     }

@@ -8,6 +8,7 @@
 #include "controller/load_balancer.h"
 #include "controller/log_balancer.h"
 #include "controller/map_pruner.h"
+#include "controller/partition_policy.h"
 #include "controller/rebalancer.h"
 #include "controller/reconciler.h"
 #include "controller/retention_manager.h"
@@ -17,6 +18,7 @@
 #include "controller/split_coordinator.h"
 #include "controller/status_reporter.h"
 #include "controller/warm_replica_policy.h"
+#include "controller/worker_mover.h"
 #include "controller/writer_search.h"
 
 namespace pagestore {
@@ -116,12 +118,14 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   WarmReplicaPolicy warm_replicas_{context_};
   LoadTracker loads_{context_};
   HotStripePolicy hot_stripes_{context_, loads_};
-  LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_};
+  MergeCoordinator merges_{context_, backups_};
+  PartitionPolicy partitions_{context_, loads_, splits_, merges_};
+  LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_, partitions_};
   LogBalancer log_balancer_{context_};
   Rebalancer rebalancer_{context_, loads_, reconciler_, migrator_};
   RetentionManager retention_{context_, backups_};
-  MergeCoordinator merges_{context_, backups_};
   ColdShardPolicy cold_shards_{context_, loads_, merges_};
+  WorkerMover worker_mover_{context_};
   MapPruner map_pruner_{context_, backups_};
   StatusReporter reporter_{context_};
   TaskGroup tasks_;

@@ -125,7 +125,7 @@ void Catalog::add_usage(const DatabaseRecord& database, int sign) {
     add_replica(member.worker, /*is_leader=*/false);
   }
   for (const ShardRecord& shard : database.shards) {
-    for (const WorkerId& replica : shard.replicas) {
+    for (const WorkerId& replica : shard.list_workers()) {
       add_replica(replica, replica == shard.replicas.front());
     }
   }

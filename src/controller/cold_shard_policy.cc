@@ -10,6 +10,15 @@ namespace {
 constexpr Duration kPolicyInterval = 1s;
 constexpr int kHysteresisFactor = 4;
 
+std::vector<ShardId> list_partition_ids(const Catalog& catalog, const MergeShardsRequest& request) {
+  const ShardMap& map = catalog.find_database(request.database_id)->map;
+  std::vector<ShardId> ids;
+  for (const ShardId shard_id : {request.shard_id, request.adjacent_id}) {
+    for (const ShardInfo* partition : map.list_partitions(shard_id)) ids.push_back(partition->id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 ColdShardPolicy::ColdShardPolicy(const TermContext& context, const LoadTracker& loads,
@@ -31,15 +40,15 @@ std::optional<MergeShardsRequest> ColdShardPolicy::make_request(const Cut& cut) 
   MergeShardsRequest request{.name = database->name, .database_id = database_id};
   for (const ShardInfo& shard : database->map.shards) {
     if (shard.state != ShardState::kActive) continue;
-    if (shard.range.last == hash - 1) request.shard_id = shard.id;
-    if (shard.range.first == hash) request.adjacent_id = shard.id;
+    if (shard.range.last == hash - 1) request.shard_id = shard.get_logical_id();
+    if (shard.range.first == hash) request.adjacent_id = shard.get_logical_id();
   }
   return request.shard_id != ShardId::kNone ? std::optional(request) : std::nullopt;
 }
 
 bool ColdShardPolicy::is_cold(const MergeShardsRequest& request) const {
   double load = 0;
-  for (const ShardId id : {request.shard_id, request.adjacent_id}) {
+  for (const ShardId id : list_partition_ids(context_.catalog, request)) {
     load += loads_.get_shard_load({request.database_id, id}).load.get_total();
   }
   return load * kHysteresisFactor < kHotShardLoad;
@@ -87,7 +96,7 @@ Task<> ColdShardPolicy::run_merge(MergeShardsRequest request) {
 
 // An idle shard reports no size.
 Task<Status> ColdShardPolicy::check_manifests(const MergeShardsRequest& request) const {
-  const std::vector shard_ids{request.shard_id, request.adjacent_id};
+  const std::vector shard_ids = list_partition_ids(context_.catalog, request);
   CO_ASSIGN_OR_RETURN(
       const std::vector<ShardPointer> pointers,
       co_await load_manifest_pointers(context_.metadata_store, request.database_id, shard_ids));

@@ -7,6 +7,8 @@
 
 namespace pagestore {
 
+constexpr size_t kMaxPartitionCount = 8;
+
 // No value affects correctness; they trade recovery time against needless moves.
 struct ControllerOptions {
   std::string http_address;  // To which standbys redirect while this controller is active.
@@ -45,6 +47,12 @@ struct ControllerOptions {
   uint64_t max_shard_bytes = uint64_t{256} << 30;
   size_t max_load_operation_count = 4;  // Concurrent splits and migrations; 0 disables them.
 
+  // Of one shard, each on its own worker (partition_policy.h); 1 disables divisions.
+  size_t max_partition_count = kMaxPartitionCount;
+  // How long a partition is busy before it divides. This spans two reports of its worker.
+  Duration division_delay = 1500ms;
+  Duration rejoin_delay = 10s;  // How long two partitions are cold, at least, before they rejoin.
+
   // A log worker that leads less than this keeps its logs: a quarter of what saturates it.
   uint64_t min_balanced_log_bytes_per_second = 60'000'000;
 
@@ -69,6 +77,7 @@ struct ControllerOptions {
   // A migration costs more than a split, and an import should end without either.
   [[nodiscard]] Duration get_overloaded_worker_delay() const { return 5 * hot_shard_delay; }
   [[nodiscard]] Duration get_bulk_load_delay() const { return 40 * hot_shard_delay; }
+  [[nodiscard]] Duration get_bulk_division_delay() const { return 4 * division_delay; }
   [[nodiscard]] double compute_load(uint64_t reads_per_second, uint64_t bytes_per_second) const {
     const auto divide = [](uint64_t rate, uint64_t capacity) {
       return static_cast<double>(rate) / static_cast<double>(std::max<uint64_t>(capacity, 1));

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/partitions.h"
 
 namespace pagestore {
 namespace {
@@ -27,12 +28,13 @@ constexpr size_t kMaxExaminedShardCount = 256;
 
 LoadBalancer::LoadBalancer(const TermContext& context, LoadTracker& loads,
                            HotStripePolicy& hot_stripes, SplitCoordinator& splits,
-                           ShardMigrator& migrator)
+                           ShardMigrator& migrator, const PartitionPolicy& partitions)
     : context_(context),
       loads_(loads),
       hot_stripes_(hot_stripes),
       splits_(splits),
-      migrator_(migrator) {
+      migrator_(migrator),
+      partitions_(partitions) {
   tasks_.spawn(run_policy());
 }
 
@@ -55,7 +57,7 @@ Task<> LoadBalancer::run_policy() {
 const ShardRecord* LoadBalancer::find_stable_shard(ShardKey key) const {
   const DatabaseRecord* database = context_.catalog.find_database(key.first);
   const ShardRecord* shard = database != nullptr ? database->find_shard(key.second) : nullptr;
-  if (shard == nullptr || !shard->leaving_node_name.empty() ||
+  if (shard == nullptr || !shard->leaving_node_name.empty() || shard->is_changing_workers() ||
       database->map.find_shard(key.second)->state != ShardState::kActive ||
       (database->split && database->split->stage.parent_id == key.second)) {
     return nullptr;
@@ -65,14 +67,21 @@ const ShardRecord* LoadBalancer::find_stable_shard(ShardKey key) const {
 
 void LoadBalancer::examine_shards() {
   for (const auto& [key, shard] : loads_.get_shards()) {
-    const bool is_oversized = shard.stored_bytes > context_.options.max_shard_bytes;
+    const DatabaseRecord* database = context_.catalog.find_database(key.first);
+    if (database == nullptr) continue;
+    const std::vector<ShardId> sibling_ids = list_sibling_ids(database->map, key.second);
+    uint64_t stored_bytes = 0;
+    for (const ShardId id : sibling_ids) {
+      stored_bytes += loads_.get_shard_load({key.first, id}).stored_bytes;
+    }
+    const bool is_oversized = stored_bytes > context_.options.max_shard_bytes;
     if ((!is_oversized && !loads_.is_hot(shard)) || find_stable_shard(key) == nullptr) continue;
     if (loads_.is_hot(shard) && examined_shards_.size() < kMaxExaminedShardCount &&
         examined_shards_.insert(key).second) {
       tasks_.spawn(examine_hot_shard(key));
     }
-    const HashRange range =
-        context_.catalog.find_database(key.first)->map.find_shard(key.second)->range;
+    const HashRange range{database->map.get_shard(sibling_ids.front()).range.first,
+                          database->map.get_shard(sibling_ids.back()).range.last};
     // Stripes are spread evenly over the hashes, so the middle divides the stored bytes.
     if (is_oversized && range.last - range.first >= kMinOversizedRangeWidth) {
       split_shard(key, get_middle_cut(range), /*is_for_load=*/false);
@@ -150,6 +159,11 @@ void LoadBalancer::split_shard(ShardKey key, StripeHash cut_hash, bool is_for_lo
       context_.monitor.get_load(source) - load.primary_load + load.load.get_total();
   const double target_load = context_.monitor.get_load(*target) + load.load.get_total() / 2;
   if (is_for_load && target_load + kMinLoadGain > source_load) return;
+  if (is_for_load) {
+    const ShardId logical_id = database.map.get_shard(key.second).get_logical_id();
+    if (partitions_.expects_division({database.id, logical_id})) return;
+    cut_hash = find_shard_cut(context_, database, logical_id).boundary.value_or(cut_hash);
+  }
   operations_.spawn(run_operation({key, source, *target, is_for_load ? "load" : "size", cut_hash}));
 }
 
@@ -170,7 +184,11 @@ void LoadBalancer::relieve_worker(const WorkerId& source) {
     if (shard == nullptr || shard->replicas.front() != source) continue;
     // A hot shard is split or replicated first.
     if (examined_shards_.contains(key) && !shard->hot_stripe_hash) return;
-    if (shard->hot_stripe_hash || migration_cooldowns_.contains(key)) continue;
+    // PartitionPolicy moves a partition that has siblings.
+    if (shard->hot_stripe_hash || migration_cooldowns_.contains(key) ||
+        list_sibling_ids(context_.catalog.find_database(key.first)->map, key.second).size() > 1) {
+      continue;
+    }
     if (!best_key || compute_gain(key, *idlest) > compute_gain(*best_key, *idlest)) best_key = key;
   }
   if (!best_key) return;
@@ -193,8 +211,9 @@ void LoadBalancer::relieve_worker(const WorkerId& source) {
 Task<Status> LoadBalancer::run_split(const Operation& operation) {
   const auto [database_id, shard_id] = operation.key;
   const bool is_for_load = std::string_view(operation.reason) == "load";
-  const SplitShardRequest request{context_.runtime.get_random(),
-                                  context_.catalog.find_database(database_id)->name, shard_id,
+  const DatabaseRecord& record = *context_.catalog.find_database(database_id);
+  const SplitShardRequest request{context_.runtime.get_random(), record.name,
+                                  record.map.get_shard(shard_id).get_logical_id(),
                                   operation.cut_hash};
   // A secondary takes the right child sooner than any other worker could.
   const bool has_secondary = find_stable_shard(operation.key)->replicas.size() > 1;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "controller/hot_stripe_policy.h"
+#include "controller/partition_policy.h"
 #include "controller/shard_migrator.h"
 #include "controller/split_coordinator.h"
 
@@ -16,7 +17,8 @@ namespace pagestore {
 class LoadBalancer {
  public:
   LoadBalancer(const TermContext& context, LoadTracker& loads, HotStripePolicy& hot_stripes,
-               SplitCoordinator& splits, ShardMigrator& migrator);
+               SplitCoordinator& splits, ShardMigrator& migrator,
+               const PartitionPolicy& partitions);
 
  private:
   struct Operation {
@@ -49,6 +51,7 @@ class LoadBalancer {
   HotStripePolicy& hot_stripes_;
   SplitCoordinator& splits_;
   ShardMigrator& migrator_;
+  const PartitionPolicy& partitions_;
   std::set<ShardKey> examined_shards_;  // Those with a running examine_hot_shard.
   std::set<WorkerId> reserved_workers_;
   std::set<DatabaseId> splitting_database_ids_;

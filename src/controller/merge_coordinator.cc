@@ -25,20 +25,34 @@ const FinishedMerge* find_finished_merge(const DatabaseRecord& database, uint64_
   return merge != database.finished_merges.end() ? &*merge : nullptr;
 }
 
+bool has_running_rejoin(const DatabaseRecord& database) {
+  return database.merge && *database.merge->stage.is_rejoin && !database.merge->is_cancelled;
+}
+
+Status record_stage(DatabaseRecord& database, uint64_t request_token, StageMerge stage,
+                    const Catalog& catalog) {
+  stage.merge_id = database.map.get_next_shard_id();
+  RETURN_IF_ERROR(apply_map_change(database.map, stage, Lsn{}));
+  stage.address = catalog.get_address(database.find_shard(stage.left_id)->replicas.front());
+  database.merge = {request_token, std::move(stage)};
+  return {};
+}
+
+// Only the two partitions at the shards' common boundary are rewritten.
 Status record_merge(DatabaseRecord& database, const MergeShardsRequest& request,
                     const Catalog& catalog) {
   if (database.split || database.merge || find_finished_merge(database, request.request_token)) {
     return {};
   }
-  const ShardMap& map = database.map;
+  const ShardMap map = database.map.get_logical_map();
   StageMerge stage{map.get_next_shard_id(), request.shard_id, request.adjacent_id};
   if (map.get_shard(stage.left_id).range.first > map.get_shard(stage.right_id).range.first) {
     std::swap(stage.left_id, stage.right_id);
   }
   RETURN_IF_ERROR(apply_map_change(map, stage, Lsn{}));
-  stage.address = catalog.get_address(database.find_shard(stage.left_id)->replicas.front());
-  database.merge = {request.request_token, std::move(stage)};
-  return {};
+  stage.left_id = database.map.list_partitions(stage.left_id).back()->id;
+  stage.right_id = database.map.list_partitions(stage.right_id).front()->id;
+  return record_stage(database, request.request_token, std::move(stage), catalog);
 }
 
 Result<MergeShardsRequest::Response> report_merge(const DatabaseRecord& database,
@@ -48,7 +62,8 @@ Result<MergeShardsRequest::Response> report_merge(const DatabaseRecord& database
     return make_error(ErrorCode::kConflict, "the merge was aborted, and has changed no shard: {}",
                       merge.abort_cause);
   }
-  const ShardInfo* shard = database.map.find_shard(merge.merge_id);
+  const ShardMap map = database.map.get_logical_map();
+  const ShardInfo* shard = map.find_shard(merge.merge_id);
   if (shard == nullptr) {
     return make_error(ErrorCode::kConflict, "the merged shard_id={} has been retired",
                       merge.merge_id);
@@ -62,9 +77,11 @@ Status finish_merge(CatalogWriter::DatabaseEdit& edit, const ShardMap& map,
   RETURN_IF_ERROR(adopt_map(edit, map));
   DatabaseRecord& database = edit.record;
   const MergeRecord merge = *std::exchange(database.merge, std::nullopt);
+  if (*merge.stage.is_rejoin) return {};
   std::vector<FinishedMerge>& finished = database.finished_merges;
   if (finished.size() == kFinishedMergeCount) finished.erase(finished.begin());
-  finished.push_back({merge.request_token, merge.stage.merge_id, abort_cause});
+  finished.push_back(
+      {merge.request_token, map.get_shard(merge.stage.merge_id).get_logical_id(), abort_cause});
   if (abort_cause.empty()) {
     std::erase(database.load_cut_hashes, map.find_shard(merge.stage.right_id)->range.first);
   }
@@ -89,11 +106,26 @@ Task<Result<MergeShardsRequest::Response>> MergeCoordinator::merge_shards(
           co_await context_.writer.update_database(database->id, [this, request](auto& edit) {
             return record_merge(edit.record, request, context_.catalog);
           }));
+    } else if (has_running_rejoin(*database)) {
+      CO_RETURN_IF_ERROR(co_await context_.writer.update_database(database->id, [](auto& edit) {
+        if (has_running_rejoin(edit.record)) edit.record.merge->is_cancelled = true;
+        return Status();
+      }));
     } else if (!co_await context_.writer.wait_for_change(deadline)) {
       co_return make_error(ErrorCode::kTimeout,
                            "a split or merge of database {:?} is still running", request.name);
     }
   }
+}
+
+Future<Status> MergeCoordinator::start_rejoin(DatabaseId database_id, ShardId left_id,
+                                              ShardId right_id) const {
+  return context_.writer.update_database(database_id, [=, this](auto& edit) -> Status {
+    if (edit.record.split || edit.record.merge) return {};
+    return record_stage(edit.record, 0,
+                        {.left_id = left_id, .right_id = right_id, .is_rejoin = true},
+                        context_.catalog);
+  });
 }
 
 void MergeCoordinator::on_database_change(const DatabaseRecord* previous,
@@ -147,12 +179,13 @@ Task<Status> MergeCoordinator::run_merge_steps(DatabaseId database_id, const Sta
       database_id,
       [map, abort_cause](auto& edit) { return finish_merge(edit, map, abort_cause); }));
   const char* outcome = abort_cause.empty() ? "committed" : "aborted";
-  kMerges.get_counter({{"outcome", outcome}}).Increment();
-  log_info("merge_finished", {{"database_id", database_id},
-                              {"shard_id", merged.id},
-                              {"outcome", outcome},
-                              {"cutover_lsn", merged.start_lsn},
-                              {"cause", abort_cause}});
+  if (!*stage.is_rejoin) kMerges.get_counter({{"outcome", outcome}}).Increment();
+  log_info(*stage.is_rejoin ? "rejoin_finished" : "merge_finished",
+           {{"database_id", database_id},
+            {"shard_id", merged.id},
+            {"outcome", outcome},
+            {"cutover_lsn", merged.start_lsn},
+            {"cause", abort_cause}});
   co_return {};
 }
 
@@ -198,11 +231,13 @@ Task<Status> MergeCoordinator::place_merged_shard(DatabaseId database_id, const 
   co_await context_.hold_at_hook("hold.merge.planned");
   CO_ASSIGN_OR_RETURN(const DatabaseRecord* database, find_merging_database(database_id));
   const WorkerId worker = database->find_shard(stage.left_id)->replicas.front();
+  const bool needs_warm_replica =
+      *stage.is_rejoin && database->find_shard(stage.left_id)->needs_warm_replica;
   CO_ASSIGN_OR_RETURN(ManifestPointer pointer, co_await run_build_job(worker, std::move(plan)));
   co_await context_.hold_at_hook("hold.merge.built");
   co_return co_await context_.writer.update_database(
-      database_id, [id = stage.merge_id, map, worker, pointer](auto& edit) {
-        edit.record.shards.push_back({id, {worker}});
+      database_id, [id = stage.merge_id, map, worker, pointer, needs_warm_replica](auto& edit) {
+        edit.record.shards.push_back({id, {worker}, needs_warm_replica});
         edit.extra_writes.push_back(
             {make_pointer_key(edit.record.id, id), encode_record(PointerRecord{id, pointer})});
         return adopt_map(edit, map);

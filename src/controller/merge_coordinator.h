@@ -15,6 +15,9 @@ class MergeCoordinator {
   // Returns kTimeout after kMaxHandlerWait, while the merge goes on.
   Task<Result<MergeShardsRequest::Response>> merge_shards(MergeShardsRequest request);
 
+  // Records the rejoin of two adjacent partitions, unless the database has a split or a merge.
+  Future<Status> start_rejoin(DatabaseId database_id, ShardId left_id, ShardId right_id) const;
+
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
 
  private:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/partitions.h"
+
 namespace pagestore {
 namespace {
 
@@ -164,7 +166,8 @@ bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
       return has_failed(replica) && !awaits_successor(replica);
     });
   } else if (std::ranges::all_of(replicas, has_failed)) {
-    const std::optional<WorkerId> worker = context.placer.choose_shard_worker(database, {});
+    const std::optional<WorkerId> worker =
+        context.placer.choose_partition_worker(database, shard, {});
     if (!worker) return false;
     auto source = std::ranges::find_if(replicas, awaits_successor);
     if (source == replicas.end()) source = std::ranges::find_if(replicas, is_only_cut_off);
@@ -177,7 +180,8 @@ bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
   } else if (is_log_busy && replicas.size() == 1 &&
              get_health(replicas.front()) == ServerHealth::kSuspected) {
     // As a migration, so that a server that was only slow answers until its successor is ready.
-    const std::optional<WorkerId> worker = context.placer.choose_shard_worker(database, replicas);
+    const std::optional<WorkerId> worker =
+        context.placer.choose_partition_worker(database, shard, replicas);
     if (!worker) return false;
     shard.leaving_node_name = replicas.front().node_name;
     replicas.insert(replicas.begin(), *worker);
@@ -196,7 +200,7 @@ bool adjust_replica_count(const TermContext& context, const DatabaseRecord& data
     shard.replicas.erase(shard.replicas.end() - (is_last_leaving ? 2 : 1));
   }
   while (shard.replicas.size() < expected_count) {
-    const auto worker = context.placer.choose_shard_worker(database, shard.replicas);
+    const auto worker = context.placer.choose_partition_worker(database, shard, shard.replicas);
     if (!worker) return false;
     shard.replicas.push_back(*worker);
   }
@@ -251,6 +255,7 @@ bool repair_shards(const TermContext& context, DatabaseRecord& database, bool is
     is_complete &= fail_over_shard(context, database, shard, is_log_busy);
     is_complete &= adjust_replica_count(context, database, shard);
   }
+  for (ShardRecord& shard : database.shards) align_partition(context, database, shard);
   return is_complete;
 }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kSampleCount = 16;
 // Relative to one more shard of the same database.
 constexpr double kSaturatedWorkerCost = 12;
+constexpr int kSiblingPartitionCost = 10'000;
 constexpr double kIdleShardCost = 0.02;
 constexpr double kRecentShardCost = 0.5;
 constexpr std::chrono::duration<double> kRecentChoiceHalfLife = 2s;
@@ -23,8 +24,31 @@ double get_log_cost(const CatalogServer& server, uint32_t worker_index) {
 
 }  // namespace
 
+std::vector<ShardId> list_sibling_ids(const ShardMap& map, ShardId partition_id) {
+  const ShardInfo& partition = map.get_shard(partition_id);
+  std::vector<ShardId> ids;
+  if (!map.logical_shards->empty() && partition.state != ShardState::kSealed) {
+    for (const ShardInfo* sibling : map.list_partitions(partition.get_logical_id())) {
+      ids.push_back(sibling->id);
+    }
+  }
+  if (ids.empty()) ids.push_back(partition_id);
+  return ids;
+}
+
 bool Placer::accepts_replicas(const std::string& node_name) const {
   return is_in_service(node_name) && !monitor_.is_degraded(node_name);
+}
+
+bool Placer::can_serve_log(const std::string& node_name, const LogRecord& log) const {
+  return accepts_replicas(node_name) && !is_cut_off(*catalog_.find_server(node_name), log);
+}
+
+bool Placer::is_cut_off(const CatalogServer& server, const LogRecord& log) const {
+  for (uint32_t index = 0; index < get_worker_count(server); ++index) {
+    if (monitor_.is_cut_off({server.record.node.name, index}, log)) return true;
+  }
+  return false;
 }
 
 bool Placer::is_in_service(const std::string& node_name) const {
@@ -117,11 +141,19 @@ WorkerId Placer::choose_worker_on(const CatalogServer& server, const CostFunctio
   return {server.record.node.name, best_index};
 }
 
-Placer::CostFunction Placer::make_shard_cost(const DatabaseRecord& database) const {
+Placer::CostFunction Placer::make_shard_cost(const DatabaseRecord& database,
+                                             ShardId partition_id) const {
   std::map<WorkerId, int> sibling_counts;
   for (const ShardRecord& shard : database.shards) {
     if (database.map.find_shard(shard.shard_id)->state == ShardState::kSealed) continue;
     for (const WorkerId& replica : shard.replicas) ++sibling_counts[replica];
+  }
+  for (const ShardId id : list_sibling_ids(database.map, partition_id)) {
+    const ShardRecord* sibling = database.find_shard(id);
+    if (sibling == nullptr) continue;
+    for (const WorkerId& worker : sibling->list_workers()) {
+      sibling_counts[worker] += kSiblingPartitionCost;
+    }
   }
   return [this, sibling_counts = std::move(sibling_counts)](const CatalogServer& server,
                                                             uint32_t worker_index) {
@@ -148,18 +180,38 @@ std::optional<WorkerId> Placer::choose_shard_worker(
     const DatabaseRecord& database, const std::vector<WorkerId>& other_replicas) const {
   std::vector<const CatalogServer*> candidates =
       sample_candidates(NodeRole::kShardServer, other_replicas);
-  std::erase_if(candidates, [&](const CatalogServer* server) {
-    for (uint32_t index = 0; index < get_worker_count(*server); ++index) {
-      if (monitor_.is_cut_off({server->record.node.name, index}, database.log)) return true;
-    }
-    return false;
-  });
+  std::erase_if(candidates,
+                [&](const CatalogServer* server) { return is_cut_off(*server, database.log); });
   return choose_worker(candidates, other_replicas, make_shard_cost(database));
 }
 
-WorkerId Placer::choose_shard_worker_on(const DatabaseRecord& database,
-                                        const CatalogServer& server) const {
-  return choose_worker_on(server, make_shard_cost(database));
+WorkerId Placer::choose_shard_worker_on(const DatabaseRecord& database, const CatalogServer& server,
+                                        ShardId partition_id) const {
+  return choose_worker_on(server, make_shard_cost(database, partition_id));
+}
+
+std::optional<WorkerId> Placer::choose_partition_worker(
+    const DatabaseRecord& database, const ShardRecord& partition,
+    const std::vector<WorkerId>& other_replicas) const {
+  for (const ShardId id : list_sibling_ids(database.map, partition.shard_id)) {
+    if (id == partition.shard_id) continue;
+    const ShardRecord& sibling = *database.find_shard(id);
+    for (const WorkerId& replica : sibling.replicas) {
+      const std::string& name = replica.node_name;
+      if (name != sibling.leaving_node_name && can_serve_log(name, database.log) &&
+          std::ranges::count(other_replicas, name, &WorkerId::node_name) == 0) {
+        return choose_shard_worker_on(database, *catalog_.find_server(name), partition.shard_id);
+      }
+    }
+  }
+  return choose_shard_worker(database, other_replicas);
+}
+
+WorkerId Placer::choose_partition_worker_on(const DatabaseRecord& database,
+                                            const ShardRecord& partition,
+                                            const std::string& node_name) const {
+  if (const WorkerId* replica = partition.find_replica(node_name)) return *replica;
+  return choose_shard_worker_on(database, *catalog_.find_server(node_name), partition.shard_id);
 }
 
 }  // namespace pagestore

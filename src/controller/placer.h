@@ -5,6 +5,10 @@
 
 namespace pagestore {
 
+// Returns the active partitions of the logical shard of partition_id in ascending order of hash, or
+// only partition_id if that is sealed or its logical shard is staged.
+[[nodiscard]] std::vector<ShardId> list_sibling_ids(const ShardMap& map, ShardId partition_id);
+
 // Chooses workers for new replicas. Among the servers that accept replicas it prefers one outside
 // the zones of the other replicas, and then the least loaded one. In a large fleet it compares a
 // random sample, so that a choice costs the same for any number of servers.
@@ -15,6 +19,8 @@ class Placer {
 
   // Returns true if the server is up, and not draining, lost or degraded.
   [[nodiscard]] bool accepts_replicas(const std::string& node_name) const;
+  // Returns true if the shard server accepts replicas, and is not cut off from log.
+  [[nodiscard]] bool can_serve_log(const std::string& node_name, const LogRecord& log) const;
 
   // Returns how many of replicas, except the one on excluded_name, are in the zone of node_name.
   [[nodiscard]] size_t count_replicas_in_zone(const std::vector<WorkerId>& replicas,
@@ -33,8 +39,18 @@ class Placer {
   [[nodiscard]] std::optional<WorkerId> choose_shard_worker(
       const DatabaseRecord& database, const std::vector<WorkerId>& other_replicas) const;
   [[nodiscard]] static WorkerId choose_log_worker_on(const CatalogServer& server);
+  // Avoids the workers of the siblings of partition_id.
   [[nodiscard]] WorkerId choose_shard_worker_on(const DatabaseRecord& database,
-                                                const CatalogServer& server) const;
+                                                const CatalogServer& server,
+                                                ShardId partition_id = ShardId::kNone) const;
+  // As choose_shard_worker, but prefers the servers of the siblings of partition.
+  [[nodiscard]] std::optional<WorkerId> choose_partition_worker(
+      const DatabaseRecord& database, const ShardRecord& partition,
+      const std::vector<WorkerId>& other_replicas) const;
+  // Returns the partition's replica on the server, if it has one.
+  [[nodiscard]] WorkerId choose_partition_worker_on(const DatabaseRecord& database,
+                                                    const ShardRecord& partition,
+                                                    const std::string& node_name) const;
 
  private:
   using CostFunction = absl::AnyInvocable<double(const CatalogServer&, uint32_t) const>;
@@ -49,7 +65,9 @@ class Placer {
   // Like accepts_replicas, but the server may be degraded.
   [[nodiscard]] bool is_in_service(const std::string& node_name) const;
   [[nodiscard]] CostFunction make_log_cost() const;
-  [[nodiscard]] CostFunction make_shard_cost(const DatabaseRecord& database) const;
+  [[nodiscard]] CostFunction make_shard_cost(const DatabaseRecord& database,
+                                             ShardId partition_id = ShardId::kNone) const;
+  [[nodiscard]] bool is_cut_off(const CatalogServer& server, const LogRecord& log) const;
   [[nodiscard]] std::vector<const CatalogServer*> sample_candidates(
       NodeRole role, const std::vector<WorkerId>& other_replicas) const;
   [[nodiscard]] std::optional<WorkerId> choose_worker(

@@ -131,7 +131,11 @@ std::optional<Rebalancer::Move> Rebalancer::find_log_zone_move(
 bool Rebalancer::spread_shard_replicas(DatabaseRecord& database) const {
   bool has_changed = false;
   for (ShardRecord& shard : database.shards) {
-    if (!shard.leaving_node_name.empty()) continue;
+    // The other partitions of a shard follow the first.
+    if (!shard.leaving_node_name.empty() ||
+        list_sibling_ids(database.map, shard.shard_id).front() != shard.shard_id) {
+      continue;
+    }
     for (size_t index = 1; index < shard.replicas.size(); ++index) {
       const std::optional<WorkerId> worker = find_worker_in_better_zone(
           context_.placer, shard.replicas, index, [&](const auto& others) {
@@ -277,7 +281,7 @@ std::optional<ShardId> Rebalancer::find_movable_shard(const DatabaseRecord& data
   for (const ShardRecord& shard : database.shards) {
     const ShardKey key{database.id, shard.shard_id};
     if (shard.replicas.front().node_name == move.source_name && shard.leaving_node_name.empty() &&
-        !moved_keys.contains(key) &&
+        !moved_keys.contains(key) && list_sibling_ids(database.map, shard.shard_id).size() == 1 &&
         loads_.get_shard_load(key).load.get_total() <= kMaxMovedShardLoad &&
         context_.placer.keeps_zone_spread(shard.replicas, move.source_name, move.target_name)) {
       return shard.shard_id;

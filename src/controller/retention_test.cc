@@ -112,7 +112,7 @@ TEST(RetentionRulesTest, LeasesOfVersion2HaveNoHolder) {
   database.retention.legacy_leases = {{12'000, Lsn{99}}};
   Bytes content;
   boost::pfr::for_each_field(database, [&](const auto& field, size_t field_index) {
-    if (field_index < 13) append_encoded(content, field);
+    if (field_index < 13) append_encoded(content, field, /*version=*/2);
   });
   const auto decoded = decode_value<DatabaseRecord>(add_envelope({"PSDB", 2}, content));
   ASSERT_TRUE(decoded);

@@ -36,6 +36,22 @@ bool has_left_source(const Catalog& catalog, const ShardRecord& shard,
          !catalog.find_server(source_name)->record.is_draining;
 }
 
+// Returns the partitions that migrate together with partition_id: its siblings, and then the other
+// partitions of their logical shard, which hold its earlier LSNs.
+std::vector<ShardId> list_migrated_ids(const DatabaseRecord& database, ShardId partition_id) {
+  const ShardInfo& partition = database.map.get_shard(partition_id);
+  if (partition.state != ShardState::kActive) return {partition_id};
+  std::vector<ShardId> ids = list_sibling_ids(database.map, partition_id);
+  for (const ShardRecord& record : database.shards) {
+    const ShardInfo& other = database.map.get_shard(record.shard_id);
+    if (other.state != ShardState::kActive &&
+        other.get_logical_id() == partition.get_logical_id()) {
+      ids.push_back(other.id);
+    }
+  }
+  return ids;
+}
+
 // Otherwise a degraded server is no worse than the others.
 Task<bool> are_dependencies_available(const TermContext& context, std::string prober_name) {
   if (!co_await context.object_store.list_unconfirmed(kIdentityPrefix)) co_return false;
@@ -175,6 +191,14 @@ Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest req
   do {
     CO_ASSIGN_OR_RETURN(const ShardRecord* shard,
                         find_shard(request.database_id, request.shard_id));
+    const DatabaseRecord& database = *context_.catalog.find_database(request.database_id);
+    if (std::ranges::any_of(list_migrated_ids(database, request.shard_id), [&](ShardId id) {
+          const ShardRecord& partition = *database.find_shard(id);
+          return partition.leaving_node_name == request.source_node_name &&
+                 partition.find_replica(request.source_node_name) != nullptr;
+        })) {
+      continue;
+    }
     if (has_left_source(context_.catalog, *shard, request.source_node_name)) {
       // Another migration, or a failover, may have moved the shard.
       if (!request.target_node_name.empty() &&
@@ -208,22 +232,31 @@ Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest req
 
 Status ShardMigrator::record_migration(DatabaseRecord& database,
                                        const MigrateShardRequest& request) const {
-  ShardRecord* shard = database.find_shard(request.shard_id);
-  if (shard == nullptr) return make_missing_shard_error(database, request.shard_id);
+  if (database.find_shard(request.shard_id) == nullptr) {
+    return make_missing_shard_error(database, request.shard_id);
+  }
+  for (const ShardId id : list_migrated_ids(database, request.shard_id)) {
+    RETURN_IF_ERROR(record_partition_migration(database, *database.find_shard(id), request));
+  }
+  return {};
+}
+
+Status ShardMigrator::record_partition_migration(DatabaseRecord& database, ShardRecord& shard,
+                                                 const MigrateShardRequest& request) const {
   const std::string& source_name = request.source_node_name;
   const std::string& target_name = request.target_node_name;
-  if (has_left_source(context_.catalog, *shard, source_name) ||
-      shard->leaving_node_name == source_name) {
+  if (has_left_source(context_.catalog, shard, source_name) ||
+      shard.leaving_node_name == source_name) {
     return {};  // A repeated request.
   }
-  if (!shard->leaving_node_name.empty()) {
+  if (!shard.leaving_node_name.empty()) {
     return make_error(ErrorCode::kConflict, "shard_id={} is already migrating from {}",
-                      shard->shard_id, shard->leaving_node_name);
+                      shard.shard_id, shard.leaving_node_name);
   }
   std::optional<WorkerId> target;
   if (target_name.empty()) {
-    if (shard->replicas.size() == 1) {
-      target = context_.placer.choose_shard_worker(database, shard->replicas);
+    if (shard.replicas.size() == 1) {
+      target = context_.placer.choose_partition_worker(database, shard, shard.replicas);
       if (!target) return make_error(ErrorCode::kConflict, "no other shard server is available");
     }
   } else {
@@ -239,10 +272,9 @@ Status ShardMigrator::record_migration(DatabaseRecord& database,
           "shard server {} is down or draining, or cannot use etcd, the object store or its disk",
           target_name);
     }
-    const WorkerId* existing = shard->find_replica(target_name);
-    target = existing ? *existing : context_.placer.choose_shard_worker_on(database, *server);
+    target = context_.placer.choose_partition_worker_on(database, shard, target_name);
   }
-  begin_migration(*shard, source_name, std::move(target));
+  begin_migration(shard, source_name, std::move(target));
   return {};
 }
 

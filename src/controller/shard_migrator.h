@@ -13,7 +13,8 @@ void begin_migration(ShardRecord& shard, std::string source_name, std::optional<
 
 // Moves shard replicas without interrupting reads: it adds the new replica, waits until that has
 // caught up and is warm, promotes it, and removes the old one after a delay. A migration is
-// recorded as ShardRecord::leaving_node_name, so any controller completes it.
+// recorded as ShardRecord::leaving_node_name, so any controller completes it. The migration of an
+// active partition covers all partitions of its logical shard.
 class ShardMigrator {
  public:
   explicit ShardMigrator(const TermContext& context);
@@ -30,6 +31,8 @@ class ShardMigrator {
   Result<const ShardRecord*> find_shard(DatabaseId database_id, ShardId shard_id) const;
   Task<Result<DatabaseRoute>> migrate_until(MigrateShardRequest request, TimePoint deadline);
   Status record_migration(DatabaseRecord& database, const MigrateShardRequest& request) const;
+  Status record_partition_migration(DatabaseRecord& database, ShardRecord& shard,
+                                    const MigrateShardRequest& request) const;
   Task<> drive_migration(DatabaseId database_id, ShardId shard_id);
   Task<Status> replace_replica(DatabaseId database_id, ShardId shard_id, std::string source_name);
   // Waits for the first max_count replicas that are not on source_name.

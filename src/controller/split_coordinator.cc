@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "base/test_hook.h"
 #include "controller/map_adoption.h"
+#include "controller/partitions.h"
 #include "controller/shard_migrator.h"
 
 namespace pagestore {
@@ -26,8 +27,9 @@ const FinishedSplit* find_finished_split(const DatabaseRecord& database, uint64_
   return split != database.finished_splits.end() ? &*split : nullptr;
 }
 
-Result<const ShardRecord*> find_active_shard(const DatabaseRecord& database, ShardId shard_id) {
-  const ShardInfo* shard = database.map.find_shard(shard_id);
+Result<ShardInfo> find_active_shard(const DatabaseRecord& database, ShardId shard_id) {
+  const ShardMap map = database.map.get_logical_map();
+  const ShardInfo* shard = map.find_shard(shard_id);
   if (shard == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "database {:?} has no shard_id={}",
                       database.name, shard_id);
@@ -36,14 +38,18 @@ Result<const ShardRecord*> find_active_shard(const DatabaseRecord& database, Sha
     return make_error(ErrorCode::kConflict, "shard_id={} is {}; only an active shard can split",
                       shard_id, shard->state);
   }
-  return database.find_shard(shard_id);
+  return *shard;
 }
 
-// Starts the migration that takes one child off the server of its parent's primary.
-void move_right_child(DatabaseRecord& database, const SplitRecord& split, const Placer& placer) {
-  ShardRecord* child = database.find_shard(get_right_child_id(split.stage.split_id));
-  const ShardRecord* left = database.find_shard(split.stage.split_id);
-  if (child == nullptr || left == nullptr) return;
+// Returns the logical ID of the left child. map has the split.
+ShardId get_logical_split_id(const ShardMap& map, const SplitRecord& split) {
+  return *split.boundary_split ? (*split.boundary_split)->split_id
+                               : map.get_shard(split.stage.split_id).get_logical_id();
+}
+
+// Starts the migration that takes a partition of the right child off the server of the left child.
+void move_right_partition(DatabaseRecord& database, const SplitRecord& split,
+                          const ShardRecord* left, ShardRecord* child, const Placer& placer) {
   const std::string source_name = child->replicas.front().node_name;
   if (source_name != left->replicas.front().node_name ||
       split.left_worker.node_name == split.right_worker.node_name) {
@@ -52,7 +58,7 @@ void move_right_child(DatabaseRecord& database, const SplitRecord& split, const 
   // A failover since the split was recorded can have promoted or removed the planned target.
   std::optional<WorkerId> target = split.right_worker;
   if (target->node_name == source_name || !placer.accepts_replicas(target->node_name)) {
-    target = placer.choose_shard_worker(database, {child->replicas.front()});
+    target = placer.choose_partition_worker(database, *child, {child->replicas.front()});
   }
   const std::string leaving_name = child->leaving_node_name;
   const bool has_other_migration = !leaving_name.empty() && leaving_name != source_name;
@@ -61,8 +67,11 @@ void move_right_child(DatabaseRecord& database, const SplitRecord& split, const 
     std::erase_if(child->replicas,
                   [&](const WorkerId& replica) { return replica.node_name == leaving_name; });
   }
-  const WorkerId* replica = child->find_replica(target->node_name);
-  begin_migration(*child, source_name, replica != nullptr ? *replica : *target);
+  begin_migration(*child, source_name,
+                  list_sibling_ids(database.map, child->shard_id).size() == 1 &&
+                          child->find_replica(target->node_name) == nullptr
+                      ? *target
+                      : placer.choose_partition_worker_on(database, *child, target->node_name));
 }
 
 // Copies the log's decision to the record. Aborted children lose their placements and pointers.
@@ -71,14 +80,26 @@ Status finish_split(CatalogWriter::DatabaseEdit& edit, const SplitRecord& split,
   DatabaseRecord& database = edit.record;
   RETURN_IF_ERROR(adopt_map(edit, map));
   database.split.reset();
+  if (*split.stage.is_division) return {};
   std::vector<FinishedSplit>& finished = database.finished_splits;
   if (finished.size() == kFinishedSplitCount) finished.erase(finished.begin());
-  finished.push_back({split.request_token, split.stage.split_id});
-  move_right_child(database, split, placer);
+  const ShardId split_id = get_logical_split_id(map, split);
+  finished.push_back({split.request_token, split_id});
+  for (const ShardInfo* partition : map.list_partitions(get_right_child_id(split_id))) {
+    move_right_partition(database, split,
+                         database.find_shard(map.list_partitions(split_id).front()->id),
+                         database.find_shard(partition->id), placer);
+  }
   return {};
 }
 
 }  // namespace
+
+ShardId get_logical_parent_id(const DatabaseRecord& database) {
+  const SplitRecord& split = *database.split;
+  return *split.boundary_split ? (*split.boundary_split)->parent_id
+                               : database.map.get_shard(split.stage.parent_id).get_logical_id();
+}
 
 Task<Result<SplitShardRequest::Response>> SplitCoordinator::split_shard(SplitShardRequest request) {
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
@@ -92,7 +113,7 @@ Task<Result<SplitShardRequest::Response>> SplitCoordinator::split_shard(SplitSha
     }
     if (database->split || (database->merge && database->merge->is_cancelled)) {
       const ShardId parent_id =
-          database->split ? database->split->stage.parent_id : request.shard_id;
+          database->split ? get_logical_parent_id(*database) : request.shard_id;
       const DatabaseId database_id = database->id;
       if (co_await context_.writer.wait_for_change(deadline)) continue;
       co_return report_unfinished_split(database_id, parent_id);
@@ -118,10 +139,13 @@ Future<Status> SplitCoordinator::start_split(DatabaseId database_id, SplitShardR
 // database is used only before the first suspension.
 Task<Result<StripeHash>> SplitCoordinator::choose_cut_hash(const DatabaseRecord& database,
                                                            ShardId shard_id) const {
-  CO_ASSIGN_OR_RETURN(const ShardRecord* shard, find_active_shard(database, shard_id));
-  const HashRange range = database.map.find_shard(shard_id)->range;
-  const Result<ShardStatus> status = co_await context_.call_worker(
-      shard->replicas.front(), GetShardStatusRequest{database.id, shard_id}, 1s);
+  CO_ASSIGN_OR_RETURN(const ShardInfo shard, find_active_shard(database, shard_id));
+  const auto [partition, boundary] = find_shard_cut(context_, database, shard_id);
+  if (boundary) co_return *boundary;
+  const HashRange range = shard.range;
+  const Result<ShardStatus> status =
+      co_await context_.call_worker(database.find_shard(partition->id)->replicas.front(),
+                                    GetShardStatusRequest{database.id, partition->id}, 1s);
   const StripeHash median = status ? status->median_hash.value_or(0) : 0;
   if (median > range.first && median <= range.last) co_return median;
   co_return get_middle_cut(range);
@@ -145,31 +169,67 @@ WorkerId SplitCoordinator::choose_right_worker(const DatabaseRecord& database,
 Status SplitCoordinator::record_split(DatabaseRecord& database, const SplitShardRequest& request,
                                       std::optional<WorkerId> right, bool is_for_load) const {
   if (database.split || find_finished_split(database, request.request_token) != nullptr) return {};
-  ASSIGN_OR_RETURN(const ShardRecord* parent, find_active_shard(database, request.shard_id));
-  RETURN_IF_ERROR(check_cut_hash(*database.map.find_shard(request.shard_id), *request.cut_hash));
+  ASSIGN_OR_RETURN(const ShardInfo parent, find_active_shard(database, request.shard_id));
+  const StripeHash cut_hash = *request.cut_hash;
+  RETURN_IF_ERROR(check_cut_hash(parent, cut_hash));
   // A merge can take minutes, and is never urgent.
   if (database.merge) {
     database.merge->is_cancelled = true;
     return {};
   }
-  const WorkerId& primary = parent->replicas.front();
-  if (!right) right = choose_right_worker(database, *parent);
-  const Address address = context_.catalog.get_address(primary);
-  const StageSplit stage{database.map.get_next_shard_id(), request.shard_id, *request.cut_hash,
-                         address, address};
-  RETURN_IF_ERROR(apply_map_change(database.map, stage, Lsn{}));
-  database.split = {request.request_token, stage, primary, *right};
-  if (is_for_load) database.load_cut_hashes.push_back(stage.cut_hash);
+  const ShardInfo& partition = *database.map.find_shard_by_hash(cut_hash, ShardState::kActive);
+  if (partition.range.first == cut_hash) {
+    const ShardId split_id = database.map.get_logical_map().get_next_shard_id();
+    *database.split.emplace().boundary_split = {split_id, parent.id, cut_hash};
+  } else {
+    RETURN_IF_ERROR(record_stage(database, partition.id, cut_hash, /*is_division=*/false));
+  }
+  const ShardRecord& placement = *database.find_shard(partition.id);
+  database.split->request_token = request.request_token;
+  database.split->left_worker = placement.replicas.front();
+  database.split->right_worker = right ? *right : choose_right_worker(database, placement);
+  if (is_for_load) database.load_cut_hashes.push_back(cut_hash);
   return {};
+}
+
+Status SplitCoordinator::record_stage(DatabaseRecord& database, ShardId partition_id,
+                                      StripeHash cut_hash, bool is_division) const {
+  StageSplit stage{database.map.get_next_shard_id(), partition_id, cut_hash};
+  stage.is_division = is_division;
+  RETURN_IF_ERROR(apply_map_change(database.map, stage, Lsn{}));
+  stage.left_address = stage.right_address =
+      context_.catalog.get_address(database.find_shard(partition_id)->replicas.front());
+  database.split = {.stage = std::move(stage)};
+  return {};
+}
+
+Task<Result<ShardId>> SplitCoordinator::divide_partition(ShardKey key, StripeHash cut_hash) const {
+  CO_RETURN_IF_ERROR(
+      co_await context_.writer.update_database(key.first, [=, this](auto& edit) -> Status {
+        if (edit.record.split || edit.record.merge) {
+          return make_error(ErrorCode::kConflict, "database_id={} has a split or merge", key.first);
+        }
+        return record_stage(edit.record, key.second, cut_hash, /*is_division=*/true);
+      }));
+  while (const DatabaseRecord* database = context_.catalog.find_database(key.first)) {
+    if (!database->split || database->split->stage.parent_id != key.second) {
+      if (const ShardInfo* left = database->map.find_left_child(key.second)) co_return left->id;
+      co_return make_error(ErrorCode::kConflict, "the division of partition_id={} was aborted",
+                           key.second);
+    }
+    co_await context_.writer.wait_for_change(context_.runtime.get_time() + 1s);
+  }
+  co_return make_missing_database_error(key.first);
 }
 
 Result<SplitShardRequest::Response> SplitCoordinator::report_split(const DatabaseRecord& database,
                                                                    ShardId split_id) const {
+  const ShardMap map = database.map.get_logical_map();
   for (const ShardId child_id : {split_id, get_right_child_id(split_id)}) {
-    if (database.map.find_shard(child_id) != nullptr) continue;
+    if (map.find_shard(child_id) != nullptr) continue;
     return make_error(ErrorCode::kConflict, "the split's shard_id={} has been retired", child_id);
   }
-  const ShardInfo& left = *database.map.find_shard(split_id);
+  const ShardInfo& left = *map.find_shard(split_id);
   if (left.state == ShardState::kAborted) {
     return make_error(ErrorCode::kConflict,
                       "the split of shard_id={} was aborted by a controller of release 0.1; the "
@@ -212,12 +272,14 @@ Task<> SplitCoordinator::drive_split(DatabaseId database_id, SplitRecord split) 
       continue;
     }
     const char* outcome = left->state == ShardState::kAborted ? "aborted" : "committed";
-    kSplits.get_counter({{"outcome", outcome}}).Increment();
-    log_info("split_finished", {{"database_id", database_id},
-                                {"shard_id", left->parent_id},
-                                {"outcome", outcome},
-                                {"cutover_lsn", left->start_lsn},
-                                {"duration_ms", (context_.runtime.get_time() - start_time) / 1ms}});
+    const bool is_division = *split.stage.is_division;
+    if (!is_division) kSplits.get_counter({{"outcome", outcome}}).Increment();
+    log_info(is_division ? "division_finished" : "split_finished",
+             {{"database_id", database_id},
+              {"shard_id", left->parent_id},
+              {"outcome", outcome},
+              {"cutover_lsn", left->start_lsn},
+              {"duration_ms", (context_.runtime.get_time() - start_time) / 1ms}});
     break;
   }
   last_errors_.erase(database_id);
@@ -232,7 +294,8 @@ Task<Result<ShardInfo>> SplitCoordinator::run_split_steps(DatabaseId database_id
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
       database_id,
       [this, split, map](auto& edit) { return finish_split(edit, split, map, context_.placer); }));
-  co_return *map.find_shard(split.stage.split_id);
+  if (*split.stage.is_division) co_return map.get_shard(split.stage.split_id);
+  co_return map.get_logical_map().get_shard(get_logical_split_id(map, split));
 }
 
 // Returns a committed map in which the split is decided.
@@ -240,6 +303,9 @@ Task<Result<ShardMap>> SplitCoordinator::decide_split(DatabaseId database_id,
                                                       const SplitRecord& split) {
   const ShardId split_id = split.stage.split_id;
   co_await context_.hold_at_hook("hold.split.recorded");
+  if (*split.boundary_split) {
+    co_return co_await context_.change_map(database_id, **split.boundary_split);
+  }
   // For a resumed split, this returns the log's present state.
   CO_ASSIGN_OR_RETURN(ShardMap map, co_await context_.change_map(database_id, split.stage));
   if (is_test_hook_active("defect.controller.decide_split_outside_log")) {

@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "controller/server_registry.h"
+#include "controller/split_coordinator.h"
 
 namespace pagestore {
 namespace {
@@ -68,10 +69,14 @@ void StatusReporter::on_database_change(const DatabaseRecord* previous,
                                         const DatabaseRecord& current) {
   const uint64_t unix_time_ms = context_.runtime.get_unix_time_ms();
   if (current.split && !current.is_deleted) {
-    const StageSplit& stage = current.split->stage;
+    if (*current.split->stage.is_division) return;
+    const ShardMap map = current.map.get_logical_map();
+    const ShardId parent_id = get_logical_parent_id(current);
+    const ShardInfo* left = map.find_left_child(parent_id);
+    const ShardId left_id = left != nullptr ? left->id : map.get_next_shard_id();
     running_splits_.emplace(current.id, SplitActivity{.database_name = current.name,
-                                                      .parent_id = stage.parent_id,
-                                                      .left_id = stage.split_id,
+                                                      .parent_id = parent_id,
+                                                      .left_id = left_id,
                                                       .unix_time_ms = unix_time_ms});
     return;
   }
@@ -81,7 +86,8 @@ void StatusReporter::on_database_change(const DatabaseRecord* previous,
   SplitActivity& split = finished_splits_.emplace_front(entry.mapped());
   split.is_running = false;
   split.unix_time_ms = unix_time_ms;
-  const ShardInfo* left = current.map.find_shard(split.left_id);
+  const ShardMap map = current.map.get_logical_map();
+  const ShardInfo* left = map.find_shard(split.left_id);
   if (left != nullptr && left->state != ShardState::kAborted) split.cutover_lsn = left->start_lsn;
   if (finished_splits_.size() > kMaxListedSplitCount) finished_splits_.pop_back();
 }
@@ -105,8 +111,8 @@ std::vector<DatabaseSummary> StatusReporter::list_databases(
   std::vector<DatabaseSummary> summaries;
   for (const DatabaseId id : select_by_name(request)) {
     const DatabaseRecord& database = *context_.catalog.find_database(id);
-    const auto active_count =
-        std::ranges::count(database.map.shards, ShardState::kActive, &ShardInfo::state);
+    const auto active_count = std::ranges::count(database.map.get_logical_map().shards,
+                                                 ShardState::kActive, &ShardInfo::state);
     summaries.push_back({database.id, database.name, static_cast<uint32_t>(active_count),
                          database.map.stripe_size_pages, database.retention.window_seconds,
                          database.validation->state});

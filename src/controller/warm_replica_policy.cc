@@ -25,14 +25,16 @@ void WarmReplicaPolicy::record_activity(const DatabaseRecord& database,
   const uint64_t weighted_rate =
       activity.reads_per_second * (busy_times_.contains(database.id) ? kSiblingFactor : 1);
   if (4 * weighted_rate < threshold) return;
-  const ShardKey key{database.id, activity.shard_id};
-  if (weighted_rate >= threshold) {
-    BusyShard& shard = shards_.try_emplace(key, BusyShard{now, now, now}).first->second;
-    if (now - shard.last_busy_time > kMaxReportGap) shard.busy_start_time = now;
-    shard.last_busy_time = now;
-  }
-  if (const auto entry = shards_.find(key); entry != shards_.end()) {
-    entry->second.last_used_time = now;
+  for (const ShardId id : list_sibling_ids(database.map, activity.shard_id)) {
+    const ShardKey key{database.id, id};
+    if (weighted_rate >= threshold) {
+      BusyShard& shard = shards_.try_emplace(key, BusyShard{now, now, now}).first->second;
+      if (now - shard.last_busy_time > kMaxReportGap) shard.busy_start_time = now;
+      shard.last_busy_time = now;
+    }
+    if (const auto entry = shards_.find(key); entry != shards_.end()) {
+      entry->second.last_used_time = now;
+    }
   }
 }
 

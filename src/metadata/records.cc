@@ -41,6 +41,18 @@ const WorkerId* ShardRecord::find_replica(const std::string& node_name) const {
   return replica != replicas.end() ? &*replica : nullptr;
 }
 
+std::vector<WorkerId> ShardRecord::list_workers() const {
+  std::vector<WorkerId> workers = replicas;
+  for (const auto* others : {&*joining_workers, &*leaving_workers}) {
+    for (const WorkerId& worker : *others) {
+      if (find_replica(worker.node_name) != nullptr && std::ranges::count(workers, worker) == 0) {
+        workers.push_back(worker);
+      }
+    }
+  }
+  return workers;
+}
+
 const ShardRecord* DatabaseRecord::find_shard(ShardId shard_id) const {
   const auto shard = std::ranges::find(shards, shard_id, &ShardRecord::shard_id);
   return shard != shards.end() ? &*shard : nullptr;
@@ -56,7 +68,7 @@ std::vector<WorkerId> DatabaseRecord::list_workers() const {
     for (const LogMemberRecord& member : *members) workers.push_back(member.worker);
   }
   for (const ShardRecord& shard : shards) {
-    workers.insert(workers.end(), shard.replicas.begin(), shard.replicas.end());
+    std::ranges::move(shard.list_workers(), std::back_inserter(workers));
   }
   std::ranges::sort(workers);
   workers.erase(std::ranges::unique(workers).begin(), workers.end());
@@ -137,7 +149,7 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
     ShardPlacement& placement = route.shards.emplace_back();
     placement.shard_id = shard.shard_id;
     placement.hot_stripe_hash = shard.hot_stripe_hash;
-    for (const WorkerId& replica : shard.replicas) {
+    for (const WorkerId& replica : shard.list_workers()) {
       placement.replicas.push_back(locate_worker(replica));
     }
   }

@@ -100,7 +100,16 @@ struct ShardRecord {
   // Replicas besides the primary that the reads of the hot stripe need. One can be the warm
   // replica.
   uint32_t read_replica_count = 0;
+  // Further secondaries, while replicas move to other workers of their servers. A joining worker
+  // replaces its server's element of `replicas`, which then is a leaving worker for a short time.
+  Since<6, std::vector<WorkerId>> joining_workers;
+  Since<6, std::vector<WorkerId>> leaving_workers;
 
+  [[nodiscard]] bool is_changing_workers() const {
+    return !joining_workers->empty() || !leaving_workers->empty();
+  }
+  // Returns `replicas`, and then the joining and leaving workers on their servers.
+  [[nodiscard]] std::vector<WorkerId> list_workers() const;
   // Returns nullptr if there is none.
   [[nodiscard]] const WorkerId* find_replica(const std::string& node_name) const;
 };
@@ -111,11 +120,12 @@ struct SplitRecord {
   StageSplit stage;
   WorkerId left_worker;
   WorkerId right_worker;
+  Since<6, std::optional<SplitAtBoundary>> boundary_split;  // If it is set, `stage` is empty.
 };
 
 struct FinishedSplit {
   uint64_t request_token = 0;
-  ShardId split_id = ShardId::kNone;
+  ShardId split_id = ShardId::kNone;  // A logical ID.
 };
 
 // Stored before the merge is staged. A database has a split or a merge, never both.
@@ -127,8 +137,8 @@ struct MergeRecord {
 
 struct FinishedMerge {
   uint64_t request_token = 0;
-  ShardId merge_id = ShardId::kNone;
-  std::string abort_cause;  // Empty if it was committed.
+  ShardId merge_id = ShardId::kNone;  // A logical ID.
+  std::string abort_cause;            // Empty if it was committed.
 };
 
 struct TimedLsn {

@@ -9,7 +9,7 @@ TEST(DatabaseRecordTest, Version3KeepsItsLeasesAndImportFlag) {
   Bytes content;
   boost::pfr::for_each_field(DatabaseRecord{.name = "db"},
                              [&](const auto& field, size_t field_index) {
-                               if (field_index < 13) append_encoded(content, field);
+                               if (field_index < 13) append_encoded(content, field, 3);
                              });
   const auto append_fields = [&](const auto&... fields) { (append_encoded(content, fields), ...); };
   append_fields(1U, Lsn{99}, std::string("mount"), 12'000U, 11'000U, true);

@@ -23,7 +23,7 @@ struct StoredLog {
 
 // A part of the list of one worker's logs.
 struct InventoryRecord {
-  static constexpr Format kFormat{"PSIV", 1};
+  static constexpr Format kFormat{"PSIV", 6, 1};
 
   WorkerId worker;
   std::string disk_uuid;

@@ -59,6 +59,7 @@ struct QuarantineEntry {
   Lsn first_lsn;
   std::string cause;
   std::string database_name;
+  ShardId logical_id = ShardId::kNone;  // Of the partition shard_id.
 };
 
 constexpr size_t kMaxListedQuarantineCount = 200;

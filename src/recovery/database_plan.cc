@@ -122,20 +122,29 @@ void place_shards(DatabaseRecord& record, const DatabaseRecord& backup, const Se
   }
   record.split.reset();
   record.merge.reset();
-  if (record.map.shards.back().state != ShardState::kStaged) return;
+  const ShardMap logical = record.map.get_logical_map();
+  const bool is_within_shard = logical.shards.back().state != ShardState::kStaged;
+  const uint64_t split_token = backup.split ? backup.split->request_token : 0;
+  if (record.map.shards.back().state != ShardState::kStaged) {
+    if (is_within_shard) return;
+    const ShardInfo& left = *(logical.shards.end() - 2);
+    record.split = {.request_token = split_token};
+    *record.split->boundary_split = {left.id, left.parent_id, left.range.last + 1};
+    return;
+  }
   if (const ShardInfo& last = record.map.shards.back(); record.map.is_merged(last)) {
     // If the log has committed the merge, the backup has the merged shard's pointer.
     record.merge = {.request_token = backup.merge ? backup.merge->request_token : 0,
                     .stage = {last.id, last.parent_id, record.map.find_right_parent(last)->id,
-                              last.initial_address},
+                              last.initial_address, is_within_shard},
                     .is_cancelled = true};
     return;
   }
   const ShardInfo& left = *(record.map.shards.end() - 2);
   const ShardInfo& right = record.map.shards.back();
-  record.split = {.request_token = backup.split ? backup.split->request_token : 0,
+  record.split = {.request_token = split_token,
                   .stage = {left.id, left.parent_id, right.range.first, left.initial_address,
-                            right.initial_address},
+                            right.initial_address, is_within_shard},
                   .left_worker = record.find_shard(left.id)->replicas.front(),
                   .right_worker = record.find_shard(right.id)->replicas.front()};
 }

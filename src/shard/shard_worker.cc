@@ -273,6 +273,7 @@ class DefaultShardWorker : public ShardWorker {
         if (++response.entry_count > kMaxListedQuarantineCount && !needs_entry) continue;
         needs_entry = false;
         entry.database_name = replica->get_database().get_route().name;
+        entry.logical_id = replica->get_info().get_logical_id();
         response.entries.push_back(std::move(entry));
       }
     }

@@ -164,6 +164,110 @@ Status apply_step(ShardMap& map, const RetireShards& retirement, Lsn /*end_lsn*/
   return {};
 }
 
+Status apply_step(ShardMap& map, const SplitAtBoundary& split, Lsn end_lsn) {
+  ShardMap logical = map.get_logical_map();
+  RETURN_IF_ERROR(
+      apply_step(logical, StageSplit{split.split_id, split.parent_id, split.cut_hash}, end_lsn));
+  RETURN_IF_ERROR(apply_step(logical, CommitSplit{split.split_id}, end_lsn));
+  if (logical.version == map.version) return {};
+  if (map.find_shard_by_hash(split.cut_hash, ShardState::kActive)->range.first != split.cut_hash ||
+      map.find_shard_by_hash(split.cut_hash, ShardState::kStaged) != nullptr) {
+    return make_error(ErrorCode::kConflict, "no stable partition starts at cut_hash={:08x}",
+                      split.cut_hash);
+  }
+  map.logical_shards = std::move(logical.shards);
+  map.boundary_split_version = ++map.version;
+  return {};
+}
+
+// The following apply a step of the partitions to `logical`. map is the state after that step.
+
+Status apply_logical_step(ShardMap& logical, const ShardMap& map, const StageSplit& stage) {
+  const ShardId parent_id = map.get_shard(stage.parent_id).get_logical_id();
+  RETURN_IF_ERROR(find_stable_shard(logical, parent_id, "split"));
+  if (*stage.is_division) return {};
+  return apply_step(logical, StageSplit{logical.get_next_shard_id(), parent_id, stage.cut_hash},
+                    Lsn{});
+}
+
+Status apply_logical_step(ShardMap& logical, const ShardMap& map, const StageMerge& stage) {
+  const ShardId left_id = map.get_shard(stage.left_id).get_logical_id();
+  const ShardId right_id = map.get_shard(stage.right_id).get_logical_id();
+  if (*stage.is_rejoin != (left_id == right_id)) {
+    return make_error(ErrorCode::kConflict,
+                      "is_rejoin={} contradicts the partitions' shard_id={} and shard_id={}",
+                      *stage.is_rejoin, left_id, right_id);
+  }
+  RETURN_IF_ERROR(find_stable_shard(logical, left_id, "merge"));
+  if (*stage.is_rejoin) return {};
+  return apply_step(logical, StageMerge{logical.get_next_shard_id(), left_id, right_id}, Lsn{});
+}
+
+Status apply_logical_decision(ShardMap& logical, const ShardInfo& partition) {
+  const ShardInfo& child = logical.get_shard(partition.get_logical_id());
+  if (child.state != ShardState::kStaged) return {};
+  return apply_decision(logical, child, partition.state == ShardState::kActive,
+                        partition.start_lsn);
+}
+
+Status apply_logical_step(ShardMap& logical, const ShardMap& map, const DecideMerge& decision) {
+  return apply_logical_decision(logical, map.get_shard(decision.merge_id));
+}
+
+Status apply_logical_step(ShardMap& logical, const ShardMap& map, const auto& split_decision) {
+  return apply_logical_decision(logical, map.get_shard(split_decision.split_id));
+}
+
+Status apply_change(ShardMap& map, const auto& step, Lsn end_lsn) {
+  ShardMap logical = map.get_logical_map();
+  const ShardId first_new_id = map.get_next_shard_id();
+  RETURN_IF_ERROR(apply_step(map, step, end_lsn));
+  if (map.version == logical.version) return {};
+  RETURN_IF_ERROR(apply_logical_step(logical, map, step));
+  const bool has_logical_change = logical.version == map.version;
+  if (map.logical_shards->empty() && has_logical_change) return {};
+  const ShardState owner_state = has_logical_change ? ShardState::kStaged : ShardState::kActive;
+  for (ShardInfo& partition : map.shards) {
+    if (partition.id < first_new_id) continue;
+    partition.logical_id = logical.find_shard_by_hash(partition.range.first, owner_state)->id;
+  }
+  map.logical_shards = std::move(logical.shards);
+  return {};
+}
+
+Status apply_change(ShardMap& map, const SplitAtBoundary& split, Lsn end_lsn) {
+  return apply_step(map, split, end_lsn);
+}
+
+// A partition retires when its LSNs have expired, and so have those of a shard that ended earlier.
+Status apply_change(ShardMap& map, const RetireShards& retirement, Lsn end_lsn) {
+  const ShardMap logical = map.get_logical_map();
+  for (const ShardId id : retirement.shard_ids) {
+    const ShardInfo& partition = map.get_shard(id);
+    std::erase_if(*map.logical_shards, [&](const ShardInfo& shard) {
+      return logical.can_retire(shard) &&
+             (partition.state == ShardState::kSealed ? shard.end_lsn <= partition.end_lsn
+                                                     : shard.state == ShardState::kAborted);
+    });
+  }
+  return apply_step(map, retirement, end_lsn);
+}
+
+// Returns false if the map's last split or merge has no decision.
+bool reopen_last_family(ShardMap& map) {
+  const ShardInfo& last = map.shards.back();
+  if (last.parent_id == ShardId::kNone || last.state == ShardState::kStaged) return false;
+  const ShardInfo& child = map.is_merged(last) ? last : map.shards[map.shards.size() - 2];
+  set_child_state(map, get_family(map, child), ShardState::kStaged, {});
+  return true;
+}
+
+// Returns true if the last split or merge of partitions is a division or a rejoin.
+bool is_last_family_in_one_shard(const ShardMap& map) {
+  const ShardInfo& last = map.shards.back();
+  return last.get_logical_id() == map.get_shard(last.parent_id).get_logical_id();
+}
+
 }  // namespace
 
 std::string to_string(ShardState state) {
@@ -190,6 +294,28 @@ const ShardInfo& ShardMap::get_shard(ShardId id) const {
   static const auto* const retired_shard =
       new ShardInfo{.state = ShardState::kAborted, .end_lsn = {}};
   return *retired_shard;
+}
+
+ShardMap ShardMap::get_logical_map() const {
+  return {version, stripe_size_pages, logical_shards->empty() ? shards : *logical_shards};
+}
+
+std::vector<const ShardInfo*> ShardMap::list_partitions(ShardId logical_id) const {
+  std::vector<const ShardInfo*> partitions;
+  for (const ShardInfo& shard : shards) {
+    if (shard.state == ShardState::kActive && shard.get_logical_id() == logical_id) {
+      partitions.push_back(&shard);
+    }
+  }
+  std::ranges::sort(partitions, {}, [](const ShardInfo* shard) { return shard->range.first; });
+  return partitions;
+}
+
+const ShardInfo* ShardMap::find_shard_by_hash(StripeHash hash, ShardState state) const {
+  const auto found = std::ranges::find_if(shards, [&](const ShardInfo& shard) {
+    return shard.state == state && shard.range.contains(hash);
+  });
+  return found != shards.end() ? &*found : nullptr;
 }
 
 bool ShardMap::is_merged(const ShardInfo& shard) const {
@@ -256,16 +382,33 @@ Result<ShardMap> make_initial_map(uint32_t shard_count, uint32_t stripe_size_pag
 
 Result<ShardMap> apply_map_change(ShardMap map, const MapChange& change, Lsn end_lsn) {
   RETURN_IF_ERROR(
-      std::visit([&](const auto& step) { return apply_step(map, step, end_lsn); }, change));
+      std::visit([&](const auto& step) { return apply_change(map, step, end_lsn); }, change));
+  assign_logical_ids(map);
   return map;
 }
 
+void assign_logical_ids(ShardMap& map) {
+  if (map.logical_shards->empty()) return;
+  const ShardMap logical = map.get_logical_map();
+  for (ShardInfo& partition : map.shards) {
+    if (partition.state != ShardState::kActive) continue;
+    const ShardInfo* shard = logical.find_shard_by_hash(partition.range.first, partition.state);
+    CHECK(shard != nullptr && shard->range.contains(partition.range.last));
+    partition.logical_id = shard->id;
+  }
+}
+
 void reopen_last_decision(ShardMap& map) {
-  const ShardInfo& last = map.shards.back();
-  if (last.parent_id == ShardId::kNone || last.state == ShardState::kStaged) return;
-  const ShardInfo& child = map.is_merged(last) ? last : map.shards[map.shards.size() - 2];
-  set_child_state(map, get_family(map, child), ShardState::kStaged, {});
+  const bool is_boundary_split = *map.boundary_split_version == map.version;
+  if (!is_boundary_split && !reopen_last_family(map)) return;
   --map.version;
+  if (map.logical_shards->empty() || (!is_boundary_split && is_last_family_in_one_shard(map))) {
+    return;
+  }
+  ShardMap logical = map.get_logical_map();
+  reopen_last_family(logical);
+  map.logical_shards = std::move(logical.shards);
+  assign_logical_ids(map);
 }
 
 Status check_cut_hash(const ShardInfo& shard, StripeHash cut_hash) {

@@ -1,5 +1,9 @@
 // The history of a database's shards, without the retired ones. The database's log decides every
 // change.
+//
+// An element of ShardMap::shards is a partition: a hash range with its own store and workers. The
+// shards that users see are the logical shards, each of which consists of one or more partitions.
+// Both have the same IDs until the database's first division.
 #pragma once
 
 #include <string>
@@ -8,6 +12,7 @@
 
 #include "base/lsn.h"
 #include "base/result.h"
+#include "base/since.h"
 #include "sharding/stripe_hash.h"
 
 namespace pagestore {
@@ -32,7 +37,12 @@ struct ShardInfo {
   Lsn end_lsn = kMaxLsn;  // Inclusive.
   // Where a shard with a parent was first placed, so that clients reach it without the controller.
   std::string initial_address;
+  Since<6, ShardId> logical_id;  // kNone if it equals id.
 
+  // Returns the last logical shard that this partition has been a part of.
+  [[nodiscard]] ShardId get_logical_id() const {
+    return *logical_id != ShardId::kNone ? *logical_id : id;
+  }
   [[nodiscard]] bool owns_lsn(Lsn lsn) const {
     return (state == ShardState::kActive || state == ShardState::kSealed) && lsn <= end_lsn &&
            (lsn > start_lsn || parent_id == ShardId::kNone);
@@ -47,6 +57,8 @@ struct StageSplit {
   StripeHash cut_hash = 0;  // The right child's first hash.
   std::string left_address;
   std::string right_address;
+  // Both children stay in the parent's logical shard. Otherwise that splits at cut_hash too.
+  Since<6, bool> is_division;
 };
 struct CommitSplit {
   ShardId split_id = ShardId::kNone;
@@ -60,6 +72,8 @@ struct StageMerge {
   ShardId left_id = ShardId::kNone;
   ShardId right_id = ShardId::kNone;  // Its range follows that of left_id.
   std::string address;
+  // Both parents are in one logical shard. Otherwise their logical shards merge too.
+  Since<6, bool> is_rejoin;
 };
 struct DecideMerge {
   ShardId merge_id = ShardId::kNone;
@@ -70,8 +84,14 @@ struct DecideMerge {
 struct RetireShards {
   std::vector<ShardId> shard_ids;
 };
-using MapChange =
-    std::variant<StageSplit, CommitSplit, AbortSplit, StageMerge, DecideMerge, RetireShards>;
+// Splits a logical shard between two of its partitions, in one step. The IDs are logical.
+struct SplitAtBoundary {
+  ShardId split_id = ShardId::kNone;
+  ShardId parent_id = ShardId::kNone;
+  StripeHash cut_hash = 0;
+};
+using MapChange = std::variant<StageSplit, CommitSplit, AbortSplit, StageMerge, DecideMerge,
+                               RetireShards, SplitAtBoundary>;
 
 [[nodiscard]] constexpr ShardId get_right_child_id(ShardId split_id) {
   return ShardId{static_cast<uint32_t>(split_id) + 1};
@@ -80,8 +100,16 @@ using MapChange =
 struct ShardMap {
   uint64_t version = 0;  // 1 at creation, plus one for each change except RetireShards.
   uint32_t stripe_size_pages = kDefaultStripeSizePages;
-  std::vector<ShardInfo> shards;  // In ascending order of ID.
+  std::vector<ShardInfo> shards;                    // In ascending order of ID.
+  Since<6, std::vector<ShardInfo>> logical_shards;  // Empty until the first division.
+  Since<6, uint64_t> boundary_split_version;        // The version after the last SplitAtBoundary.
 
+  // Returns a map whose `shards` are the logical shards. It is not for routing.
+  [[nodiscard]] ShardMap get_logical_map() const;
+  // Returns the active partitions of a logical shard, in ascending order of hash.
+  [[nodiscard]] std::vector<const ShardInfo*> list_partitions(ShardId logical_id) const;
+  // Returns nullptr if no shard in this state contains hash.
+  [[nodiscard]] const ShardInfo* find_shard_by_hash(StripeHash hash, ShardState state) const;
   // Returns nullptr for an unknown or retired id.
   [[nodiscard]] const ShardInfo* find_shard(ShardId id) const;
   // For an id that has been in the map. A retired shard is described as aborted: it owns nothing.
@@ -111,6 +139,9 @@ Result<ShardMap> make_initial_map(uint32_t shard_count, uint32_t stripe_size_pag
 // Repeating an earlier change returns map unchanged. Returns kConflict if change contradicts the
 // map, for example a commit after an abort, and kInvalidArgument if it can never apply.
 Result<ShardMap> apply_map_change(ShardMap map, const MapChange& change, Lsn end_lsn);
+
+// Sets logical_id of the active partitions from the ranges of the logical shards.
+void assign_logical_ids(ShardMap& map);
 
 // Takes back the decision of the map's last split or merge, if it has one.
 void reopen_last_decision(ShardMap& map);

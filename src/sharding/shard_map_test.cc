@@ -137,5 +137,85 @@ TEST(ShardMapTest, EachHashHasOneOwnerAtEachLsnAfterRandomSplits) {
   }
 }
 
+// Applies change twice, and checks that a recovery can take it back and repeat it.
+void apply_decision(ShardMap& map, const MapChange& change, Lsn lsn) {
+  map = apply_map_change(map, change, lsn).value();
+  ASSERT_EQ(apply_map_change(map, change, lsn + 1).value(), map);
+  ShardMap reopened_map = map;
+  reopen_last_decision(reopened_map);
+  ASSERT_EQ(reopened_map.version + 1, map.version);
+  ASSERT_EQ(apply_map_change(reopened_map, change, lsn).value(), map);
+}
+
+// `expected` gets only the changes that users ask for, so it never has partitions.
+TEST(ShardMapTest, LogicalShardsDoNotDependOnPartitions) {
+  for (int seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    ShardMap map = make_initial_map(1 + random() % 3, 8).value();
+    ShardMap expected = map;
+    Lsn lsn{1};
+    for (int step = 0; step < 40; ++step, lsn = lsn + random() % 2) {
+      const ShardInfo right = *map.find_shard_by_hash(random(), ShardState::kActive);
+      const ShardInfo left = *map.find_shard_by_hash(right.range.first - 1, ShardState::kActive);
+      const ShardId id = map.get_next_shard_id();
+      const ShardId logical_id = expected.get_next_shard_id();
+      const ShardId parent_id = right.get_logical_id();
+      const bool is_commit = random() % 5 != 0;
+      const auto change_expected = [&](const MapChange& stage, const MapChange& decision) {
+        expected = apply_map_change(expected, stage, lsn).value();
+        expected = apply_map_change(expected, decision, lsn).value();
+      };
+      const auto decide_split = [&](ShardId split_id) {
+        return is_commit ? MapChange(CommitSplit{split_id}) : AbortSplit{split_id};
+      };
+      const bool are_siblings = left.get_logical_id() == parent_id;
+      if (right.range.first == 0 || random() % 2 == 0) {
+        const StripeHash cut_hash = std::midpoint(right.range.last, right.range.first);
+        const bool is_division = random() % 3 != 0;
+        map = apply_map_change(map, StageSplit{id, right.id, cut_hash, "", "", is_division}, lsn)
+                  .value();
+        apply_decision(map, decide_split(id), lsn);
+        if (!is_division)
+          change_expected(StageSplit{logical_id, parent_id, cut_hash}, decide_split(logical_id));
+      } else if (are_siblings && random() % 2 == 0) {
+        apply_decision(map, SplitAtBoundary{logical_id, parent_id, right.range.first}, lsn);
+        change_expected(StageSplit{logical_id, parent_id, right.range.first},
+                        CommitSplit{logical_id});
+      } else {
+        map =
+            apply_map_change(map, StageMerge{id, left.id, right.id, "", are_siblings}, lsn).value();
+        apply_decision(map, DecideMerge{id, is_commit}, lsn);
+        if (!are_siblings) {
+          change_expected(StageMerge{logical_id, left.get_logical_id(), parent_id},
+                          DecideMerge{logical_id, is_commit});
+        }
+      }
+      ASSERT_EQ(map.get_logical_map().shards, expected.shards);
+      ASSERT_TRUE(map.covers_lsn(lsn) && map.covers_lsn(lsn + 1));
+    }
+  }
+}
+
+TEST(ShardMapTest, SplitAtBoundaryRequiresBoundaryAndRetiresWithItsLsns) {
+  ShardMap map = make_initial_map(1, 8).value();
+  const auto divide = [&](uint32_t parent_id, StripeHash cut_hash, Lsn lsn) {
+    const ShardId id = map.get_next_shard_id();
+    map = apply_map_change(map, StageSplit{id, ShardId{parent_id}, cut_hash, "", "", true}, lsn)
+              .value();
+    apply_decision(map, CommitSplit{id}, lsn);
+  };
+  divide(1, 100, Lsn{10});
+  EXPECT_FALSE(apply_map_change(map, SplitAtBoundary{ShardId{2}, ShardId{1}, 101}, Lsn{20}));
+  apply_decision(map, SplitAtBoundary{ShardId{2}, ShardId{1}, 100}, Lsn{20});
+  divide(3, 200, Lsn{30});
+  apply_decision(map, SplitAtBoundary{ShardId{4}, ShardId{3}, 200}, Lsn{40});
+  map = apply_map_change(map, RetireShards{{ShardId{1}}}, Lsn{50}).value();
+  EXPECT_TRUE(map.get_logical_map().covers_lsn(Lsn{11}));
+  map = apply_map_change(map, RetireShards{{ShardId{3}}}, Lsn{50}).value();
+  EXPECT_EQ(map.get_logical_map().find_shard(ShardId{1}), nullptr);
+  EXPECT_TRUE(map.get_logical_map().covers_lsn(Lsn{31}));
+}
+
 }  // namespace
 }  // namespace pagestore

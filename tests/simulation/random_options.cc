@@ -77,6 +77,8 @@ ControllerOptions draw_controller_options(RandomSource& random) {
   if (random.draw_boolean(0.3)) {
     options.worker_reads_per_second = draw_scaled<uint64_t>(random, 20, 400);
     options.hot_shard_delay = 1s;
+    options.division_delay = 250ms;
+    options.rejoin_delay = 500ms;
     options.cold_shard_delay = 2s;
     options.rebalance_delay = draw_scaled<Duration>(random, 500ms, 4s);
   }

@@ -66,6 +66,8 @@ void add_history_statistics(const checker::History& history, RunStatistics& stat
   statistics.committed_split_count += changes.split_count;
   statistics.aborted_split_count += changes.aborted_split_count;
   statistics.committed_merge_count += changes.merge_count;
+  statistics.division_count += changes.division_count;
+  statistics.rejoin_count += changes.rejoin_count;
 }
 
 void log_database_records(const MetadataStoreState& metadata) {
@@ -102,7 +104,7 @@ class SimulationRun {
     add_servers("log", NodeRole::kLogServer, random_.draw_between(3, 4),
                 random_.draw_between(1, 2));
     add_servers("shard", NodeRole::kShardServer, random_.draw_between(2, 3),
-                random_.draw_between(1, 2));
+                random_.draw_between(1, 3));
     set_healthy_conditions();
     if (random_.draw_boolean(0.25)) set_shard_slowdown(1 << random_.draw_below(6));
     add_workloads();
@@ -342,6 +344,8 @@ RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
   committed_split_count += other.committed_split_count;
   aborted_split_count += other.aborted_split_count;
   committed_merge_count += other.committed_merge_count;
+  division_count += other.division_count;
+  rejoin_count += other.rejoin_count;
   event_count += other.event_count;
   virtual_time_ms += other.virtual_time_ms;
   return *this;
@@ -351,12 +355,13 @@ std::string to_string(const RunStatistics& statistics) {
   return fmt::format(
       "faults={} metadata_recoveries={} writers={} acknowledged_appends={} answered_reads={} "
       "expired_reads={} "
-      "committed_splits={} aborted_splits={} merges={} events={} virtual_seconds={}",
+      "committed_splits={} aborted_splits={} merges={} divisions={} rejoins={} events={} "
+      "virtual_seconds={}",
       statistics.fault_count, statistics.metadata_recovery_count, statistics.writer_count,
       statistics.acknowledged_append_count, statistics.answered_read_count,
       statistics.expired_read_count, statistics.committed_split_count,
-      statistics.aborted_split_count, statistics.committed_merge_count, statistics.event_count,
-      statistics.virtual_time_ms / 1000);
+      statistics.aborted_split_count, statistics.committed_merge_count, statistics.division_count,
+      statistics.rejoin_count, statistics.event_count, statistics.virtual_time_ms / 1000);
 }
 
 RunResult run_simulation(uint64_t seed, const std::string& log_level) {

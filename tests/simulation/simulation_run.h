@@ -15,6 +15,8 @@ struct RunStatistics {
   uint64_t committed_split_count = 0;
   uint64_t aborted_split_count = 0;
   uint64_t committed_merge_count = 0;
+  uint64_t division_count = 0;
+  uint64_t rejoin_count = 0;
   uint64_t event_count = 0;
   uint64_t virtual_time_ms = 0;
 

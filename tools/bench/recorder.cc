@@ -38,8 +38,14 @@ Recorder::Recorder(const Workload& workload, const DatabaseSpec& database,
   }
 }
 
+const ShardMap& Recorder::update_logical_map(const ShardMap& partition_map) {
+  if (logical_map_.version != partition_map.version) logical_map_ = partition_map.get_logical_map();
+  return logical_map_;
+}
+
 void Recorder::record_read(ReadClass read_class, RequestTimes times, size_t page_count,
-                           const PageKey& key, Lsn lsn, const ShardMap& map) {
+                           const PageKey& key, Lsn lsn, const ShardMap& partition_map) {
+  const ShardMap& map = update_logical_map(partition_map);
   record_stall(times, &EventStatistics::max_read_us, &EventStatistics::reads_after_event);
   const bool is_late =
       workload_.read_timeout_seconds &&
@@ -71,7 +77,8 @@ void Recorder::record_read(ReadClass read_class, RequestTimes times, size_t page
 }
 
 void Recorder::record_commit(RequestTimes times, size_t byte_count, size_t record_count,
-                             const ShardMap& map) {
+                             const ShardMap& partition_map) {
+  const ShardMap& map = update_logical_map(partition_map);
   record_stall(times, &EventStatistics::max_commit_us, &EventStatistics::commits_after_event);
   TrafficStatistics& group = statistics_.traffic_by_group[database_.group_index];
   record_latency(&TrafficStatistics::commits, times);

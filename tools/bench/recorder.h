@@ -38,9 +38,9 @@ class Recorder {
 
   // A failed read has page_count 0. map is the client's newest.
   void record_read(ReadClass read_class, RequestTimes times, size_t page_count, const PageKey& key,
-                   Lsn lsn, const ShardMap& map);
+                   Lsn lsn, const ShardMap& partition_map);
   void record_commit(RequestTimes times, size_t byte_count, size_t record_count,
-                     const ShardMap& map);
+                     const ShardMap& partition_map);
   // times.scheduled is that of the append.
   void record_first_read(RequestTimes times);
   void record_refusals(TimePoint time, uint64_t refusal_count);
@@ -53,6 +53,7 @@ class Recorder {
   void record_latency(Histogram TrafficStatistics::* histogram, RequestTimes times);
   void record_stall(RequestTimes times, uint64_t EventStatistics::* max_latency_us,
                     Histogram EventStatistics::* histogram);
+  const ShardMap& update_logical_map(const ShardMap& partition_map);
   void record_split_read(size_t event_index, RequestTimes times, const PageKey& key,
                          const ShardMap& map);
 
@@ -61,6 +62,7 @@ class Recorder {
   const MeasurementWindow& window_;
   const SharedState& shared_state_;
   Statistics& statistics_;
+  ShardMap logical_map_;
   std::vector<size_t> split_event_indexes_;  // Of this database.
   std::vector<ShardStatistics> shards_;
 };

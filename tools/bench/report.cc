@@ -4,8 +4,18 @@
 #include <cmath>
 #include <numeric>
 
+#include "sharding/logical_shard.h"
+
 namespace pagestore::bench {
 namespace {
+
+// Returns the number of partitions of the split shard at its cutover, each with its own worker.
+size_t count_parent_workers(const SplitShardRequest::Response& split) {
+  const ShardMap map = split.route.map.get_logical_map();
+  return list_last_partitions(split.route.map,
+                              map.get_shard(map.get_shard(split.left_id).parent_id))
+      .size();
+}
 
 double round_figure(double value) { return std::round(value * 1000) / 1000; }
 
@@ -91,6 +101,7 @@ Json describe_event(const TimelineEvent& event, const EventOutcome& outcome,
   if (outcome.split) {
     element["cutover_lsn"] = to_string(outcome.split->cutover_lsn);
     element["children"] = {outcome.split->left_id, outcome.split->right_id};
+    element["worker_count"] = count_parent_workers(*outcome.split);
   }
   if (statistics.cutover_time_us) {
     element["cutover_seconds"] = round_figure(*statistics.cutover_time_us / 1e6);

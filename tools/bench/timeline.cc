@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "sharding/logical_shard.h"
 #include "tools/bench/blocking_client.h"
 #include "tools/bench/socket.h"
 
@@ -11,7 +12,11 @@ namespace {
 // Returns the leader of the log, or the primary of the event's shard.
 Result<std::string> get_serving_node_name(const DatabaseRoute& route, const TimelineEvent& event) {
   if (event.role == "log-server") return route.log.leader_name;
-  const ShardPlacement* placement = route.find_placement(event.shard_id);
+  const ShardInfo shard = route.map.get_logical_map().get_shard(event.shard_id);
+  const std::vector<const ShardInfo*> partitions = list_last_partitions(route.map, shard);
+  const bool is_known = shard.id == event.shard_id && !partitions.empty();
+  const ShardPlacement* placement =
+      is_known ? route.find_placement(partitions.front()->id) : nullptr;
   if (placement == nullptr || placement->replicas.empty()) {
     return make_error(ErrorCode::kNotFound, "database {} has no placed shard {}", route.name,
                       event.shard_id);

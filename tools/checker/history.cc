@@ -286,7 +286,9 @@ MapChangeCounts count_map_changes(const History& history) {
     const ShardInfo* parent = map.find_shard(shard.parent_id);
     if (parent == nullptr || parent->range.first != shard.range.first) continue;
     const bool is_aborted = shard.state == ShardState::kAborted;
-    if (map.is_merged(shard)) {
+    if (shard.get_logical_id() == parent->get_logical_id()) {
+      (map.is_merged(shard) ? counts.rejoin_count : counts.division_count) += is_aborted ? 0 : 1;
+    } else if (map.is_merged(shard)) {
       counts.merge_count += is_aborted ? 0 : 1;
     } else {
       ++(is_aborted ? counts.aborted_split_count : counts.split_count);

@@ -108,7 +108,9 @@ struct History {
 struct MapChangeCounts {
   size_t split_count = 0;
   size_t aborted_split_count = 0;
-  size_t merge_count = 0;
+  size_t division_count = 0;
+  uint64_t rejoin_count = 0;
+  uint64_t merge_count = 0;
 };
 // Omits the changes whose shards were retired before any client saw their last state.
 [[nodiscard]] MapChangeCounts count_map_changes(const History& history);

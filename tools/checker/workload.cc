@@ -260,7 +260,7 @@ Task<> Workload::read_log_replica(RecordingClient& client) {
 
 Task<Result<ShardInfo>> Workload::choose_active_shard(RecordingClient& client) {
   CO_ASSIGN_OR_RETURN(const DatabaseRoute route, co_await client.fetch_route());
-  std::vector<ShardInfo> shards = route.map.shards;
+  std::vector<ShardInfo> shards = route.map.get_logical_map().shards;
   std::erase_if(shards, [](const ShardInfo& shard) { return shard.state != ShardState::kActive; });
   co_return random_.draw_below(3) == 0 ? shards.back() : shards[random_.draw_below(shards.size())];
 }
@@ -291,7 +291,7 @@ Task<> Workload::merge_shards(RecordingClient& client) {
   MergeShardsRequest request{random_.draw_bits(), options_.database.name, shard->id};
   for (const ShardInfo& other : client.get_database().get_route().map.shards) {
     if (other.owns_lsn(kMaxLsn) && other.range.contains(adjacent_hash))
-      request.adjacent_id = other.id;
+      request.adjacent_id = other.get_logical_id();
   }
   const auto response =
       co_await client.get_client().call_controller(request, kMaxShardOperationTime);
@@ -303,9 +303,13 @@ Task<> Workload::merge_shards(RecordingClient& client) {
 Task<> Workload::migrate_shard(RecordingClient& client) {
   const Result<ShardInfo> shard = co_await choose_active_shard(client);
   const DatabaseRoute& route = client.get_database().get_route();
-  const ShardPlacement* placement = shard ? route.find_placement(shard->id) : nullptr;
+  if (!shard) co_return;
+  const ShardId partition_id =
+      route.map.find_shard_by_hash(shard->range.first, ShardState::kActive)->id;
+  const ShardPlacement* placement = route.find_placement(partition_id);
   if (placement == nullptr || placement->replicas.empty()) co_return;
-  const MigrateShardRequest request{route.database_id, shard->id, placement->replicas[0].node_name};
+  const MigrateShardRequest request{route.database_id, partition_id,
+                                    placement->replicas[0].node_name};
   std::ignore = co_await client.get_client().call_controller(request, kAdministrationTimeout);
 }
 

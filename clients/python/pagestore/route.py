@@ -1,6 +1,6 @@
 """A database's shard map and placements. Field order is the wire format."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 
 from .errors import ErrorCode, PagestoreError
@@ -29,6 +29,7 @@ class ShardInfo:
     start_lsn: int
     end_lsn: int
     initial_address: str
+    logical_id: int = 0
 
     def owns_lsn(self, lsn: int) -> bool:
         has_started = lsn > self.start_lsn or self.parent_id == 0
@@ -40,7 +41,14 @@ class ShardInfo:
 class ShardMap:
     version: int
     stripe_size_pages: int
-    shards: list[ShardInfo]
+    partitions: list[ShardInfo]
+    logical_shards: list[ShardInfo]  # Empty while each shard is one partition with the same ID.
+    boundary_split_version: int
+
+    @property
+    def shards(self) -> list[ShardInfo]:
+        """The shards that `database show` lists."""
+        return self.logical_shards or self.partitions
 
     def find_owner(self, key: PageKey, lsn: int) -> ShardInfo:
         stripe_hash = compute_stripe_hash(key, self.stripe_size_pages)
@@ -107,11 +115,27 @@ class DatabaseRoute:
     name: str
     map: ShardMap
     log: LogPlacement
-    shards: list[ShardPlacement]
+    partitions: list[ShardPlacement]
     retention_lsn: int
     retention_target_lsn: int
     record_revision: int
     validation: Validation
+
+    @property
+    def shards(self) -> list[ShardPlacement]:
+        """For each shard, the placement of the partition with its first hash and last LSN."""
+        if not self.map.logical_shards:
+            return self.partitions
+        placements = {placement.shard_id: placement for placement in self.partitions}
+        return [
+            replace(placements[partition.id], shard_id=shard.id)
+            for shard in self.map.shards
+            for partition in self.map.partitions
+            if shard.state != ShardState.ABORTED
+            and partition.id in placements
+            and partition.owns_lsn(shard.end_lsn)
+            and partition.range.first <= shard.range.first <= partition.range.last
+        ]
 
     def get_version(self) -> tuple[int, int]:
         return self.log.epoch, self.revision

@@ -205,6 +205,7 @@ function createShardTable(database) {
     ["From LSN", "code", (shard) => shard.start_lsn],
     ["To LSN", "code", (shard) => shard.end_lsn],
     ["Servers", "", (shard) => shard.replicas.join(", ") || null],
+    ["Partitions", "number", (shard) => shard.partitions.length],
     ["Stored", "number", (shard) => formatBytes(shard.stored_bytes)],
     ...LOAD_COLUMNS,
     ["Lag", "number", (shard) => formatBytes(shard.lag_bytes)],

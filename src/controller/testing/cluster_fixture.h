@@ -44,7 +44,8 @@ class ClusterFixture : public testing::Test {
 
   Server& add_server(const std::string& name, NodeRole role,
                      const simulation::ServerOptions& options) {
-    const uint32_t worker_count = role == NodeRole::kController ? 1 : 2;
+    uint32_t worker_count = role == NodeRole::kController ? 1 : 2;
+    if (role == NodeRole::kShardServer) worker_count = shard_worker_count_;
     return servers_.try_emplace(name, simulator_, name, role, worker_count, options).first->second;
   }
 
@@ -159,6 +160,7 @@ class ClusterFixture : public testing::Test {
   }
 
   Simulator simulator_{7};
+  uint32_t shard_worker_count_ = 2;
   simulation::ServerOptions options_;
   std::optional<simulation::ServerOptions> standby_options_;
   std::map<std::string, Server> servers_;

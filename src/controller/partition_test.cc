@@ -1,0 +1,204 @@
+#include "controller/testing/load_fixture.h"
+#include "protocol/merge_messages.h"
+#include "tests/hooks/hooks.h"
+
+namespace pagestore {
+namespace {
+
+constexpr ShardId kShardId{1};
+
+class PartitionTest : public LoadFixture {
+ protected:
+  void start_loaded_shard(double load, size_t stripe_count = 200) {
+    shard_worker_count_ = 4;
+    options_.controller.warm_replica_reads_per_second = 50;
+    start_cluster();
+    create_database(1);
+    first_lsn_ = append_log();
+    start_reads(list_keys(1, stripe_count), load);
+  }
+
+  // Returns the number of the shard's partitions if all have the same servers, on different
+  // workers, and none is moving. Otherwise it returns 0.
+  size_t count_settled_partitions(ShardId shard_id) {
+    const DatabaseRecord database = read_database();
+    const auto partitions = database.map.list_partitions(shard_id);
+    std::set<WorkerId> workers;
+    std::set<std::vector<std::string>> server_lists;
+    for (const ShardInfo* info : partitions) {
+      const ShardRecord& partition = *database.find_shard(info->id);
+      if (partition.is_changing_workers() || !partition.leaving_node_name.empty()) return 0;
+      for (const WorkerId& worker : partition.replicas) {
+        if (!workers.insert(worker).second) return 0;
+      }
+      server_lists.insert(list_replica_names(static_cast<uint32_t>(info->id)));
+    }
+    return server_lists.size() == 1 && !database.split && !database.merge ? partitions.size() : 0;
+  }
+  Duration wait_for_partitions(ShardId shard_id, size_t count, Duration timeout = 60s) {
+    return run_until([&] { return count_settled_partitions(shard_id) == count; }, timeout);
+  }
+
+  std::vector<std::string> list_server_names(ShardId shard_id) {
+    const ShardMap map = read_database().map;
+    return list_replica_names(static_cast<uint32_t>(map.list_partitions(shard_id).front()->id));
+  }
+  size_t count_logical_shards() { return read_database().map.get_logical_map().shards.size(); }
+
+  Lsn first_lsn_;
+};
+
+TEST_F(PartitionTest, BusyShardDividesOnBothServersAndRejoinsWhenIdle) {
+  start_loaded_shard(0.7);
+  EXPECT_LE(wait_for_partitions(kShardId, 4), 6s);
+  run_for(30s);
+  EXPECT_EQ(count_settled_partitions(kShardId), 4);
+  EXPECT_EQ(list_server_names(kShardId).size(), 2);
+  EXPECT_EQ(read_database().map.shards.size(), 7);
+  verify_pages();
+  readers_.cancel_all();
+  wait_for_partitions(kShardId, 1);
+  EXPECT_EQ(count_logical_shards(), 1);
+  verify_pages();
+  EXPECT_SUCCESS(simulator_.run_task(database_->get_pages(list_keys(1, 20), first_lsn_)));
+}
+
+TEST_F(PartitionTest, LightLoadDoesNotDivide) {
+  start_loaded_shard(0.15);
+  run_for(30s);
+  EXPECT_EQ(read_database().map.shards.size(), 1);
+}
+
+TEST_F(PartitionTest, OneHotStripeDoesNotDivide) {
+  start_loaded_shard(0.45, 1);
+  run_for(30s);
+  EXPECT_EQ(read_database().map.shards.size(), 1);
+}
+
+TEST_F(PartitionTest, LargeShardInUseDividesBySize) {
+  options_.controller.max_shard_bytes = kKiB;
+  options_.controller.max_load_operation_count = 0;
+  start_loaded_shard(0.1);
+  wait_for_partitions(kShardId, 4);
+  verify_pages();
+}
+
+TEST_F(PartitionTest, ShardSplitsOnlyWhenItsPartitionsAreHot) {
+  start_loaded_shard(2.6);
+  run_until([&] { return count_logical_shards() == 3; });
+  run_for(20s);
+  EXPECT_EQ(count_logical_shards(), 3);
+  EXPECT_EQ(count_settled_partitions(ShardId{2}), 4);
+  EXPECT_EQ(count_settled_partitions(ShardId{3}), 4);
+  EXPECT_NE(list_server_names(ShardId{2}).front(), list_server_names(ShardId{3}).front());
+  verify_pages();
+}
+
+TEST_F(PartitionTest, SplitAtBoundaryHasOneCutoverLsnAndChangesNoPartition) {
+  start_loaded_shard(0.7);
+  wait_for_partitions(kShardId, 4);
+  const Lsn cutover_lsn = append_log();
+  const auto split = simulator_.run_task(start_split(1)).value();
+  EXPECT_EQ(split.cutover_lsn, cutover_lsn);
+  EXPECT_EQ(split.left_id, ShardId{2});
+  EXPECT_EQ(split.route.map.shards.size(), 7);
+  const ShardMap map = split.route.map.get_logical_map();
+  for (const Lsn lsn : {cutover_lsn, append_log()}) {
+    for (const PageKey& key : list_keys(1, 16)) {
+      for (const ShardInfo& shard : map.shards) {
+        const auto page = simulator_.run_task(database_->get_page_from_shard(shard.id, key, lsn));
+        const bool is_owner = map.find_owner(key, lsn) == &shard;
+        EXPECT_EQ(get_error_code(page),
+                  is_owner ? std::nullopt : std::optional(ErrorCode::kWrongShard));
+      }
+    }
+  }
+  wait_for_partitions(split.right_id, 2);
+  EXPECT_NE(list_server_names(split.left_id).front(), list_server_names(split.right_id).front());
+  verify_pages();
+}
+
+TEST_F(PartitionTest, SplitWithinPartitionAndMergeKeepEachShardOnOneServer) {
+  start_loaded_shard(0.7);
+  wait_for_partitions(kShardId, 4);
+  constexpr StripeHash kCutHash = 0x60000001;
+  const auto split =
+      simulator_.run_task(client_.split_shard({0, kName, kShardId, kCutHash})).value();
+  EXPECT_EQ(split.route.map.get_logical_map().get_shard(split.right_id).range.first, kCutHash);
+  wait_for_partitions(split.right_id, 3);
+  const auto merge = call_controller(MergeShardsRequest{1, kName, split.left_id, split.right_id});
+  EXPECT_EQ(merge.value().shard.id, ShardId{4});
+  wait_for_partitions(ShardId{4}, 4);
+  verify_pages();
+}
+
+TEST_F(PartitionTest, MigrationAndFailoverMoveAllPartitions) {
+  start_loaded_shard(0.7);
+  run_for(15s);
+  const std::vector<std::string> names = list_server_names(kShardId);
+  const ShardId partition_id = read_database().map.list_partitions(kShardId).front()->id;
+  EXPECT_SUCCESS(
+      call_controller(MigrateShardRequest{get_database_id(), partition_id, names[0], names[1]}));
+  for (const ShardRecord& partition : read_database().shards) {
+    EXPECT_EQ(partition.replicas.front().node_name, names[1]);
+  }
+  EXPECT_EQ(count_settled_partitions(kShardId), 4);
+  run_for(2s);
+  const std::string successor_name = list_server_names(kShardId)[1];
+  kill_node(names[1]);
+  run_for(1s);
+  EXPECT_EQ(list_server_names(kShardId).front(), successor_name);
+  EXPECT_EQ(count_settled_partitions(kShardId), 4);
+  verify_pages();
+}
+
+// The parameters are an operation, the hook of one of its steps, and the node that crashes there.
+using CrashCase = std::tuple<std::pair<std::string, std::string>, std::string>;
+class PartitionCrashTest : public PartitionTest, public testing::WithParamInterface<CrashCase> {};
+
+TEST_P(PartitionCrashTest, OperationFinishesWithoutFailedRead) {
+  const auto& [operation, hook_name] = std::get<0>(GetParam());
+  start_loaded_shard(0.7);
+  if (operation != "division") run_for(10s);
+  std::optional<ScopedTestHook> hold("hold." + hook_name);
+  std::optional<Future<Result<SplitShardRequest::Response>>> split;
+  if (operation == "split") split = start_split(1);
+  if (operation == "rejoin") {
+    readers_.cancel_all();
+    start_reads(list_keys(1, 200), 0.02);
+  }
+  run_until([&] { return count_settled_partitions(kShardId) == 0; });
+  run_for(1s);
+  ASSERT_EQ(count_settled_partitions(kShardId), 0);
+  const std::map<std::string, std::string> names{{"controller", "c1"},
+                                                 {"leader", read_database().log.leader_name},
+                                                 {"primary", list_server_names(kShardId).front()}};
+  kill_node(names.at(std::get<1>(GetParam())));
+  hold.reset();
+  if (split) {
+    run_until([&] {
+      return count_settled_partitions(ShardId{2}) >= 2 && count_settled_partitions(ShardId{3}) >= 2;
+    });
+    EXPECT_SUCCESS(simulator_.run_task(std::move(*split)));
+  } else {
+    wait_for_partitions(kShardId, operation == "rejoin" ? 1 : 4, 120s);
+  }
+  EXPECT_EQ(count_logical_shards(), split ? 3 : 1);
+  EXPECT_EQ(simulator_.run_task(database_->get_log_status()).value().map, read_database().map);
+  verify_pages();
+}
+
+const std::vector<std::pair<std::string, std::string>> kSteps{
+    {"division", "split.recorded"}, {"division", "split.staged"},  {"division", "split.placed"},
+    {"division", "split.ready"},    {"division", "split.decided"}, {"division", "move.recorded"},
+    {"division", "move.ready"},     {"division", "move.promoted"}, {"split", "split.recorded"},
+    {"split", "split.decided"},     {"rejoin", "merge.recorded"},  {"rejoin", "merge.staged"},
+    {"rejoin", "merge.planned"},    {"rejoin", "merge.built"},     {"rejoin", "merge.placed"},
+    {"rejoin", "merge.ready"},      {"rejoin", "merge.decided"}};
+
+INSTANTIATE_TEST_SUITE_P(EachStep, PartitionCrashTest,
+                         testing::Combine(testing::ValuesIn(kSteps),
+                                          testing::Values("controller", "leader", "primary")));
+
+}  // namespace
+}  // namespace pagestore
