@@ -12,11 +12,37 @@ constexpr size_t kPrefetchBytes = 1 * kKiB;  // Ahead of the next entry.
 constexpr size_t kBarrierBytes = 192;        // With its share of the index.
 constexpr size_t kPrefetchedSegmentCount = 16;
 
+// Above this size, the vectorized library is faster than one instruction for each word.
+constexpr size_t kMaxScalarCrcBytes = 512;
+
+// Unlike the intrinsic, this is inlined without a compiler option for SSE 4.2.
+uint64_t extend_crc(uint64_t crc, uint64_t word) {
+  asm("crc32q %1, %0" : "+r"(crc) : "r"(word));
+  return crc;
+}
+
+uint64_t compute_payload_crc(ByteSpan payload) {
+  constexpr size_t kWordBytes = sizeof(uint64_t);
+  if (payload.size() > kMaxScalarCrcBytes) return compute_crc32c(payload);
+  uint64_t crc = 0;
+  if (payload.size() < kWordBytes) {
+    for (const uint8_t byte : payload) crc = extend_crc(crc, byte);
+    return crc;
+  }
+  const size_t last_offset = payload.size() - kWordBytes;
+  size_t offset = 0;
+  for (; offset < last_offset; offset += kWordBytes) {
+    crc = extend_crc(crc, load<uint64_t>(&payload[offset]));
+  }
+  // The shift removes the bytes that the loop has included.
+  return extend_crc(crc, load<uint64_t>(&payload[last_offset]) >> 8 * (offset - last_offset));
+}
+
 uint16_t compute_checksum(const Piece& piece, uint64_t key_hash) {
-  const uint64_t digests = piece.digests ? ~std::bit_cast<uint64_t>(*piece.digests) : 0;
-  const std::array fields{key_hash, piece.lsn.value, digests, static_cast<uint64_t>(piece.kind)};
-  const ByteSpan field_bytes(reinterpret_cast<const uint8_t*>(fields.data()), sizeof(fields));
-  const uint32_t crc = compute_crc32c(piece.payload, compute_crc32c(field_bytes));
+  uint64_t crc = extend_crc(extend_crc(0, key_hash), piece.lsn.value);
+  crc = extend_crc(crc, piece.digests ? ~std::bit_cast<uint64_t>(*piece.digests) : 0);
+  crc = extend_crc(crc, piece.payload.size() << 8 | static_cast<uint64_t>(piece.kind));
+  crc = extend_crc(crc, compute_payload_crc(piece.payload));
   return crc ^ (crc >> 16);
 }
 
