@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 namespace pagestore::storage {
 namespace {
@@ -10,7 +11,10 @@ constexpr size_t kMinChunkBytes = 1 * kKiB;
 constexpr size_t kMaxChunkBytes = 120 * kKiB;
 constexpr size_t kPrefetchBytes = 1 * kKiB;  // Ahead of the next entry.
 constexpr size_t kBarrierBytes = 192;        // With its share of the index.
-constexpr size_t kPrefetchedSegmentCount = 16;
+constexpr size_t kCacheLineBytes = 64;
+constexpr size_t kMinBlockLength = 4;
+// Entries are in the order of the log, so each is a cache miss. This many are loaded concurrently.
+constexpr size_t kPrefetchedPieceCount = 24;
 
 // Above this size, the vectorized library is faster than one instruction for each word.
 constexpr size_t kMaxScalarCrcBytes = 512;
@@ -38,7 +42,7 @@ uint64_t compute_payload_crc(ByteSpan payload) {
   return extend_crc(crc, load<uint64_t>(&payload[last_offset]) >> 8 * (offset - last_offset));
 }
 
-uint16_t compute_checksum(const Piece& piece, uint64_t key_hash) {
+[[gnu::always_inline]] inline uint16_t compute_checksum(const Piece& piece, uint64_t key_hash) {
   uint64_t crc = extend_crc(extend_crc(0, key_hash), piece.lsn.value);
   crc = extend_crc(crc, piece.digests ? ~std::bit_cast<uint64_t>(*piece.digests) : 0);
   crc = extend_crc(crc, piece.payload.size() << 8 | static_cast<uint64_t>(piece.kind));
@@ -48,13 +52,19 @@ uint16_t compute_checksum(const Piece& piece, uint64_t key_hash) {
 
 }  // namespace
 
-Piece MemoryLayer::Entry::get_piece(const PageKey& key) const {
-  const Piece piece{kind,
+void MemoryLayer::Reference::prefetch_entry() const {
+  for (size_t offset = 0; offset < 3 * kCacheLineBytes; offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const uint8_t*>(entry) + offset);
+  }
+}
+
+[[gnu::always_inline]] inline Piece MemoryLayer::Reference::get_piece(const PageKey& key) const {
+  const Piece piece{entry->kind,
                     key,
                     lsn,
-                    has_digests ? std::optional(digests) : std::nullopt,
-                    {reinterpret_cast<const uint8_t*>(this + 1), payload_bytes}};
-  CHECK(compute_checksum(piece, compute_key_hash(key)) == checksum,
+                    entry->has_digests ? std::optional(entry->digests) : std::nullopt,
+                    {reinterpret_cast<const uint8_t*>(entry + 1), entry->payload_bytes}};
+  CHECK(compute_checksum(piece, compute_key_hash(key)) == entry->checksum,
         "memory corruption: an unflushed piece fails its checksum: key={} lsn={}", key, lsn);
   return piece;
 }
@@ -107,7 +117,7 @@ MemoryLayer::History& MemoryLayer::get_history(Slot& slot) {
 }
 
 uint8_t* MemoryLayer::allocate_bytes(size_t byte_count) {
-  byte_count = (byte_count + alignof(Entry) - 1) & ~(alignof(Entry) - 1);
+  byte_count = (byte_count + alignof(Reference) - 1) & ~(alignof(Reference) - 1);
   if (byte_count > free_bytes_) [[unlikely]] {
     const size_t chunk_bytes =
         std::max(byte_count, std::clamp(byte_count_ / 16, kMinChunkBytes, kMaxChunkBytes));
@@ -124,21 +134,50 @@ uint8_t* MemoryLayer::allocate_bytes(size_t byte_count) {
   return std::exchange(free_address_, free_address_ + byte_count);
 }
 
+MemoryLayer::Reference* MemoryLayer::allocate_block(size_t length) {
+  void*& first = free_blocks_[std::countr_zero(length)];
+  if (first == nullptr)
+    return reinterpret_cast<Reference*>(allocate_bytes(length * sizeof(Reference)));
+  void* const block = std::exchange(first, load<void*>(static_cast<uint8_t*>(first)));
+  if (first != nullptr) __builtin_prefetch(first, 1);
+  return static_cast<Reference*>(block);
+}
+
+void MemoryLayer::grow_index(Slot& slot) {
+  const size_t length = slot.last_block_length;
+  Reference* const previous = std::exchange(
+      slot.last_block, allocate_block(std::clamp(2 * length, kMinBlockLength, kBlockLength)));
+  if (length == kBlockLength) {
+    get_history(slot).blocks.push_back(previous);
+    slot.last_block_length = 0;
+  } else if (length > 0) {
+    std::uninitialized_copy_n(previous, length, slot.last_block);
+    void*& first = free_blocks_[std::countr_zero(length)];
+    store(reinterpret_cast<uint8_t*>(previous), std::exchange(first, previous));
+  }
+}
+
+void MemoryLayer::prefetch_index(const PageKey& key, uint64_t key_hash) const {
+  const Table& table = tables_[get_table_index(key_hash)];
+  if (!table.slots) return;
+  // A probe would mispredict its branches, so this only tries the first two slots.
+  const size_t offset = table.slots[key_hash & table.mask].page != pack_page(key);
+  const Slot& slot = table.slots[(key_hash + offset) & table.mask];
+  // The prefetch of an unmapped address would cost a walk of the page tables.
+  const void* const address = slot.last_block + slot.last_block_length;
+  __builtin_prefetch(address != nullptr ? address : &slot, 1);
+}
+
 uint32_t MemoryLayer::add_piece(const Piece& piece, uint64_t key_hash) {
   Slot& slot = find_or_add_slot(piece.key, key_hash);
+  const size_t length = slot.last_block_length;
+  if (length % kMinBlockLength == 0 && (length & (length - 1)) == 0) grow_index(slot);
   uint8_t* const address = allocate_bytes(sizeof(Entry) + piece.payload.size());
-  slot.newest_entry = new (address) Entry{slot.newest_entry,
-                                          piece.lsn,
-                                          piece.digests.value_or(PageDigests{}),
-                                          static_cast<uint32_t>(piece.payload.size()),
-                                          piece.kind,
-                                          piece.digests.has_value(),
-                                          compute_checksum(piece, key_hash)};
-  std::ranges::copy(piece.payload, address + sizeof(Entry));
-  if (++slot.entry_count == 0) {
-    get_history(slot).checkpoints.push_back({piece.lsn, slot.newest_entry});
-    byte_count_ += sizeof(Checkpoint);
-  }
+  const Entry* const entry = new (address)
+      Entry{piece.digests.value_or(PageDigests{}), static_cast<uint32_t>(piece.payload.size()),
+            piece.kind, piece.digests.has_value(), compute_checksum(piece, key_hash)};
+  std::copy_n(piece.payload.data(), piece.payload.size(), address + sizeof(Entry));
+  new (slot.last_block + slot.last_block_length++) Reference{piece.lsn, entry};
   include_lsn(piece.lsn);
   slot.delta_count = is_base(piece.kind) ? 0 : slot.delta_count + 1;
   return slot.delta_count;
@@ -159,123 +198,116 @@ void MemoryLayer::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
   include_lsn(lsn);
 }
 
+size_t MemoryLayer::Versions::count_pieces(Lsn lsn) const {
+  const auto is_included = [&](size_t index) { return get_reference(index).lsn <= lsn; };
+  size_t min_count = piece_count;
+  size_t max_count = piece_count;
+  for (size_t step = 1; min_count > 0 && !is_included(min_count - 1); step *= 2) {
+    max_count = min_count - 1;
+    min_count -= std::min(step, min_count);
+  }
+  const auto indexes = std::views::iota(min_count, max_count);
+  return min_count + (std::ranges::partition_point(indexes, is_included) - indexes.begin());
+}
+
+const MemoryLayer::Image* MemoryLayer::Versions::find_image(Lsn lsn) const {
+  if (!images.empty() && images.back().lsn <= lsn) return &images.back();
+  const auto successor = std::ranges::upper_bound(images, lsn, {}, &Image::lsn);
+  return successor != images.begin() ? &*(successor - 1) : nullptr;
+}
+
+MemoryLayer::Versions MemoryLayer::get_versions(const Slot& slot) const {
+  if (slot.history_number == 0) return {{}, slot.last_block, slot.last_block_length};
+  const auto& [blocks, images] = histories_[slot.history_number - 1];
+  return {blocks, slot.last_block, blocks.size() * kBlockLength + slot.last_block_length, images};
+}
+
+MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t key_hash) const {
+  const Table& table = tables_[get_table_index(key_hash)];
+  return table.slots ? get_versions(table.probe(key, key_hash)) : Versions();
+}
+
 bool MemoryLayer::has_newer_piece(const PageKey& key, uint64_t key_hash, Lsn after_lsn) const {
-  const Table& table = tables_[get_table_index(key_hash)];
-  if (max_lsn_ <= after_lsn || !table.slots) return false;
-  const Slot& slot = table.probe(key, key_hash);
-  return slot.newest_entry != nullptr && slot.newest_entry->lsn > after_lsn;
-}
-
-MemoryLayer::Versions MemoryLayer::find_segment(const PageKey& key, uint64_t key_hash,
-                                                Lsn lsn) const {
-  const Table& table = tables_[get_table_index(key_hash)];
-  if (!table.slots) return {};
-  const Slot& slot = table.probe(key, key_hash);
-  Versions versions{slot.newest_entry};
-  if (slot.history_number != 0) {
-    const History& history = histories_[slot.history_number - 1];
-    const auto image = std::ranges::upper_bound(history.images, lsn, {}, &Image::lsn);
-    if (image != history.images.begin()) versions.image = &*(image - 1);
-    versions.checkpoints = history.checkpoints;
-    if (!history.checkpoints.empty() && history.checkpoints.back().lsn > lsn) {
-      const auto next = std::ranges::upper_bound(history.checkpoints, lsn, {}, &Checkpoint::lsn);
-      versions.entry = next->entry;
-      versions.checkpoints = {history.checkpoints.begin(), next};
-    }
-  }
-  return versions;
-}
-
-MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t key_hash,
-                                                 Lsn lsn) const {
-  Versions versions = find_segment(key, key_hash, lsn);
-  while (versions.entry != nullptr && versions.entry->lsn > lsn) {
-    versions.next_entry = std::exchange(versions.entry, versions.entry->previous);
-  }
-  return versions;
+  if (max_lsn_ <= after_lsn) return false;
+  const Versions versions = find_versions(key, key_hash);
+  return versions.piece_count > 0 &&
+         versions.get_reference(versions.piece_count - 1).lsn > after_lsn;
 }
 
 std::optional<Piece> MemoryLayer::find_next_piece(const PageKey& key, uint64_t key_hash,
                                                   Lsn lsn) const {
   if (max_lsn_ <= lsn) return std::nullopt;
-  const Entry* const entry = find_versions(key, key_hash, lsn).next_entry;
-  return entry != nullptr ? std::optional(entry->get_piece(key)) : std::nullopt;
+  const Versions versions = find_versions(key, key_hash);
+  const size_t index = versions.count_pieces(lsn);
+  if (index == versions.piece_count) return std::nullopt;
+  return versions.get_reference(index).get_piece(key);
 }
 
 MemoryLayer::PieceList MemoryLayer::get_pieces(const PageKey& key, Lsn lsn) const {
-  return {key, find_versions(key, compute_key_hash(key), lsn).entry};
+  Versions versions = find_versions(key, compute_key_hash(key));
+  versions.piece_count = versions.count_pieces(lsn);
+  return {key, versions};
+}
+
+MemoryLayer::PieceList::PieceList(const PageKey& key, const Versions& versions) : key_(key) {
+  for (size_t index = 0; index < versions.piece_count; index += kBlockLength) {
+    const Reference* const block = &versions.get_reference(index);
+    if (index + kBlockLength <= versions.piece_count) {
+      blocks_.push_back(block);
+    } else {
+      last_block_.assign(block, block + (versions.piece_count - index));
+    }
+  }
 }
 
 std::vector<Piece> MemoryLayer::PieceList::copy_pieces(Lsn after_lsn) const {
+  const size_t end_index = blocks_.size() * kBlockLength + last_block_.size();
+  const Versions versions{blocks_, last_block_.data(), end_index};
+  const size_t first_index = versions.count_pieces(after_lsn);
   std::vector<Piece> pieces;
-  for (const Entry* entry = newest_entry_; entry != nullptr && entry->lsn > after_lsn;
-       entry = entry->previous) {
-    pieces.push_back(entry->get_piece(key_));
+  pieces.reserve(end_index - first_index);
+  for (size_t index = first_index, prefetched_index = index; index < end_index; ++index) {
+    while (prefetched_index < std::min(index + kPrefetchedPieceCount, end_index)) {
+      versions.get_reference(prefetched_index++).prefetch_entry();
+    }
+    pieces.push_back(versions.get_reference(index).get_piece(key_));
   }
-  std::reverse(pieces.begin(), pieces.end());
   return pieces;
 }
 
 Lsn MemoryLayer::find_image_lsn(const PageKey& key, Lsn lsn) const {
-  const Image* const image = find_versions(key, compute_key_hash(key), lsn).image;
+  const Image* const image = find_versions(key, compute_key_hash(key)).find_image(lsn);
   return image != nullptr ? image->lsn : Lsn{};
 }
 
 Lsn MemoryLayer::find_last_lsn(const PageKey& key, Lsn lsn) const {
-  const auto [entry, image, next_entry, checkpoints] =
-      find_versions(key, compute_key_hash(key), lsn);
-  return std::max(entry != nullptr ? entry->lsn : Lsn{}, image != nullptr ? image->lsn : Lsn{});
-}
-
-// Each step along a list is a cache miss, so the segments advance together.
-void MemoryLayer::prefetch_segments(const Entry* last_entry,
-                                    std::span<const Checkpoint> checkpoints, Lsn after_lsn) {
-  absl::InlinedVector<const Entry*, kPrefetchedSegmentCount + 1> entries{last_entry};
-  for (const Checkpoint& checkpoint : checkpoints) {
-    __builtin_prefetch(checkpoint.entry);
-    entries.push_back(checkpoint.entry);
-  }
-  for (size_t step = 1; step < kCheckpointInterval; ++step) {
-    for (const Entry*& entry : entries) {
-      if (entry->previous == nullptr || entry->lsn <= after_lsn) continue;
-      entry = entry->previous;
-      // An entry can span two cache lines.
-      __builtin_prefetch(entry);
-      __builtin_prefetch(entry + 1);
-    }
-  }
+  const Versions versions = find_versions(key, compute_key_hash(key));
+  const size_t count = versions.count_pieces(lsn);
+  const Image* const image = versions.find_image(lsn);
+  return std::max(count > 0 ? versions.get_reference(count - 1).lsn : Lsn{},
+                  image != nullptr ? image->lsn : Lsn{});
 }
 
 void MemoryLayer::collect_versions(const PageKey& key, uint64_t key_hash, Lsn covered_lsn, Lsn lsn,
                                    Chain& chain) const {
   if (max_lsn_ <= chain.after_lsn || min_lsn_ > lsn) return;
-  auto [entry, image, next_entry, checkpoints] = find_segment(key, key_hash, lsn);
+  Versions versions = find_versions(key, key_hash);
+  const Image* const image = versions.find_image(lsn);
   if (image != nullptr && image->lsn > std::max(chain.after_lsn, covered_lsn)) {
     chain.set_base_value(image->value, image->lsn);
   }
-  const auto is_needed = [&](Lsn version_lsn) {
-    return version_lsn > std::max(chain.after_lsn, covered_lsn);
-  };
-  const Entry* next_unloaded_entry = entry;
-  for (; entry != nullptr && is_needed(entry->lsn); entry = entry->previous) {
-    if (entry == next_unloaded_entry) {
-      size_t count = 0;
-      while (count < std::min(checkpoints.size(), kPrefetchedSegmentCount) &&
-             is_needed(checkpoints[checkpoints.size() - 1 - count].lsn)) {
-        ++count;
-      }
-      if (count > 0) {
-        prefetch_segments(entry, checkpoints.last(count), std::max(chain.after_lsn, covered_lsn));
-      }
-      checkpoints = checkpoints.first(checkpoints.size() - count);
-      next_unloaded_entry = checkpoints.empty() ? nullptr : checkpoints.back().entry;
-      chain.pieces.reserve((count + 1) * kCheckpointInterval);
+  versions.piece_count = versions.count_pieces(lsn);
+  const size_t first_index = versions.count_pieces(std::max(chain.after_lsn, covered_lsn));
+  if (chain.pieces.empty()) {
+    chain.pieces.reserve(std::min(versions.piece_count - first_index, kBlockLength));
+  }
+  for (size_t index = versions.piece_count, prefetched_index = index; index > first_index;) {
+    while (prefetched_index > first_index && prefetched_index + kPrefetchedPieceCount > index) {
+      versions.get_reference(--prefetched_index).prefetch_entry();
     }
-    if (entry->lsn > lsn) continue;
-    // Redo reads the payload.
-    __builtin_prefetch(reinterpret_cast<const uint8_t*>(entry) + 64);
-    __builtin_prefetch(reinterpret_cast<const uint8_t*>(entry + 1) + entry->payload_bytes - 1);
-    chain.add_piece(entry->get_piece(key));
+    const Reference& reference = versions.get_reference(--index);
+    if (reference.lsn <= chain.after_lsn) return;
+    chain.add_piece(reference.get_piece(key));
   }
 }
 
@@ -293,6 +325,7 @@ MemoryLayer::Cursor::Cursor(const MemoryLayer& layer, uint32_t stripe_size_pages
     remaining_groups_.push_back(make_group_layer_key(group, stripe_size_pages));
   }
   std::ranges::sort(remaining_groups_, std::greater());
+  for (size_t count = 0; count < kPrefetchedPieceCount; ++count) prefetch_next_piece();
 }
 
 bool MemoryLayer::Cursor::read_fsm_entry(KeyedPiece& output) {
@@ -318,76 +351,47 @@ bool MemoryLayer::Cursor::read_fsm_entry(KeyedPiece& output) {
 }
 
 void MemoryLayer::Cursor::load_next_key() {
-  const Slot& slot = *slots_[next_slot_index_++].second;
-  remaining_entry_count_ =
-      layer_.get_checkpoints(slot).size() * kCheckpointInterval + slot.entry_count;
-  if (slot.history_number != 0) images_ = layer_.histories_[slot.history_number - 1].images;
+  versions_ = layer_.get_versions(*slots_[next_slot_index_++].second);
+  piece_index_ = 0;
 }
 
-// Each step along a list is a cache miss, so many segments of lists advance together.
-void MemoryLayer::Cursor::load_entries() {
-  constexpr size_t kMaxWalkCount = 32;
-  struct Walk {
-    const Entry* entry;
-    size_t begin_index;
-    size_t end_index;
-  };
-  absl::InlinedVector<Walk, kMaxWalkCount> walks;
-  size_t entry_count = 0;
-  while (walks.size() < kMaxWalkCount && loaded_slot_index_ < slots_.size()) {
-    __builtin_prefetch(
-        slots_[std::min(loaded_slot_index_ + kMaxWalkCount, slots_.size() - 1)].second);
-    const Slot& slot = *slots_[loaded_slot_index_].second;
-    const std::span<const Checkpoint> checkpoints = layer_.get_checkpoints(slot);
-    const bool is_last = loaded_segment_index_ == checkpoints.size();
-    const size_t count = is_last ? slot.entry_count : kCheckpointInterval;
-    const Entry* const entry =
-        is_last ? slot.newest_entry : checkpoints[loaded_segment_index_].entry;
-    __builtin_prefetch(entry);
-    if (count > 0) walks.push_back({entry, entry_count, entry_count + count});
-    entry_count += count;
-    loaded_slot_index_ += is_last;
-    loaded_segment_index_ = is_last ? 0 : loaded_segment_index_ + 1;
+void MemoryLayer::Cursor::prefetch_next_piece() {
+  constexpr size_t kSlotDistance = 8;
+  while (prefetched_piece_index_ == prefetched_versions_.piece_count) {
+    if (next_prefetched_slot_index_ == slots_.size()) return;
+    const auto get_slot = [&](size_t distance) {
+      return slots_[std::min(next_prefetched_slot_index_ + distance, slots_.size() - 1)].second;
+    };
+    __builtin_prefetch(get_slot(2 * kSlotDistance));
+    __builtin_prefetch(get_slot(kSlotDistance)->last_block);
+    prefetched_versions_ = layer_.get_versions(*get_slot(0));
+    prefetched_piece_index_ = 0;
+    ++next_prefetched_slot_index_;
   }
-  entries_.resize(entry_count);
-  entry_index_ = 0;
-  while (!walks.empty()) {
-    size_t kept_count = 0;
-    for (Walk walk : walks) {
-      entries_[--walk.end_index] = walk.entry;
-      __builtin_prefetch(reinterpret_cast<const uint8_t*>(walk.entry) + 64);
-      if (walk.end_index == walk.begin_index) continue;
-      walk.entry = walk.entry->previous;
-      __builtin_prefetch(walk.entry);
-      walks[kept_count++] = walk;
-    }
-    walks.resize(kept_count);
-  }
-}
-
-const MemoryLayer::Entry* MemoryLayer::Cursor::peek_entry() {
-  if (remaining_entry_count_ == 0) return nullptr;
-  if (entry_index_ == entries_.size()) load_entries();
-  return entries_[entry_index_];
+  prefetched_versions_.get_reference(prefetched_piece_index_++).prefetch_entry();
 }
 
 bool MemoryLayer::Cursor::read(KeyedPiece& output, std::vector<Buffer>& buffers) {
-  if (remaining_entry_count_ == 0 && images_.empty()) {
+  std::span<const Image>& images = versions_.images;
+  if (piece_index_ == versions_.piece_count && images.empty()) {
     if (next_slot_index_ == slots_.size()) return read_fsm_entry(output);
     load_next_key();
   }
   const LayerKey& key = slots_[next_slot_index_ - 1].first;
   output.key = key;
-  const Entry* const entry = peek_entry();
-  if (images_.empty() || (entry != nullptr && entry->lsn < images_.front().lsn)) {
-    output.piece = entry->get_piece(key.get_page_key());
-    skip_entry();
-    return true;
+  const Reference* const reference =
+      piece_index_ < versions_.piece_count ? &versions_.get_reference(piece_index_) : nullptr;
+  if (reference != nullptr && (images.empty() || reference->lsn <= images.front().lsn)) {
+    ++piece_index_;
+    prefetch_next_piece();
+    if (images.empty() || reference->lsn < images.front().lsn) {
+      output.piece = reference->get_piece(key.get_page_key());
+      return true;
+    }
   }
-  const Image& image = images_.front();
-  images_ = images_.subspan(1);
+  const Image& image = images.front();
+  images = images.subspan(1);
   has_corrupt_image_ |= !is_intact(*image.value);
-  if (entry != nullptr && entry->lsn == image.lsn) skip_entry();
   Bytes payload;
   append_image(payload, *image.value);
   output.piece = {PieceKind::kImage, key.get_page_key(), image.lsn, std::nullopt,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <memory>
 #include <vector>
 
@@ -28,6 +29,8 @@ class MemoryLayer {
     __builtin_prefetch(table.slots.get() + (key_hash & table.mask), 1);
     __builtin_prefetch(table.slots.get() + ((key_hash + 1) & table.mask), 1);
   }
+  // The next memory access of add_piece. It reads what prefetch_key has loaded.
+  void prefetch_index(const PageKey& key, uint64_t key_hash) const;
   // The LSNs of one key do not decrease. Returns the number of the key's deltas since its last base
   // piece in this layer.
   uint32_t add_piece(const Piece& piece, uint64_t key_hash);
@@ -76,46 +79,62 @@ class MemoryLayer {
 
  private:
   static constexpr size_t kTableCount = 256;
-  static constexpr size_t kCheckpointInterval = 16;  // The range of Slot::entry_count.
+  // A key's index is an array that doubles up to this length, and then a series of such blocks.
+  static constexpr size_t kBlockLength = 256;
 
   // Followed by the payload.
   struct Entry {
-    const Entry* previous;
-    Lsn lsn;
     PageDigests digests;
     uint32_t payload_bytes;
     PieceKind kind;
     bool has_digests;
-    uint16_t checksum;  // Fills the padding.
+    uint16_t checksum;  // Also of the key and the LSN.
+  };
+  struct Reference {
+    Lsn lsn;
+    const Entry* entry;
 
-    // Ends the process if the entry is damaged. The next one ingests it again from the log.
+    void prefetch_entry() const;
+    // Ends the process if the piece is damaged. The next one ingests it again from the log.
     [[nodiscard]] Piece get_piece(const PageKey& key) const;
   };
   struct Image {
     Lsn lsn;
     ValuePtr value;
   };
-  struct Checkpoint {
-    Lsn lsn;
-    const Entry* entry;
-  };
-  // Exists for the keys with an image or a long list of entries. Both vectors ascend in LSN.
+  // Exists for the keys with an image or more than one block. Both vectors ascend in LSN.
   struct History {
-    std::vector<Checkpoint> checkpoints;  // Every 16th entry.
+    std::vector<const Reference*> blocks;  // Those before Slot::last_block.
     std::vector<Image> images;
   };
   // Two fit in a cache line.
   struct alignas(32) Slot {
     uint64_t directory = 0;  // As in LayerKey.
     uint64_t page = 0;
-    const Entry* newest_entry = nullptr;
-    uint32_t delta_count = 0;
-    uint32_t history_number : 24 = 0;  // Index into histories_ plus one.
-    uint32_t fork : 2 = 0;
-    uint32_t entry_count : 4 = 0;  // Wraps to 0 at each checkpoint.
+    Reference* last_block = nullptr;
+    uint64_t delta_count : 29 = 0;
+    uint64_t history_number : 24 = 0;  // Index into histories_ plus one.
+    uint64_t fork : 2 = 0;
+    uint64_t last_block_length : 9 = 0;
 
-    [[nodiscard]] bool is_used() const { return newest_entry != nullptr || history_number != 0; }
+    [[nodiscard]] bool is_used() const { return last_block != nullptr || history_number != 0; }
     [[nodiscard]] PageKey get_key() const { return LayerKey{fork, directory, page}.get_page_key(); }
+  };
+  // The pieces and the images of one key, oldest first. Valid until the layer next changes.
+  struct Versions {
+    std::span<const Reference* const> blocks;
+    const Reference* last_block = nullptr;
+    size_t piece_count = 0;
+    std::span<const Image> images;
+
+    [[nodiscard]] const Reference& get_reference(size_t index) const {
+      const size_t block_index = index / kBlockLength;
+      return (block_index < blocks.size() ? blocks[block_index] : last_block)[index % kBlockLength];
+    }
+    // Returns the number of pieces up to lsn. It is fastest for a recent one.
+    [[nodiscard]] size_t count_pieces(Lsn lsn) const;
+    // Returns the last image up to lsn, or null.
+    [[nodiscard]] const Image* find_image(Lsn lsn) const;
   };
   // Linear probing.
   struct Table {
@@ -132,28 +151,14 @@ class MemoryLayer {
     const uint64_t fraction = key_hash >> 48;
     return fraction * (4 * 65536 - fraction) / (3 * (uint64_t{1} << 32) / kTableCount);
   }
-  struct Versions {
-    const Entry* entry = nullptr;
-    const Image* image = nullptr;
-    const Entry* next_entry = nullptr;
-    std::span<const Checkpoint> checkpoints;  // Up to entry.
-  };
-  // Loads into the CPU's cache the entries above after_lsn of the segments that end at last_entry
-  // and at each of checkpoints.
-  static void prefetch_segments(const Entry* last_entry, std::span<const Checkpoint> checkpoints,
-                                Lsn after_lsn);
-  // As find_versions, but visits no entry: up to kCheckpointInterval entries, from the returned one
-  // backwards, are above lsn.
-  [[nodiscard]] Versions find_segment(const PageKey& key, uint64_t key_hash, Lsn lsn) const;
-  // Returns the last entry and the last image of key up to lsn, and the entry that follows.
-  [[nodiscard]] Versions find_versions(const PageKey& key, uint64_t key_hash, Lsn lsn) const;
+  [[nodiscard]] Versions get_versions(const Slot& slot) const;
+  [[nodiscard]] Versions find_versions(const PageKey& key, uint64_t key_hash) const;
   Slot& find_or_add_slot(const PageKey& key, uint64_t key_hash);
   void grow_table(Table& table);
   History& get_history(Slot& slot);
-  [[nodiscard]] std::span<const Checkpoint> get_checkpoints(const Slot& slot) const {
-    if (slot.history_number == 0) return {};
-    return histories_[slot.history_number - 1].checkpoints;
-  }
+  // Makes room in slot.last_block, which is full or null.
+  void grow_index(Slot& slot);
+  Reference* allocate_block(size_t length);
   uint8_t* allocate_bytes(size_t byte_count);
   void include_lsn(Lsn lsn) {
     min_lsn_ = std::min(min_lsn_, lsn);
@@ -169,6 +174,9 @@ class MemoryLayer {
   uint8_t* free_address_ = nullptr;
   size_t free_bytes_ = 0;
   std::vector<std::unique_ptr<uint8_t[]>> chunks_;
+  // Lists of the arrays that keys have outgrown, by the logarithm of their length. Each starts with
+  // the address of the next.
+  std::array<void*, std::bit_width(kBlockLength)> free_blocks_{};
   std::vector<History> histories_;
   std::vector<PageKey> size_keys_;
   BarrierSet barriers_;
@@ -179,15 +187,15 @@ class MemoryLayer {
 // May be used on any thread while the layer exists, even as that receives more pieces.
 class MemoryLayer::PieceList {
  public:
-  PieceList(const PageKey& key, const Entry* newest_entry)
-      : key_(key), newest_entry_(newest_entry) {}
+  PieceList(const PageKey& key, const Versions& versions);
 
   // Returns those above after_lsn, oldest first.
   [[nodiscard]] std::vector<Piece> copy_pieces(Lsn after_lsn) const;
 
  private:
   PageKey key_;
-  const Entry* newest_entry_;
+  std::vector<const Reference*> blocks_;
+  std::vector<Reference> last_block_;  // A copy, because the layer reuses a short array.
 };
 
 // Visits a frozen layer in the order of key and LSN. An image replaces the piece at its LSN.
@@ -204,26 +212,17 @@ class MemoryLayer::Cursor {
  private:
   bool read_fsm_entry(KeyedPiece& output);
   void load_next_key();
-  // Replaces entries_ by the next ones, which can belong to several keys.
-  void load_entries();
-  // Returns the current key's next entry, or null.
-  const Entry* peek_entry();
-  void skip_entry() {
-    ++entry_index_;
-    --remaining_entry_count_;
-  }
+  // Advances the position that is kPrefetchedPieceCount ahead by one piece.
+  void prefetch_next_piece();
 
   const MemoryLayer& layer_;
   std::vector<std::pair<LayerKey, const Slot*>> slots_;
   size_t next_slot_index_ = 0;
-  size_t remaining_entry_count_ = 0;  // Of the current key.
-  std::vector<const Entry*> entries_;
-  size_t entry_index_ = 0;
-  // The first segment that load_entries has not visited. Each ends at a checkpoint or a
-  // newest_entry.
-  size_t loaded_slot_index_ = 0;
-  size_t loaded_segment_index_ = 0;
-  std::span<const Image> images_;
+  Versions versions_;  // Of the current key, without the images that have been read.
+  size_t piece_index_ = 0;
+  size_t next_prefetched_slot_index_ = 0;
+  Versions prefetched_versions_;
+  size_t prefetched_piece_index_ = 0;
   bool has_corrupt_image_ = false;
   // These two descend, and are consumed from the back.
   std::vector<LayerKey> remaining_groups_;
