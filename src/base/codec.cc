@@ -16,6 +16,16 @@ uint32_t compute_envelope_crc(uint32_t version, ByteSpan content) {
 
 }  // namespace
 
+std::pair<uint64_t, size_t> ByteReader::decode_varint(ByteSpan bytes) {
+  uint64_t value = 0;
+  for (size_t index = 0; index < std::min(bytes.size(), kMaxVarintBytes); ++index) {
+    const uint8_t byte = bytes[index];
+    value |= static_cast<uint64_t>(byte & 0x7F) << 7 * index;
+    if (byte < (index + 1 == kMaxVarintBytes ? 2 : 0x80)) return {value, index + 1};
+  }
+  return {};
+}
+
 SplitBuffer SplitEncoder::take_parts() {
   Buffer copied_bytes(std::exchange(static_cast<Bytes&>(*this), {}));
   if (shared_fields_.empty()) return {std::move(copied_bytes)};

@@ -64,15 +64,14 @@ class ByteReader {
     return bytes.empty() ? T{} : load<T>(bytes.data());
   }
 
+  // It has no branch between one and two bytes, which is unpredictable for the fields of a piece.
   [[nodiscard]] uint64_t read_varint() {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const auto byte = read_fixed<uint8_t>();
-      value |= static_cast<uint64_t>(byte & 0x7F) << shift;
-      if (byte < (shift == 63 ? 2 : 0x80)) return value;
-    }
-    set_failed();
-    return 0;
+    if (remaining_.size() < sizeof(uint16_t)) return read_long_varint();
+    const uint64_t bits = load<uint16_t>(remaining_.data());
+    if ((bits & 0x8080) == 0x8080) return read_long_varint();
+    const uint64_t has_second_byte = bits >> 7 & 1;
+    remaining_ = remaining_.subspan(1 + has_second_byte);
+    return (bits & 0x7F) | (bits >> 1 & 0x3F80 & (0 - has_second_byte));
   }
 
   // Reads the length of a vector, whose elements have at least one byte each.
@@ -92,6 +91,15 @@ class ByteReader {
   }
 
  private:
+  [[nodiscard]] uint64_t read_long_varint() {
+    const auto [value, byte_count] = decode_varint(remaining_);
+    remaining_ = remaining_.subspan(byte_count);
+    if (byte_count == 0) set_failed();
+    return value;
+  }
+  // Returns the value and its size, or zeros. It is static so that a reader can stay in registers.
+  [[nodiscard]] static std::pair<uint64_t, size_t> decode_varint(ByteSpan bytes);
+
   ByteSpan remaining_;
   size_t max_element_count_;
   uint32_t version_;

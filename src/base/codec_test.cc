@@ -160,5 +160,26 @@ TEST(CodecTest, TagSelectsFieldsByStoredVersion) {
             ErrorCode::kCorruption);
 }
 
+TEST(CodecTest, VarintOfEachLengthIsReadUnlessItIsTruncatedOrOverflows) {
+  for (int shift = 0; shift < 64; ++shift) {
+    for (const uint64_t value : {uint64_t{1} << shift, UINT64_MAX >> shift}) {
+      Bytes bytes;
+      append_varint(bytes, value);
+      const size_t byte_count = bytes.size();
+      bytes.push_back(0xFF);
+      for (size_t size = 0; size <= bytes.size(); ++size) {
+        ByteReader reader(ByteSpan(bytes).first(size));
+        EXPECT_EQ(reader.read_varint(), size < byte_count ? 0 : value);
+        EXPECT_EQ(reader.has_failed(), size < byte_count);
+        EXPECT_EQ(reader.is_at_end(), size <= byte_count);
+      }
+    }
+  }
+  Bytes bytes;
+  append_varint(bytes, UINT64_MAX);
+  ++bytes[bytes.size() - 1];
+  EXPECT_FALSE(decode<uint64_t>(std::move(bytes)));
+}
+
 }  // namespace
 }  // namespace pagestore
