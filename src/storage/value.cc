@@ -146,8 +146,10 @@ Result<BlockNumber> read_block_payload(const Piece& piece) {
 }
 
 Status redo_block_piece(const Piece& piece, Value& value) {
-  ASSIGN_OR_RETURN(const postgres::BlockChange change,
-                   postgres::decode_block_change(piece.payload, piece.key, piece.lsn));
+  // ASSIGN_OR_RETURN would copy the fields while their stores are still pending.
+  const auto decoded = postgres::decode_block_change(piece.payload, piece.key, piece.lsn);
+  if (!decoded) return Failure(decoded.error());
+  const postgres::BlockChange& change = *decoded;
   if (piece.kind == PieceKind::kBlockBase) {
     start_history(piece, value);
     value.page.emplace();
