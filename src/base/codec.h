@@ -193,6 +193,12 @@ void read_value(ByteReader& reader, const Buffer& source, T& value) {
 struct SplitBuffer {
   Buffer first_part;
   std::vector<Buffer> other_parts;
+
+  [[nodiscard]] size_t get_byte_count() const {
+    size_t byte_count = first_part.size();
+    for (const Buffer& part : other_parts) byte_count += part.size();
+    return byte_count;
+  }
 };
 
 // An output of append_encoded that refers to large Buffer fields instead of copying them.

@@ -28,10 +28,10 @@ class PendingReply {
     if (channel_ != nullptr) (*this)(make_error(ErrorCode::kUnavailable, "request was cancelled"));
   }
 
-  void operator()(Result<Buffer> reply) {
+  void operator()(Result<SplitBuffer> reply) {
     // Any other request has taken effect, which kOverloaded would deny.
     if (is_read_ && reply) {
-      const Status status = channel_->check_reply_limit(reply->size());
+      const Status status = channel_->check_reply_limit(reply->get_byte_count());
       if (!status) reply = Failure(status.error());
     }
     std::exchange(channel_, nullptr)->send_reply(request_id_, held_bytes_, std::move(reply));
@@ -157,14 +157,17 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     // A client's request without an ID would escape the limits on unanswered requests.
     if (frame.request_id == 0 && !peer.scopes.contains(Scope::kNode)) return channel->close();
     if (frame.type == ProbeRequest::kType && frame.request_id != 0) {
-      return PendingReply(channel, frame.request_id, 0)(encode(EmptyResponse{}));
+      return PendingReply(channel, frame.request_id, 0)(encode_split(EmptyResponse{}));
     }
     if (frame.type == BindClusterRequest::kType && frame.request_id != 0) {
-      return PendingReply(channel, frame.request_id, 0)(accept_binding(*channel, frame.payload));
+      return PendingReply(channel, frame.request_id,
+                          0)(accept_binding(*channel, frame.payload).map([](Buffer reply) {
+        return SplitBuffer{std::move(reply)};
+      }));
     }
     if (frame.type == BindClusterRequest::kType) return accept_node(*channel, frame.payload);
     Result<size_t> held_bytes = authorize_frame(peer, frame);
-    Responder respond = [](const Result<Buffer>& /*reply*/) {};
+    Responder respond = [](const Result<SplitBuffer>& /*reply*/) {};
     if (frame.request_id != 0) {
       respond = PendingReply(channel, frame.request_id, held_bytes.value_or(0),
                              std::ranges::count(kReadFrameTypes, frame.type) > 0);

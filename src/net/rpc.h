@@ -117,10 +117,11 @@ class RpcEndpoint {
       Result<Request> request = decode<Request>(payload);
       if (!request) return respond(Failure(std::move(request.error())));
       if constexpr (std::is_invocable_v<Handler&, Request, const RpcChannelPtr&, TimePoint>) {
-        tasks.spawn(
-            send_response(handler(std::move(*request), channel, deadline), std::move(respond)));
+        tasks.spawn(send_response<Request>(handler(std::move(*request), channel, deadline),
+                                           std::move(respond)));
       } else {
-        tasks.spawn(send_response(handler(std::move(*request), channel), std::move(respond)));
+        tasks.spawn(
+            send_response<Request>(handler(std::move(*request), channel), std::move(respond)));
       }
     });
   }
@@ -141,17 +142,25 @@ class RpcEndpoint {
 
  protected:
   // Sends the reply if the frame was a request and its channel is still open.
-  using Responder = absl::AnyInvocable<void(Result<Buffer>)>;
+  using Responder = absl::AnyInvocable<void(Result<SplitBuffer>)>;
   using FrameHandler =
       absl::AnyInvocable<void(const Buffer&, const RpcChannelPtr&, TimePoint, Responder)>;
 
   virtual void set_handler(uint16_t type, FrameHandler handler) = 0;
 
  private:
-  template <typename Response>
+  // With Request::kSharesReplyBuffers, the reply refers to its large fields until it is written.
+  // They must not pin much more memory than their size.
+  template <typename Request, typename Response>
   static Task<> send_response(Task<Result<Response>> task, Responder respond) {
     Result<Response> response = co_await task;
-    respond(response ? Result<Buffer>(encode(*response)) : Failure(std::move(response.error())));
+    if (!response) {
+      respond(Failure(std::move(response.error())));
+    } else if constexpr (requires { requires Request::kSharesReplyBuffers; }) {
+      respond(encode_split(*response));
+    } else {
+      respond(SplitBuffer{encode(*response)});
+    }
   }
 };
 

@@ -108,11 +108,15 @@ Status ConnectionChannel::check_reply_limit(size_t reply_bytes) const {
   return make_error(ErrorCode::kOverloaded, "the database's clients have too many unread replies");
 }
 
-void ConnectionChannel::send_reply(uint64_t request_id, size_t held_bytes, Result<Buffer> reply) {
+void ConnectionChannel::send_reply(uint64_t request_id, size_t held_bytes,
+                                   Result<SplitBuffer> reply) {
   if (is_closed()) return;
-  if (reply && reply->size() > kMaxFramePayloadBytes) reply = make_size_error(reply->size());
+  if (reply && reply->get_byte_count() > kMaxFramePayloadBytes) {
+    reply = make_size_error(reply->get_byte_count());
+  }
   if (reply) {
-    connection_->send({kReplyFrameType, request_id, std::move(*reply)});
+    connection_->send(
+        {kReplyFrameType, request_id, std::move(reply->first_part), std::move(reply->other_parts)});
   } else {
     connection_->send({kErrorFrameType, request_id, encode(reply.error())});
   }

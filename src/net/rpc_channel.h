@@ -38,7 +38,7 @@ class ConnectionChannel final : public RpcChannel,
   void start(std::shared_ptr<Connection> connection);
   // These begin and end a request that dispatch_frame delivered.
   void begin_request(size_t held_bytes);
-  void send_reply(uint64_t request_id, size_t held_bytes, Result<Buffer> reply);
+  void send_reply(uint64_t request_id, size_t held_bytes, Result<SplitBuffer> reply);
   // Returns kOverloaded if the worker has no room for the reply to a read.
   Status check_reply_limit(size_t reply_bytes) const;
   void send_notification(uint16_t type, SplitBuffer payload) override;

@@ -65,6 +65,7 @@ struct PageReply {
 
 struct GetPagesRequest {
   static constexpr uint16_t kType = 300;
+  static constexpr bool kSharesReplyBuffers = true;
   using Item = PageReply;
   using Response = ReadResponse<std::vector<KeyResult<Item>>>;
 
