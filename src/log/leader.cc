@@ -310,7 +310,7 @@ void Leader::check_late_voters(uint64_t index) {
     overdue_index_ = index;
     for (const auto& stream : streams_) {
       stream->schedule();
-      if (!has_requested_ends) stream->get_link().send_now();
+      if (!has_requested_ends) stream->get_link().send_soon();
     }
   }
   advance_commit_index();
