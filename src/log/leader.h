@@ -162,7 +162,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Signal election_signal_;
   Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.
   bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
-  std::list<WaitingAppend*> waiting_appends_;  // Those that hold or await proposal_mutex_.
+  std::list<WaitingAppend*> waiting_appends_;   // Those that hold or await proposal_mutex_.
   TimePoint throttle_time_ = TimePoint::min();  // When an append has last waited for a consumer.
   std::shared_ptr<StagedChunk> staged_chunk_;
   int bulk_revocation_count_ = 0;  // Since the last completed chunk.
