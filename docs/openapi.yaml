@@ -132,7 +132,37 @@ paths:
       responses:
         "200":
           description: Success
-          content: {application/json: {schema: {$ref: "#/components/schemas/DeletedDatabase"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/DatabaseIdentity"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/branches:
+    post:
+      operationId: createBranch
+      summary: Creates a branch of the database
+      x-scopes: [cluster-admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewBranch"}}}
+      responses:
+        "201":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Database"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/rename:
+    post:
+      operationId: renameDatabase
+      summary: Changes the name, and keeps the ID
+      x-scopes: [cluster-admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewName"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/DatabaseIdentity"}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/databases/{database}/replicas:
     get:
@@ -441,11 +471,33 @@ components:
         retention_seconds: {type: integer}
         validation_state: {$ref: "#/components/schemas/ValidationState"}
     ValidationState: {enum: [pending, valid, refused, undecidable, blocked, accepted]}
+    NewBranch:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+        lsn: {$ref: "#/components/schemas/Lsn", description: "Default: the end of the log"}
+        retention_seconds: {type: integer, description: "Default: that of the parent"}
+    NewName:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+    BranchOrigin:
+      description: Null unless the database is a branch. The parent may have been deleted
+      type: [object, "null"]
+      additionalProperties: false
+      required: [parent_id, lsn]
+      properties:
+        parent_id: {type: integer}
+        lsn: {$ref: "#/components/schemas/Lsn"}
     Database:
       type: object
       additionalProperties: false
       required: [name, id, commit_lsn, retention_lsn, consistent_lsn, is_importing, stripe_size,
-        validation, map_version, log, shards, postgres_version]
+        validation, map_version, log, branch, shards, postgres_version]
       properties:
         name: {type: string}
         id: {type: integer}
@@ -463,6 +515,7 @@ components:
             state: {$ref: "#/components/schemas/ValidationState"}
             first_readable_lsn: {$ref: "#/components/schemas/OptionalLsn"}
             error: {type: [string, "null"], description: "Why the database is not readable"}
+        branch: {$ref: "#/components/schemas/BranchOrigin"}
         is_importing: {type: boolean, description: "An import is running or has been interrupted"}
         commit_lsn: {$ref: "#/components/schemas/Lsn"}
         retention_lsn: {$ref: "#/components/schemas/Lsn"}
@@ -504,7 +557,7 @@ components:
         hash_range: {type: string, pattern: "^[0-9a-f]{8}-[0-9a-f]{8}$"}
         server: {type: string, description: "Differs from the shard's only while that moves"}
         worker: {type: integer}
-    DeletedDatabase:
+    DatabaseIdentity:
       type: object
       additionalProperties: false
       required: [name, id]
@@ -588,13 +641,14 @@ components:
     DatabaseActivity:
       type: object
       additionalProperties: false
-      required: [name, id, is_log_reachable, commit_lsn, retention_lsn, log_leader, shards]
+      required: [name, id, is_log_reachable, commit_lsn, retention_lsn, log_leader, branch, shards]
       properties:
         is_log_reachable: {type: [boolean, "null"], description: "Null if the leader was not asked"}
         name: {type: string}
         id: {type: integer}
         commit_lsn: {$ref: "#/components/schemas/OptionalLsn"}
         retention_lsn: {$ref: "#/components/schemas/Lsn"}
+        branch: {$ref: "#/components/schemas/BranchOrigin"}
         log_leader: {type: string}
         shards: {type: array, items: {$ref: "#/components/schemas/ShardActivity"}}
     ShardActivity:

@@ -144,6 +144,7 @@ Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bo
       {"commit_lsn", progress.log ? Json(to_string(progress.log->commit_position.lsn)) : Json()},
       {"retention_lsn", to_string(route.retention_lsn)},
       {"log_leader", route.log.leader_name},
+      {"branch", describe_branch(route)},
       {"shards", shards}};
 }
 

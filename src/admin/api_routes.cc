@@ -96,6 +96,29 @@ Task<Result<Json>> handle_create_database(ApiCall& call) {
   co_return co_await describe_database(*database);
 }
 
+Task<Result<Json>> handle_create_branch(ApiCall& call) {
+  CreateBranchRequest request{.parent_id = call.database->get_route().database_id};
+  call.input.require("name");
+  call.input.read_text("name", request.name);
+  call.input.read_parsed("lsn", request.lsn, parse_lsn);
+  constexpr uint64_t kAbsent = UINT64_MAX;
+  uint64_t retention_seconds = kAbsent;
+  call.input.read_integer("retention_seconds", retention_seconds, 0, kAbsent - 1);
+  if (retention_seconds != kAbsent) request.retention_seconds = retention_seconds;
+  CO_RETURN_IF_ERROR(call.input.finish());
+  CO_ASSIGN_OR_RETURN(const auto branch, co_await call.session.client.create_branch(request));
+  co_return co_await describe_database(*branch);
+}
+
+Task<Result<Json>> handle_rename_database(ApiCall& call) {
+  RenameDatabaseRequest request{call.database->get_route().database_id};
+  call.input.require("name");
+  call.input.read_text("name", request.new_name);
+  CO_RETURN_IF_ERROR(call.input.finish());
+  CO_RETURN_IF_ERROR(co_await call.session.client.call_controller(request));
+  co_return Json{{"name", request.new_name}, {"id", request.database_id}};
+}
+
 Task<Result<Json>> handle_get_database(ApiCall& call) {
   CO_RETURN_IF_ERROR(call.input.finish());
   co_return co_await describe_database(*call.database);
@@ -234,6 +257,8 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"POST", "/v1/databases", kClusterAdmin, handle_create_database, 201},
     {"GET", "/v1/databases/{database}", kAnyScope, handle_get_database},
     {"DELETE", "/v1/databases/{database}", kAdmin, handle_delete_database},
+    {"POST", "/v1/databases/{database}/branches", kClusterAdmin, handle_create_branch, 201},
+    {"POST", "/v1/databases/{database}/rename", kClusterAdmin, handle_rename_database},
     {"GET", "/v1/databases/{database}/replicas", kAnyScope, handle_list_replicas},
     {"POST", "/v1/databases/{database}/leases", {Scope::kRead}, handle_create_lease},
     {"DELETE", "/v1/databases/{database}/leases", kAdmin,

@@ -167,6 +167,11 @@ Json describe_validation(const Validation& validation, std::string_view database
           {"error", status ? Json() : Json(status.error().message)}};
 }
 
+Json describe_branch(const DatabaseRoute& route) {
+  if (route.parent_id == DatabaseId::kNone) return nullptr;
+  return {{"parent_id", route.parent_id}, {"lsn", to_string(route.branch_lsn)}};
+}
+
 // The commit LSN and the map come from the log, which can be ahead of the controller.
 Task<Result<Json>> describe_database(Database& database) {
   CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
@@ -185,6 +190,7 @@ Task<Result<Json>> describe_database(Database& database) {
   co_return Json{
       {"name", route.name},
       {"id", route.database_id},
+      {"branch", describe_branch(route)},
       {"commit_lsn", to_string(log.commit_position.lsn)},
       {"retention_lsn", to_string(route.retention_lsn)},
       {"consistent_lsn", consistent_lsn == kMaxLsn ? Json() : Json(to_string(consistent_lsn))},

@@ -16,6 +16,8 @@ namespace pagestore {
 [[nodiscard]] Json describe_stored_bytes(const ShardStatus& status);
 Result<StripeHash> parse_stripe_hash(std::string_view text);
 
+// Returns null for a database that is no branch.
+[[nodiscard]] Json describe_branch(const DatabaseRoute& route);
 Task<Result<Json>> describe_database(Database& database);
 [[nodiscard]] Json describe_validation(const Validation& validation,
                                        std::string_view database_name);

@@ -46,6 +46,10 @@ Task<Status> print_database(ClientContext& context, Database& database, bool sho
                             std::string next_step = {}) {
   CO_ASSIGN_OR_RETURN(Json document, co_await describe_database(database));
   std::string note = describe_readability(document) + next_step;
+  if (const DatabaseRoute& route = database.get_route(); route.parent_id != DatabaseId::kNone) {
+    note += fmt::format("It has branched from the database with ID {} at LSN {}.\n",
+                        route.parent_id, route.branch_lsn);
+  }
   if (shows_times) {
     CO_ASSIGN_OR_RETURN(const TimeRange times, co_await find_restorable_times(context, database));
     Json& range = document["restorable_times"];

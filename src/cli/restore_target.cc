@@ -79,15 +79,16 @@ Task<Result<TimeRange>> find_restorable_times(ClientContext& context, Database& 
 }
 
 void RestoreTarget::declare_options(ArgumentList& arguments) {
-  arguments.add_option("--lsn", "LSN", lsn_, "Include the records that end at or below LSN");
+  arguments.add_option("--lsn", "LSN", lsn_,
+                       "Include the records that end at or below LSN (default: the whole log)");
   arguments.add_option("--time", "TIMESTAMP", time_text_,
                        "Stop before the first commit after TIMESTAMP, as recovery_target_time "
                        "does; for example '2027-01-06 08:19:24.5+01'");
 }
 
 Status RestoreTarget::parse_options() {
-  if (lsn_.has_value() == time_text_.has_value()) {
-    return make_error(ErrorCode::kInvalidArgument, "give exactly one of --lsn and --time");
+  if (lsn_ && time_text_) {
+    return make_error(ErrorCode::kInvalidArgument, "--lsn and --time exclude each other");
   }
   if (time_text_) {
     ASSIGN_OR_RETURN(time_, postgres::parse_timestamp(*time_text_));
@@ -96,6 +97,7 @@ Status RestoreTarget::parse_options() {
 }
 
 std::string RestoreTarget::format_option() const {
+  if (!lsn_ && !time_text_) return "the newest LSN";
   return lsn_ ? fmt::format("--lsn {}", *lsn_) : fmt::format("--time '{}'", time_);
 }
 
@@ -120,6 +122,10 @@ Task<Result<postgres::RestorePoint>> RestoreTarget::resolve_point(ClientContext&
 Task<Result<Lsn>> RestoreTarget::resolve_lsn(ClientContext& context, Database& database,
                                              const LogEnd& end,
                                              const postgres::ControlState& state) const {
+  if (!lsn_ && !time_text_) {
+    if (end.status) co_return end.lsn;
+    co_return make_unknown_end_error(end, "a proof that this is the newest LSN");
+  }
   if (lsn_) {
     if (*lsn_ >= state.consistent_lsn) co_return end.resolve_read_lsn(*lsn_);
     co_return make_error(ErrorCode::kLsnTooOld,

@@ -18,8 +18,10 @@ Task<Result<TimeRange>> find_restorable_times(ClientContext& context, Database& 
 class RestoreTarget {
  public:
   void declare_options(ArgumentList& arguments);
-  // Requires exactly one of the options. Must precede the other calls.
+  // Must precede the other calls. Without either option, the target is the end of the log.
   Status parse_options();
+  [[nodiscard]] std::optional<Lsn> get_lsn() const { return lsn_; }
+  [[nodiscard]] bool has_time() const { return time_text_.has_value(); }
 
   // Returns the given option in a canonical form, for example "--lsn 0/16B3748".
   [[nodiscard]] std::string format_option() const;

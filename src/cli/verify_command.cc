@@ -86,8 +86,8 @@ Status compare_pages(const ReferenceReplayer& replayer, DifferenceList& differen
 class VerifyCommand : public DatabaseCommand {
  public:
   void declare_options(ArgumentList& arguments) override {
-    arguments.add_required_option("--lsn", "LSN", lsn_,
-                                  "Include the records that end at or below LSN");
+    arguments.add_option("--lsn", "LSN", requested_lsn_,
+                         "Include the records that end at or below LSN (default: the whole log)");
     arguments.add_option("--memory-mib", "MIB", memory_mib_,
                          "Memory for expected pages; a larger database takes several passes");
   }
@@ -110,6 +110,7 @@ class VerifyCommand : public DatabaseCommand {
     std::pair<uint64_t, Lsn> previous_start;
     for (int attempt_count = 0; attempt_count < kMaxRetentionAttemptCount; ++attempt_count) {
       CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
+      lsn_ = requested_lsn_.value_or(status.cursor.end_lsn);
       CO_ASSIGN_OR_RETURN(const Lsn read_lsn, resolve_read_lsn(status, lsn_));
       // The retention LSN advances before the log is released, so that of this route is late
       // enough.
@@ -120,12 +121,16 @@ class VerifyCommand : public DatabaseCommand {
       const std::pair start(std::max<uint64_t>(status.first_index, 1),
                             base_database->get_route().retention_lsn);
       if (std::exchange(previous_start, start) == start) break;
-      const auto [first_index, retention_lsn] = start;
+      const uint64_t first_index = start.first;
+      // The log of a branch starts at its branch point.
+      const Lsn base_lsn =
+          std::max(start.second, std::min(database.get_route().branch_lsn, read_lsn));
+      is_base_inherited_ = base_lsn > start.second;
       replay_ = {.first_index = first_index,
                  .last_index = status.commit_position.index,
-                 .base_lsn = first_index > 1 ? retention_lsn : Lsn{},
+                 .base_lsn = first_index > 1 ? base_lsn : Lsn{},
                  .until_lsn = read_lsn};
-      SnapshotReader base_reader(context, *base_database, retention_lsn,
+      SnapshotReader base_reader(context, *base_database, base_lsn,
                                  choose_retention_lease(attempt_count == 0));
       base_reader.omit_orphan_deltas();
       SnapshotReader reader(context, database, read_lsn);
@@ -232,8 +237,10 @@ class VerifyCommand : public DatabaseCommand {
     }
     if (replay_.base_lsn != Lsn{}) {
       text += fmt::format(
-          "The start of the log has been released. The cluster's own pages at {} were taken as "
-          "correct, so only the changes after that LSN are verified.\n",
+          "{}. The cluster's own pages at {} were taken as correct, so only the changes after that "
+          "LSN are verified.\n",
+          is_base_inherited_ ? "The database is a branch"
+                             : "The start of the log has been released",
           replay_.base_lsn);
     }
     text += fmt::format("Compared {} pages of {} forks and {} state pages at {}: {} differences",
@@ -242,7 +249,9 @@ class VerifyCommand : public DatabaseCommand {
     options.print_result(document, text);
   }
 
+  std::optional<Lsn> requested_lsn_;
   Lsn lsn_;
+  bool is_base_inherited_ = false;
   uint32_t memory_mib_ = 4096;
 
   LogReplayOptions replay_;

@@ -43,6 +43,13 @@ Task<Result<std::unique_ptr<Database>>> Client::create_database_for_import(
   co_return Failure(route.error());
 }
 
+Task<Result<std::unique_ptr<Database>>> Client::create_branch(CreateBranchRequest request) {
+  request.request_token = runtime_.get_random();
+  CO_ASSIGN_OR_RETURN(DatabaseRoute route,
+                      co_await call_controller(std::move(request), 4 * timeout_));
+  co_return make_database(std::move(route));
+}
+
 Task<Error> Client::cancel_import(DatabaseId database_id, Error cause) {
   const auto deletion = co_await call_controller(DeleteDatabaseRequest{database_id});
   cause.message += deletion ? "; the database has been deleted again"

@@ -30,6 +30,7 @@ class Client {
   Task<Result<std::unique_ptr<Database>>> create_database(CreateDatabaseRequest request);
   // See CreateDatabaseForImportRequest. Deletes a database that does not start in time.
   Task<Result<std::unique_ptr<Database>>> create_database_for_import(CreateDatabaseRequest request);
+  Task<Result<std::unique_ptr<Database>>> create_branch(CreateBranchRequest request);
   // Deletes the database of a failed import. Returns cause, extended by the outcome.
   Task<Error> cancel_import(DatabaseId database_id, Error cause);
   Task<Result<SplitShardRequest::Response>> split_shard(SplitShardRequest request);

@@ -468,7 +468,7 @@ Task<Result<WalPosition>> Database::get_wal_position() {
   return call_leader(GetWalPositionRequest{get_route().database_id});
 }
 
-Task<Result<EmptyResponse>> Database::append_finding(LogFinding finding) {
+Task<Result<bool>> Database::append_finding(LogFinding finding) {
   return call_leader(AppendFindingRequest{get_route().database_id, std::move(finding)});
 }
 

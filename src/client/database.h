@@ -85,7 +85,7 @@ class Database {
   Task<Result<LogStatus>> get_log_status();
   Task<Result<WalPosition>> get_wal_position();
   // See AppendFindingRequest.
-  Task<Result<EmptyResponse>> append_finding(LogFinding finding);
+  Task<Result<bool>> append_finding(LogFinding finding);
   // See ReadLogRequest.
   Task<Result<std::vector<LogEntry>>> read_log(uint64_t first_index, size_t max_bytes);
 

@@ -135,6 +135,10 @@ void ActiveController::record_activity(const DatabaseRecord& database) {
 
 void ActiveController::on_database_change(const DatabaseRecord* previous,
                                           const DatabaseRecord& current) {
+  // The reservation of a branch's ID is no database until it is completed. A later term purges it.
+  if (is_loaded_ && current.is_deleted && (previous == nullptr || previous->is_deleted)) return;
+  if (previous != nullptr && previous->is_deleted) previous = nullptr;
+  if (previous == nullptr) families_.add_database(current);
   if (previous != nullptr && can_defer_route(*previous, current)) {
     publisher_.defer_route(*previous, current);
   } else if (is_loaded_) {
@@ -237,12 +241,11 @@ void ActiveController::on_ping_response(const WorkerId& worker,
 
 Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest request) {
   // A superseded controller must not deny a database that its successor has created.
-  if (const DatabaseRecord* known = catalog_.find_database(request.name);
-      known == nullptr || !accepts_database_id(request, known->id)) {
+  if (catalog_.find_database(request.name, request.database_id) == nullptr) {
     CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   }
-  const DatabaseRecord* database = catalog_.find_database(request.name);
-  if (database == nullptr || !accepts_database_id(request, database->id)) {
+  const DatabaseRecord* database = catalog_.find_database(request.name, request.database_id);
+  if (database == nullptr) {
     co_return make_missing_database_error(request.name);
   }
   // A client that waits for a failover asks for the route, which moves its repair to the front.
@@ -319,6 +322,14 @@ Task<Result<EmptyResponse>> ActiveController::handle_request(DeleteDatabaseReque
     sequencer_.invalidate_sequences(make_name_subject(database->name));
   }
   return lifecycle_.delete_database(request);
+}
+
+Task<Result<EmptyResponse>> ActiveController::handle_request(RenameDatabaseRequest request) {
+  // As after a deletion, a late attempt of the creation must not take the free name.
+  if (const DatabaseRecord* database = catalog_.find_database(request.database_id)) {
+    sequencer_.invalidate_sequences(make_name_subject(database->name));
+  }
+  return lifecycle_.rename_database(std::move(request));
 }
 
 Task<Result<SplitShardRequest::Response>> ActiveController::handle_request(

@@ -1,10 +1,12 @@
 #pragma once
 
 #include "controller/backup_scrubber.h"
+#include "controller/branch_creator.h"
 #include "controller/change_sequencer.h"
 #include "controller/cold_shard_policy.h"
 #include "controller/database_lifecycle.h"
 #include "controller/database_validator.h"
+#include "controller/finding_sharer.h"
 #include "controller/load_balancer.h"
 #include "controller/log_balancer.h"
 #include "controller/map_pruner.h"
@@ -41,6 +43,13 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<DatabaseRoute>> handle_request(CreateDatabaseForImportRequest request);
   Task<Result<Validation>> handle_request(AcceptDatabaseRequest request) {
     return validator_.accept_database(request);
+  }
+  Task<Result<DatabaseRoute>> handle_request(CreateBranchRequest request) {
+    return branches_.create_branch(std::move(request));
+  }
+  Task<Result<EmptyResponse>> handle_request(RenameDatabaseRequest request);
+  Task<Result<EmptyResponse>> handle_request(ShareFindingRequest request) {
+    return finding_sharer_.share_finding(std::move(request));
   }
   Task<Result<DatabaseRoute>> handle_request(GetRouteRequest request);
   Task<Result<DatabaseRoute>> handle_request(AwaitRouteRequest request);
@@ -111,7 +120,14 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   ServerRegistry registry_{context_, monitor_};
   RoutePublisher publisher_{context_};
   Reconciler reconciler_{context_};
-  DatabaseLifecycle lifecycle_{context_, backups_};
+  BranchFamilies families_{context_};
+  SharedObjects shared_objects_{context_, backups_, families_, [this](DatabaseId database_id) {
+                                  lifecycle_.on_references_released(database_id);
+                                  retention_.on_references_released(database_id);
+                                }};
+  DatabaseLifecycle lifecycle_{context_, backups_, shared_objects_};
+  BranchCreator branches_{context_, families_, lifecycle_};
+  FindingSharer finding_sharer_{context_, families_};
   DatabaseValidator validator_{context_, backups_};
   SplitCoordinator splits_{context_};
   ShardMigrator migrator_{context_};
@@ -123,7 +139,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_, partitions_};
   LogBalancer log_balancer_{context_};
   Rebalancer rebalancer_{context_, loads_, reconciler_, migrator_};
-  RetentionManager retention_{context_, backups_};
+  RetentionManager retention_{context_, backups_, families_, shared_objects_};
   ColdShardPolicy cold_shards_{context_, loads_, merges_};
   WorkerMover worker_mover_{context_};
   MapPruner map_pruner_{context_, backups_};

@@ -23,6 +23,21 @@ const DatabaseRecord* Catalog::find_database(const std::string& name) const {
   return entry != name_index_.end() ? find_database(entry->second) : nullptr;
 }
 
+const DatabaseRecord* Catalog::find_database(const std::string& name,
+                                             DatabaseId database_id) const {
+  if (database_id == DatabaseId::kNone) return find_database(name);
+  const DatabaseRecord* const database = find_database(database_id);
+  const bool has_name =
+      database != nullptr &&
+      (database->name == name || std::ranges::count(*database->former_names, name) > 0);
+  return has_name ? database : nullptr;
+}
+
+Status Catalog::check_name_is_free(const std::string& name) const {
+  if (find_database(name) == nullptr) return {};
+  return make_error(ErrorCode::kAlreadyExists, "database {:?} already exists", name);
+}
+
 const CatalogServer* Catalog::find_server(const std::string& node_name) const {
   const auto entry = servers_by_name_.find(node_name);
   return entry != servers_by_name_.end() ? entry->second : nullptr;

@@ -44,6 +44,11 @@ class Catalog {
   // These two return nullptr for a deleted database.
   [[nodiscard]] const DatabaseRecord* find_database(DatabaseId database_id) const;
   [[nodiscard]] const DatabaseRecord* find_database(const std::string& name) const;
+  // With an ID, returns only that database, and also accepts one of its former names.
+  [[nodiscard]] const DatabaseRecord* find_database(const std::string& name,
+                                                    DatabaseId database_id) const;
+  // Returns kAlreadyExists if a database has the name.
+  Status check_name_is_free(const std::string& name) const;
   [[nodiscard]] const CatalogServer* find_server(const std::string& node_name) const;
   // Returns an empty address if the worker does not exist.
   [[nodiscard]] Address get_address(const WorkerId& worker) const;

@@ -146,10 +146,13 @@ Future<Status> CatalogWriter::enqueue(std::string exclusion_key,
   return requests_.back().promise.get_future();
 }
 
-Future<Status> CatalogWriter::create_database(std::string name, DatabaseEditor editor) {
-  auto prepare = [this, name, editor = std::move(editor)](Batch& batch) mutable -> Result<bool> {
-    if (catalog_.find_database(name) != nullptr) {
-      return make_error(ErrorCode::kAlreadyExists, "database {:?} already exists", name);
+Future<Status> CatalogWriter::create_database(std::string name, DatabaseEditor editor,
+                                              DatabaseId reserved_id) {
+  auto prepare = [this, name, reserved_id,
+                  editor = std::move(editor)](Batch& batch) mutable -> Result<bool> {
+    RETURN_IF_ERROR(catalog_.check_name_is_free(name));
+    if (reserved_id != DatabaseId::kNone) {
+      return prepare_database(batch, catalog_.get_databases().at(reserved_id), editor);
     }
     const DatabaseId id = term_.allocate_database_id(std::ranges::any_of(
         catalog_.get_servers(NodeRole::kLogServer), [](const CatalogServer* server) {

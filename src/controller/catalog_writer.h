@@ -33,7 +33,9 @@ class CatalogWriter {
   Task<Error> run(Duration renewal_interval, absl::AnyInvocable<bool()> should_renew);
 
   // editor gets a record with a new ID and this name, unless the name is taken (kAlreadyExists).
-  Future<Status> create_database(std::string name, DatabaseEditor editor);
+  // With reserved_id, the record replaces that one, which has been created as deleted.
+  Future<Status> create_database(std::string name, DatabaseEditor editor,
+                                 DatabaseId reserved_id = DatabaseId::kNone);
   // Returns kNotFound for a deleted database, and kConflict unless conditions hold.
   Future<Status> update_database(DatabaseId database_id, DatabaseEditor editor,
                                  std::vector<Transaction::Condition> conditions = {});

@@ -53,6 +53,8 @@ class ChangeSequencer {
     return make_name_subject(request.creation.name);
   } else if constexpr (requires { request.name; }) {
     return make_name_subject(request.name);
+  } else if constexpr (requires { request.new_name; }) {
+    return fmt::format("rename/{}", request.database_id);
   } else if constexpr (requires { request.node_name; }) {
     return "server/" + request.node_name;
   } else if constexpr (requires { request.shard_id; }) {

@@ -43,6 +43,9 @@ class ElectedController final : public Controller {
         OrderedRequest<ReleaseLeaseRequest>, OrderedRequest<ReleaseHeldLeaseRequest>>();
     forward_requests<OrderedRequest<LeaseLsnRequest>, OrderedRequest<MigrateShardRequest>>();
     forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
+    forward_requests<CreateBranchRequest, OrderedRequest<CreateBranchRequest>,
+                     RenameDatabaseRequest, OrderedRequest<RenameDatabaseRequest>,
+                     ShareFindingRequest>();
     handlers_.handle_request<GetControllerStatusRequest>(
         tasks_,
         [this](auto /*request*/, const RpcChannelPtr& /*channel*/) { return get_status(); });

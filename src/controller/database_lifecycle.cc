@@ -13,19 +13,25 @@ namespace {
 
 constexpr size_t kMaxDatabaseNameBytes = 255;
 constexpr size_t kConcurrentRemovalCount = 16;
+constexpr size_t kMaxFormerNameCount = 16;
 
-Task<Status> delete_objects(const TermContext& context, DatabaseId database_id) {
+// Returns true if it has spared an object.
+Task<Result<bool>> delete_objects(const TermContext& context, DatabaseId database_id,
+                                  const SharedObjects::NameSet& shared_names) {
+  size_t shared_count = 0;
   const std::string prefix = fmt::format("databases/{}/", database_id);
   CO_RETURN_IF_ERROR(co_await context.object_store.remove_partial_uploads(prefix));
   // A full store cannot confirm a listing until the first pass has freed space.
   for (const auto list : std::array{&ObjectStore::list_unconfirmed, &ObjectStore::list}) {
-    CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+    CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
                         co_await (context.object_store.*list)(prefix));
+    shared_count = std::erase_if(
+        objects, [&](const ObjectInfo& object) { return shared_names.contains(object.name); });
     CO_RETURN_IF_ERROR(co_await run_concurrently(
         context.runtime, objects.size(), kConcurrentRemovalCount,
         [&](size_t index) { return context.object_store.remove(objects[index].name); }));
   }
-  co_return {};
+  co_return shared_count > 0;
 }
 
 Task<Status> delete_pointers(const TermContext& context, DatabaseId database_id) {
@@ -77,6 +83,16 @@ Status DatabaseLifecycle::place_database(DatabaseRecord& database) const {
   }
   CHECK(repair_log(context_, database));
   for (const ShardInfo& shard : database.map.shards) {
+    // A branch can start with several partitions of one shard, which share a server.
+    if (!database.shards.empty() &&
+        database.map.get_shard(database.shards.back().shard_id).get_logical_id() ==
+            shard.get_logical_id()) {
+      const CatalogServer& server =
+          *context_.catalog.find_server(database.shards.back().replicas.front().node_name);
+      database.shards.push_back(
+          {shard.id, {context_.placer.choose_shard_worker_on(database, server)}});
+      continue;
+    }
     const std::optional<WorkerId> worker = context_.placer.choose_shard_worker(database, {});
     if (!worker) {
       return make_error(ErrorCode::kUnavailable, "no shard server is up and not draining");
@@ -180,12 +196,51 @@ void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
                                            const DatabaseRecord& current) {
   if (current.is_deleted) {
     if (previous != nullptr && previous->is_deleted) return;
-    unsaved_deletions_.emplace(current.name, current.id);
-    tasks_.spawn(stop_deleted_log(current.id, current.log));
-    tasks_.spawn(purge_database(current.name, current.id));
+    start_purge(current);
   } else if (previous == nullptr && !current.log.is_created) {
     tasks_.spawn(confirm_log_start(current.id));
   }
+}
+
+void DatabaseLifecycle::start_purge(const DatabaseRecord& database) {
+  CHECK(database.is_deleted);
+  unsaved_deletions_.emplace(database.name, database.id);
+  tasks_.spawn(stop_deleted_log(database.id, database.log));
+  tasks_.spawn(purge_database(database.name, database.id));
+}
+
+Task<Result<EmptyResponse>> DatabaseLifecycle::rename_database(RenameDatabaseRequest request) {
+  const auto& [database_id, name] = request;
+  CO_RETURN_IF_ERROR(validate_database_name(name));
+  CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
+  const DatabaseRecord* const database = context_.catalog.find_database(database_id);
+  if (database == nullptr) co_return make_missing_database_error(database_id);
+  if (!database->log.is_created) {
+    co_return make_error(ErrorCode::kUnavailable, "database {:?} is still being created",
+                         database->name);
+  }
+  const auto set_name = [this, request](CatalogWriter::DatabaseEdit& edit) -> Status {
+    if (edit.record.name == request.new_name) return {};
+    RETURN_IF_ERROR(context_.catalog.check_name_is_free(request.new_name));
+    std::vector<std::string>& former_names = *edit.record.former_names;
+    std::erase(former_names, request.new_name);
+    if (former_names.size() == kMaxFormerNameCount) former_names.erase(former_names.begin());
+    former_names.push_back(std::exchange(edit.record.name, request.new_name));
+    return {};
+  };
+  // A conditional edit is alone in its transaction, so no other edit takes the same name.
+  const Transaction::Condition condition{make_database_key(database_id),
+                                         context_.catalog.get_databases().at(database_id).revision};
+  Status status = co_await context_.writer.update_database(database_id, set_name, {condition});
+  if (!status && status.error().code == ErrorCode::kConflict)
+    status.error().code = ErrorCode::kUnavailable;
+  CO_RETURN_IF_ERROR(status);
+  if (const auto saved = co_await backups_.save_database(database_id); !saved) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the new name is in effect, but not in the backup yet: {}", saved.error());
+  }
+  CO_RETURN_IF_ERROR(co_await save_deletions(name));
+  co_return EmptyResponse{};
 }
 
 // Precedes the first backup of a database, so that no two live backups have one name.
@@ -223,7 +278,25 @@ Task<Status> DatabaseLifecycle::delete_stored_data(DatabaseId database_id) {
   const Semaphore::Permit permit = co_await purge_permits_.acquire();
   CO_RETURN_IF_ERROR(co_await persist_deletion(database_id));
   CO_RETURN_IF_ERROR(co_await delete_pointers(context_, database_id));
-  co_return co_await delete_objects(context_, database_id);
+  shared_objects_.remove_database(context_.catalog.get_databases().at(database_id).record);
+  released_ids_.erase(database_id);
+  CO_ASSIGN_OR_RETURN(const auto shared_names,
+                      co_await shared_objects_.list_shared_names(database_id));
+  CO_ASSIGN_OR_RETURN(const bool is_shared,
+                      co_await delete_objects(context_, database_id, shared_names));
+  if (is_shared) {
+    shared_ids_.insert(database_id);
+  } else {
+    shared_ids_.erase(database_id);
+  }
+  co_return {};
+}
+
+void DatabaseLifecycle::on_references_released(DatabaseId database_id) {
+  const auto entry = context_.catalog.get_databases().find(database_id);
+  if (entry == context_.catalog.get_databases().end() || !entry->second.record.is_deleted) return;
+  released_ids_.insert(database_id);
+  release_signal_.notify_all();
 }
 
 Task<bool> DatabaseLifecycle::remove_log_replica(DatabaseId database_id,
@@ -258,15 +331,25 @@ Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_i
   // The first pass waits until the workers have normally received the deletion. The second removes
   // the uploads that had been waiting, as for the space that the first has freed.
   const Duration grace_period = context_.options.deletion_grace_period;
-  for (const Duration delay : {Duration(500ms), grace_period / 4, grace_period * 3 / 4}) {
-    co_await sleep_for(context_.runtime, delay);
-    co_await retry_until_success(
-        context_.runtime, 1s, 60s, [&] { return delete_stored_data(database_id); },
-        [&](const Error& error) {
+  const auto run_pass = [&] {
+    return retry_until_success(
+        context_.runtime, 1s, 60s, [this, database_id] { return delete_stored_data(database_id); },
+        [database_id](const Error& error) {
           log_warning("database_cleanup_failed", {{"database_id", database_id}, {"error", error}});
         });
+  };
+  for (const Duration delay : {Duration(500ms), grace_period / 4, grace_period * 3 / 4}) {
+    co_await sleep_for(context_.runtime, delay);
+    co_await run_pass();
   }
   unsaved_deletions_.erase({name, database_id});
+  // The record stays meanwhile, so that a later controller continues.
+  while (shared_ids_.contains(database_id)) {
+    while (!released_ids_.contains(database_id)) co_await release_signal_.wait();
+    co_await sleep_for(context_.runtime, 500ms);
+    co_await run_pass();
+  }
+  released_ids_.erase(database_id);
   // Until then, only the backup of the deletion keeps a recovery from finding the log.
   while (unstopped_logs_.contains(database_id)) co_await sleep_for(context_.runtime, 1s);
   const auto erase_record = [](CatalogWriter::DatabaseEdit& edit) -> Status {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "controller/backup_writer.h"
+#include "controller/shared_objects.h"
+#include "protocol/branch_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/import_messages.h"
 
@@ -12,8 +14,9 @@ Status validate_database_name(std::string_view name);
 // Creates and deletes databases, and completes what an earlier controller began.
 class DatabaseLifecycle {
  public:
-  DatabaseLifecycle(const TermContext& context, BackupWriter& backups)
-      : context_(context), backups_(backups) {}
+  DatabaseLifecycle(const TermContext& context, BackupWriter& backups,
+                    SharedObjects& shared_objects)
+      : context_(context), backups_(backups), shared_objects_(shared_objects) {}
 
   Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request,
                                               bool starts_with_import = false);
@@ -21,9 +24,17 @@ class DatabaseLifecycle {
 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
 
- private:
+  Task<Result<EmptyResponse>> rename_database(RenameDatabaseRequest request);
+  // As SharedObjects::ReleaseListener.
+  void on_references_released(DatabaseId database_id);
+
+  // These three are steps of a creation.
   Status place_database(DatabaseRecord& database) const;
   Task<Status> wait_until_serving(DatabaseId database_id, TimePoint deadline) const;
+  // Removes the data and the record of a deleted database.
+  void start_purge(const DatabaseRecord& database);
+
+ private:
   Task<Status> check_shards_attached(DatabaseId database_id) const;
   Task<> confirm_log_start(DatabaseId database_id);
   Task<bool> remove_log_replica(DatabaseId database_id, LogMemberRecord member) const;
@@ -35,6 +46,12 @@ class DatabaseLifecycle {
 
   const TermContext& context_;
   BackupWriter& backups_;
+  SharedObjects& shared_objects_;
+  // The deleted databases whose objects branches referenced at the last pass, and those for which
+  // branches have dropped references since its start.
+  absl::btree_set<DatabaseId> shared_ids_;
+  absl::btree_set<DatabaseId> released_ids_;
+  Signal release_signal_{context_.runtime};
   // The names and IDs of deleted databases whose backup may not show the deletion.
   absl::btree_set<std::pair<std::string, DatabaseId>> unsaved_deletions_;
   Semaphore purge_permits_{context_.runtime, 8};

@@ -94,8 +94,9 @@ Task<Result<MergeShardsRequest::Response>> MergeCoordinator::merge_shards(
     MergeShardsRequest request) {
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
   while (true) {
-    const DatabaseRecord* database = context_.catalog.find_database(request.name);
-    if (database == nullptr || !accepts_database_id(request, database->id)) {
+    const DatabaseRecord* database =
+        context_.catalog.find_database(request.name, request.database_id);
+    if (database == nullptr) {
       co_return make_missing_database_error(request.name);
     }
     if (const FinishedMerge* finished = find_finished_merge(*database, request.request_token)) {

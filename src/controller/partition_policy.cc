@@ -111,6 +111,14 @@ bool PartitionPolicy::examine_shard(ShardKey key, ShardHistory& history) {
     return true;
   }
 
+  // A rejoin of the partitions that a branch has started with would copy its parent's data.
+  const auto is_inherited = [&](const Partition& partition) {
+    return database.map.get_shard(partition.id).parent_id == ShardId::kNone;
+  };
+  if (*database.branch && std::ranges::all_of(partitions, is_inherited)) {
+    return history.division_timer.get_duration() > 0s;
+  }
+
   size_t left_index = 0;
   double min_demand = std::numeric_limits<double>::infinity();
   for (size_t index = 0; index + 1 < partitions.size(); ++index) {

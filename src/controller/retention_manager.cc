@@ -41,7 +41,7 @@ auto get_replica_id(const LogMemberRecord& member) {
 
 // The roots are those of the backup, which therefore keeps its objects.
 Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWriter& backups,
-                                         DatabaseId database_id) {
+                                         SharedObjects& shared_objects, DatabaseId database_id) {
   const DatabaseRecord* database = context.catalog.find_database(database_id);
   if (database == nullptr) co_return make_missing_database_error(database_id);
   // Removal is permanent, so even the catalog of a superseded controller is safe for this.
@@ -61,6 +61,8 @@ Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWrite
   for (ShardPointer& entry : pointers) {
     roots.pointers.emplace_back(entry.shard_id, std::move(entry.pointer));
   }
+  CO_ASSIGN_OR_RETURN(auto shared_names, co_await shared_objects.list_shared_names(database_id));
+  roots.is_shared = std::bind_front(&SharedObjects::NameSet::contains, std::move(shared_names));
   co_return roots;
 }
 
@@ -81,8 +83,9 @@ Task<Result<std::vector<ShardPointer>>> save_prepared_pointers(const TermContext
 
 }  // namespace
 
-RetentionManager::RetentionManager(const TermContext& context, BackupWriter& backups)
-    : context_(context), backups_(backups) {
+RetentionManager::RetentionManager(const TermContext& context, BackupWriter& backups,
+                                   const BranchFamilies& families, SharedObjects& shared_objects)
+    : context_(context), backups_(backups), families_(families), shared_objects_(shared_objects) {
   tasks_.spawn(dispatch_rounds());
 }
 
@@ -201,6 +204,13 @@ void RetentionManager::on_database_change(const DatabaseRecord* previous,
   }
 }
 
+void RetentionManager::on_references_released(DatabaseId database_id) {
+  const DatabaseRecord* const database = context_.catalog.find_database(database_id);
+  if (database == nullptr) return;
+  states_[database_id].has_released_references = true;
+  request_round(*database, get_round_interval(*database));
+}
+
 void RetentionManager::schedule_round(DatabaseId database_id, TimePoint due_time) {
   DatabaseState& state = states_[database_id];
   if (state.is_running || due_time >= state.due_time) return;
@@ -284,7 +294,8 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
         add_sample(edit.record.retention, {now_ms, state.commit_lsn});
         const LeaseExpiry expiry = get_lease_expiry(context_);
         remove_elapsed_leases(edit.record, state, expiry);
-        if (!is_retained_for_validation(*edit.record.validation, log_end)) {
+        if (!is_retained_for_validation(*edit.record.validation, log_end) &&
+            edit.record.retention.target_lsn <= families_.get_retention_limit(edit.record.id)) {
           advance_retention(edit.record, saved_pointers, now_ms, expiry);
         }
         for (const ShardId shard_id :
@@ -373,6 +384,7 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
   for (const ShardPointer& entry : pointers) {
     version.first = std::max(version.first, entry.pointer.revision);
   }
+  if (std::exchange(state.has_released_references, false)) state.collected_version = {};
   if (version == state.collected_version) co_return {};
   const TimePoint now = context_.runtime.get_time();
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
@@ -385,9 +397,11 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
   CO_ASSIGN_OR_RETURN(const size_t deleted_count,
                       co_await collect_objects(context_.runtime, context_.object_store, database_id,
                                                [this, database_id] {
-                                                 return load_roots(context_, backups_, database_id);
+                                                 return load_roots(context_, backups_,
+                                                                   shared_objects_, database_id);
                                                }));
   collected_objects_counter.Increment(static_cast<double>(deleted_count));
+  CO_RETURN_IF_ERROR(co_await shared_objects_.refresh_references(database_id));
   state.collected_version = version;
   state.collection_time = now;
   co_return {};

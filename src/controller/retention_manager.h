@@ -2,6 +2,7 @@
 
 #include "controller/backup_writer.h"
 #include "controller/retention_rules.h"
+#include "controller/shared_objects.h"
 #include "metadata/worker_catalog.h"
 #include "protocol/controller_messages.h"
 #include "protocol/retention_messages.h"
@@ -12,7 +13,8 @@ namespace pagestore {
 // it changes, and afterwards one round for each sample that leaves its window; then none.
 class RetentionManager {
  public:
-  RetentionManager(const TermContext& context, BackupWriter& backups);
+  RetentionManager(const TermContext& context, BackupWriter& backups,
+                   const BranchFamilies& families, SharedObjects& shared_objects);
 
   Task<Result<EmptyResponse>> lease_lsn(HoldLeaseRequest request);
   Result<LeaseListing> list_leases(DatabaseId database_id) const;
@@ -24,15 +26,18 @@ class RetentionManager {
   // published.
   void record_activity(const DatabaseRecord& database, Lsn commit_lsn = {});
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
+  // As SharedObjects::ReleaseListener.
+  void on_references_released(DatabaseId database_id);
 
  private:
   struct DatabaseState {
     TimePoint due_time = TimePoint::max();
     TimePoint collection_time = TimePoint::min();
     bool is_running = false;
-    bool is_releasing = false;          // run_release refers to this state.
-    bool has_deferred_release = false;  // A round has found a later bound meanwhile.
-    bool has_unsaved_members = false;   // Of the log.
+    bool is_releasing = false;             // run_release refers to this state.
+    bool has_deferred_release = false;     // A round has found a later bound meanwhile.
+    bool has_unsaved_members = false;      // Of the log.
+    bool has_released_references = false;  // By a branch, since the last collection started.
     // The longest delay of the next round, if something has changed since the last one started.
     Duration requested_delay = Duration::max();
     Lsn commit_lsn;  // At the last round, or at the first activity.
@@ -64,6 +69,8 @@ class RetentionManager {
 
   const TermContext& context_;
   BackupWriter& backups_;
+  const BranchFamilies& families_;
+  SharedObjects& shared_objects_;
   std::map<DatabaseId, DatabaseState> states_;
   absl::btree_set<std::pair<TimePoint, DatabaseId>> schedule_;
   Signal signal_{context_.runtime};

@@ -104,8 +104,9 @@ ShardId get_logical_parent_id(const DatabaseRecord& database) {
 Task<Result<SplitShardRequest::Response>> SplitCoordinator::split_shard(SplitShardRequest request) {
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
   while (true) {
-    const DatabaseRecord* database = context_.catalog.find_database(request.name);
-    if (database == nullptr || !accepts_database_id(request, database->id)) {
+    const DatabaseRecord* database =
+        context_.catalog.find_database(request.name, request.database_id);
+    if (database == nullptr) {
       co_return make_missing_database_error(request.name);
     }
     if (const FinishedSplit* finished = find_finished_split(*database, request.request_token)) {

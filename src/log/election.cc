@@ -83,6 +83,7 @@ Task<Status> Election::confirm_appointment() {
     CO_RETURN_IF_ERROR(check_not_cancelled());
     if (!is_saved) continue;
     starts_with_import_ = database->record.starts_with_import;
+    if (const auto& branch = *database->record.branch) branch_point_ = branch->point;
     const LogRecord& log = database->record.log;
     if (log.epoch == epoch_ && log.is_leader({context.node.name, context.worker_index}) &&
         log.leader_incarnation == context.node.incarnation) {

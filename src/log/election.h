@@ -4,6 +4,7 @@
 
 #include "log/peer_link.h"
 #include "log/replica.h"
+#include "protocol/branch_point.h"
 
 namespace pagestore {
 
@@ -38,6 +39,8 @@ class Election {
   [[nodiscard]] bool is_stalled() const;
   // Returns DatabaseRecord::starts_with_import, which a route lacks, once run has succeeded.
   [[nodiscard]] bool starts_with_import() const { return starts_with_import_; }
+  // The same for BranchRecord::point.
+  [[nodiscard]] const std::optional<BranchPoint>& get_branch_point() const { return branch_point_; }
 
  private:
   struct Participant {
@@ -69,6 +72,7 @@ class Election {
   bool is_fetching_ = false;
   bool is_cancelled_ = false;
   bool starts_with_import_ = false;
+  std::optional<BranchPoint> branch_point_;
   std::deque<Participant> participants_;  // The first is this replica.
   Signal vote_signal_;
   Signal retry_signal_;

@@ -51,6 +51,12 @@ Status validate_finding(const LogFinding& finding) {
   return {};
 }
 
+bool has_failure_through(const LogFinding& finding, Lsn lsn) {
+  const auto has_started = [&](const auto& failure) { return failure.first_lsn <= lsn; };
+  return lsn != Lsn{} && (std::ranges::any_of(finding.failed_keys, has_started) ||
+                          std::ranges::any_of(finding.failed_ranges, has_started));
+}
+
 ReadLeaseRequest::Reply make_lease_reply(const Replica* replica) {
   if (replica == nullptr || !replica->get_last_state().voters) return {};
   const LogState& state = replica->get_last_state();

@@ -75,6 +75,7 @@ Status Leader::check_leading() const {
 Task<> Leader::take_office([[maybe_unused]] std::shared_ptr<Leader> self) {
   Result<Voters> voters = co_await election_->run();
   const bool starts_with_import = election_->starts_with_import();
+  const std::optional<BranchPoint> branch_point = election_->get_branch_point();
   election_ = nullptr;
   if (!voters || is_stopped_) {
     stop();
@@ -84,6 +85,7 @@ Task<> Leader::take_office([[maybe_unused]] std::shared_ptr<Leader> self) {
       environment_.defects.commits_without_own_epoch && replica_->get_last_state().map;
   first_own_index_ = replica_->get_last_index() + (omits_own_entry ? 0 : 1);
   voters_ = std::make_shared<const Voters>(*voters);
+  if (branch_point && replica_->get_last_index() == 0) start_branch_log(*branch_point, *voters);
   ready_index_ = omits_own_entry ? first_own_index_ : propose_voters(std::move(*voters));
   if (LogState state = make_next_state(); !state.map) {
     const ShardMap& map = replica_->find_route()->map;

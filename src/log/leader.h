@@ -8,6 +8,7 @@
 #include "log/append_preparation.h"
 #include "log/election.h"
 #include "log/follower_stream.h"
+#include "protocol/branch_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/node_messages.h"
 
@@ -42,7 +43,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
                                                std::optional<ChunkPart> part = std::nullopt,
                                                CompressedAppend compressed = {});
   Task<Result<ShardMap>> change_map(MapChange change);
-  Task<Result<EmptyResponse>> append_finding(LogFinding finding);
+  Task<Result<bool>> append_finding(LogFinding finding);
+  Task<Result<PrepareBranchRequest::Response>> prepare_branch(std::optional<Lsn> lsn);
   Task<Result<LogStatus>> get_status();
   Task<Result<WalPosition>> get_wal_position();
   Task<Result<EmptyResponse>> release_entries(ReleaseLogRequest request);
@@ -79,6 +81,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   void schedule_streams();
   void send_entries();
   uint64_t propose_voters(Voters voters);
+  // Proposes the entry at kInheritedLogIndex.
+  void start_branch_log(const BranchPoint& point, Voters voters);
   void update_streams();
   void reconcile_membership();
   [[nodiscard]] const LogMember* choose_removed_voter() const;

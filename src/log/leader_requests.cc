@@ -306,7 +306,7 @@ Task<Result<ShardMap>> Leader::change_map(MapChange change) {
   co_return map;
 }
 
-Task<Result<EmptyResponse>> Leader::append_finding(LogFinding finding) {
+Task<Result<bool>> Leader::append_finding(LogFinding finding) {
   CO_RETURN_IF_ERROR(validate_finding(finding));
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
@@ -316,10 +316,11 @@ Task<Result<EmptyResponse>> Leader::append_finding(LogFinding finding) {
     CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
     LogState state = make_next_state();
     const LogPosition previous = std::exchange(*state.tail.last_finding, state.tail.position);
-    index = propose(state, FindingEntry{previous, std::move(finding)});
+    finding.is_shared = has_failure_through(finding, *state.tail.shared_lsn);
+    index = propose(state, FindingEntry{previous, finding});
   }
   CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
-  co_return EmptyResponse{};
+  co_return finding.is_shared;
 }
 
 Task<Result<LogStatus>> Leader::get_status() {

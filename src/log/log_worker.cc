@@ -48,6 +48,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
     register_handlers<ReadLeaseRequest, ReadFindingRequest>();
     register_handlers<AppendFindingRequest, ReadStoredLogRequest, SetFirstLogIndexRequest>();
+    register_handlers<PrepareBranchRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
@@ -292,7 +293,12 @@ class LogWorkerImpl final : public LogWorker {
     co_return co_await leader->commit_first_index(request.first_index);
   }
 
-  Task<Result<EmptyResponse>> handle(AppendFindingRequest request) {
+  Task<Result<PrepareBranchRequest::Response>> handle(PrepareBranchRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->prepare_branch(request.lsn);
+  }
+
+  Task<Result<bool>> handle(AppendFindingRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->append_finding(std::move(request.finding));
   }

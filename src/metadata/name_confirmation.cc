@@ -21,7 +21,9 @@ Task<Status> confirm_database_name(const WorkerContext& context, DatabaseRoute r
                          context.node.name, route.name, route.database_id,
                          stored ? stored->error().message : "etcd does not answer");
   }
-  if ((*stored)->revision != 0 && !(*stored)->record.is_deleted) co_return {};
+  if ((*stored)->revision != 0 && !(*stored)->record.is_deleted &&
+      (*stored)->record.name == route.name)
+    co_return {};
   co_return make_error(ErrorCode::kNotLeader, "{} has only an outdated route of database '{}'",
                        context.node.name, route.name);
 }

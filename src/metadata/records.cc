@@ -125,6 +125,10 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
                       .retention_target_lsn = record.retention.target_lsn,
                       .record_revision = database.revision,
                       .validation = *record.validation};
+  if (const std::optional<BranchRecord>& branch = *record.branch) {
+    route.parent_id = branch->ancestors.back().database_id;
+    route.branch_lsn = branch->ancestors.back().lsn;
+  }
   const auto locate_worker = [&](const WorkerId& worker) {
     WorkerLocation location{worker.node_name, worker.worker_index};
     if (const Stored<ServerRecord>* server = find_server(worker.node_name)) {

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "metadata/metadata_store.h"
+#include "protocol/branch_point.h"
 #include "protocol/manifest_pointer.h"
 #include "protocol/route.h"
 
@@ -176,6 +177,16 @@ struct LeaseRecordV3 {
   uint64_t renewal_deadline_ms = 0;
 };
 
+struct BranchRecord {
+  struct Ancestor {
+    DatabaseId database_id = DatabaseId::kNone;
+    Lsn lsn;  // The branch point of the next ancestor, or of this branch.
+  };
+
+  std::vector<Ancestor> ancestors;  // Ends with the parent, and includes the deleted ones.
+  BranchPoint point;
+};
+
 struct DatabaseRecord {
   static constexpr Format kFormat{"PSDB", 6, /*first_version=*/4};
 
@@ -200,6 +211,9 @@ struct DatabaseRecord {
   // Version 3 lacks the following field.
   std::vector<LeaseRecord> leases;
   Since<6, Validation> validation;
+  Since<6, std::optional<BranchRecord>> branch;
+  // The last few. Open clients and tokens state one of them together with the ID.
+  Since<6, std::vector<std::string>> former_names;
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;

@@ -30,23 +30,27 @@ class ServerTable {
   std::map<std::string, Stored<ServerRecord>> servers_;
 };
 
-Task<Result<std::vector<DatabaseRoute>>> request_worker_routes(const WorkerContext& context,
-                                                               std::string controller_name,
-                                                               Duration timeout) {
-  CO_ASSIGN_OR_RETURN(
-      const auto controller,
-      co_await load_record<NodeRecord>(context.metadata_store, make_node_key(controller_name)));
+Task<Result<Address>> load_node_address(MetadataStore& store, std::string controller_name) {
+  CO_ASSIGN_OR_RETURN(const auto controller,
+                      co_await load_record<NodeRecord>(store, make_node_key(controller_name)));
   if (controller.record.worker_addresses.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "no controller has been active");
   }
+  co_return controller.record.worker_addresses.front();
+}
+
+Task<Result<std::vector<DatabaseRoute>>> request_worker_routes(const WorkerContext& context,
+                                                               std::string controller_name,
+                                                               Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const Address address,
+                      co_await load_node_address(context.metadata_store, controller_name));
   std::vector<DatabaseRoute> routes;
   while (true) {
     const GetWorkerRoutesRequest request{
         context.node.name, context.worker_index,
         routes.empty() ? DatabaseId::kNone : routes.back().database_id};
     CO_ASSIGN_OR_RETURN(std::vector<DatabaseRoute> page,
-                        co_await context.endpoint.call(controller.record.worker_addresses.front(),
-                                                       request, timeout));
+                        co_await context.endpoint.call(address, request, timeout));
     std::ranges::move(page, std::back_inserter(routes));
     if (page.size() < GetWorkerRoutesRequest::kPageRouteCount) co_return routes;
   }
@@ -129,6 +133,11 @@ Task<Result<std::vector<DatabaseRoute>>> load_worker_routes(const WorkerContext&
     if (routes.error().code != ErrorCode::kTimeout) break;
   }
   co_return co_await scan_worker_routes(context);
+}
+
+Task<Result<Address>> load_controller_address(MetadataStore& store) {
+  CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
+  co_return co_await load_node_address(store, term.record.node_name);
 }
 
 Task<Result<DatabaseRoute>> load_route(MetadataStore& store, DatabaseId database_id) {

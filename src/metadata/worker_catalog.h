@@ -20,6 +20,9 @@ struct WorkerId;
 // Returns the current routes of the databases that are listed for this worker.
 Task<Result<std::vector<DatabaseRoute>>> load_worker_routes(const WorkerContext& context);
 
+// Returns the address of the controller that holds the term.
+Task<Result<Address>> load_controller_address(MetadataStore& store);
+
 // Returns kNotFound if the database does not exist.
 Task<Result<DatabaseRoute>> load_route(MetadataStore& store, DatabaseId database_id);
 // Returns route if the database's record has not changed since, and otherwise the result of

@@ -8,6 +8,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/archive_messages.h"
 #include "protocol/audit_messages.h"
+#include "protocol/branch_messages.h"
 #include "protocol/candidate_messages.h"
 #include "protocol/compressible_append.h"
 #include "protocol/controller_messages.h"
@@ -146,6 +147,9 @@ AccessRules create_rules() {
             OrderedRequest<ReleaseHeldLeaseRequest>>(rules, {kAdmin});
   add_rules<OrderedRequest<LeaseLsnRequest>>(rules, {kRead});
   add_rules<OrderedRequest<MigrateShardRequest>>(rules, {kClusterAdmin});
+  add_rules<CreateBranchRequest, RenameDatabaseRequest, OrderedRequest<CreateBranchRequest>,
+            OrderedRequest<RenameDatabaseRequest>>(rules, {kClusterAdmin});
+  add_rules<PrepareBranchRequest, ShareFindingRequest>(rules, {kNode});
   return rules;
 }
 

@@ -102,8 +102,10 @@ Status check_history_contains(const TimelineHistory& history, const WalCursor& c
   if (cursor.end_lsn > range->end_lsn) {
     return make_error(ErrorCode::kInvalidWal,
                       "lsn={}: diverged history: the source's timeline {} left timeline {} at {}, "
-                      "before the end of the log",
-                      cursor.end_lsn, history.back().timeline, cursor.timeline, range->end_lsn);
+                      "before the end of the log. To keep both histories, run `pagestore database "
+                      "branch NEW_NAME --from NAME --lsn {}`, and append the source to NEW_NAME",
+                      cursor.end_lsn, history.back().timeline, cursor.timeline, range->end_lsn,
+                      range->end_lsn);
   }
   return {};
 }

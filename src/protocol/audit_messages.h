@@ -19,7 +19,7 @@ struct ReportAuditFindingRequest {
 // To the log's leader. Returns when the finding is a committed entry.
 struct AppendFindingRequest {
   static constexpr uint16_t kType = 333;
-  using Response = EmptyResponse;
+  using Response = bool;  // LogFinding::is_shared of the entry.
 
   DatabaseId database_id = DatabaseId::kNone;
   LogFinding finding;

@@ -37,7 +37,8 @@ struct GetRouteRequest {
   using Response = DatabaseRoute;
 
   std::string name;
-  DatabaseId database_id = DatabaseId::kNone;  // If set, a database with another ID is not found.
+  // If set, a database with another ID is not found, and controllers also accept a former name.
+  DatabaseId database_id = DatabaseId::kNone;
 };
 
 // As GetRouteRequest, for controllers only. While the route has known_revision, the answer waits

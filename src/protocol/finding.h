@@ -68,6 +68,8 @@ struct LogFinding {
   std::vector<FailedKey> failed_keys;
   std::vector<FailedRange> failed_ranges;
   HashRange hash_range;  // Has every failed key. A FailedRange can also span other keys.
+  // Set by the log's leader if a branch or an ancestor can have one of the versions.
+  bool is_shared = false;
 };
 
 }  // namespace pagestore

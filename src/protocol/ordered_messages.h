@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "protocol/admin_messages.h"
+#include "protocol/branch_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/retention_messages.h"
 
@@ -16,7 +17,8 @@ concept OrderedChange =
     std::same_as<Request, CreateDatabaseForImportRequest> ||
     std::same_as<Request, ChangeServerRequest> || std::same_as<Request, SetRetentionRequest> ||
     std::same_as<Request, ReleaseLeaseRequest> || std::same_as<Request, ReleaseHeldLeaseRequest> ||
-    std::same_as<Request, LeaseLsnRequest> || std::same_as<Request, MigrateShardRequest>;
+    std::same_as<Request, LeaseLsnRequest> || std::same_as<Request, MigrateShardRequest> ||
+    std::same_as<Request, CreateBranchRequest> || std::same_as<Request, RenameDatabaseRequest>;
 
 struct ChangeSequence {
   uint64_t term_id = 0;

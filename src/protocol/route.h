@@ -81,6 +81,9 @@ struct DatabaseRoute {
   // The etcd revision of the database's record alone; 0 if it is unknown.
   uint64_t record_revision = 0;
   Validation validation;
+  // Both are set in a branch. The parent may have been deleted.
+  DatabaseId parent_id = DatabaseId::kNone;
+  Lsn branch_lsn;
 
   // Orders routes also across a recovery of the metadata, which raises epochs and lowers revisions.
   using Version = std::pair<uint64_t, uint64_t>;

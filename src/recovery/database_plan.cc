@@ -169,6 +169,11 @@ Result<std::optional<DatabaseRecord>> make_record_without_backup(DatabaseId data
   const StoredLog& log = sources.copies.front().log;
   // A deletion keeps its backup until at most one copy is left.
   if (!sources.has_objects && !has_enough_copies(sources.copies)) return std::nullopt;
+  if (log.first_index == kInheritedLogIndex + 1) {
+    return make_error(
+        ErrorCode::kCorruption,
+        "it has no readable backup, and can be a branch whose creation was not acknowledged");
+  }
   if (log.first_index > 1) {
     return make_error(ErrorCode::kCorruption,
                       "it has no readable backup, and its log is released up to first_index={}",

@@ -6,6 +6,9 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "metadata/worker_catalog.h"
+#include "protocol/branch_messages.h"
+#include "runtime/retry.h"
 #include "shard/read_lease.h"
 #include "storage/verification/evidence.h"
 
@@ -18,6 +21,13 @@ constexpr Duration kMaxReportInterval = 1s;
 
 Counter& finding_counter = get_counter("shard_committed_findings_total",
                                        "Findings that this server has committed to logs");
+
+Task<Status> share_finding(const WorkerContext& worker, ShareFindingRequest request) {
+  CO_ASSIGN_OR_RETURN(const Address address,
+                      co_await load_controller_address(worker.metadata_store));
+  CO_RETURN_IF_ERROR(co_await worker.endpoint.call(address, request, kControllerAttemptTimeout));
+  co_return {};
+}
 
 // A page derives only from itself and its copies, but an FSM key from many heap pages.
 bool can_affect_read(const storage::Quarantine& failures, const std::optional<PageKey>& key) {
@@ -61,7 +71,8 @@ void FindingReporter::apply_finding(const LogFinding& finding, Lsn end_lsn, bool
   if (failures.is_empty()) return;
   uncommitted_failures_.add_failures(take_new_failures());
   store_->add_failures(failures);
-  if (!is_committed) return;
+  // The reporter of a shared finding can have failed before it has reached the other databases.
+  if (!is_committed || finding.is_shared) return;
   // The store can have merged them into wider entries, which the log lacks.
   storage::Quarantine new_failures = take_new_failures();
   record_commit(new_failures);
@@ -121,8 +132,19 @@ Task<Status> FindingReporter::commit_next_finding() {
   for (FailedKey& failure : failures.failed_keys) {
     failure.cause.resize(std::min(failure.cause.size(), LogFinding::kMaxCauseBytes));
   }
-  LogFinding finding{failures.failed_keys, failures.failed_ranges, range_};
-  CO_RETURN_IF_ERROR(co_await database_.get_client().append_finding(std::move(finding)));
+  const LogFinding finding{failures.failed_keys, failures.failed_ranges, range_};
+  CO_ASSIGN_OR_RETURN(const bool is_shared,
+                      co_await database_.get_client().append_finding(finding));
+  if (is_shared) {
+    // A repetition of the whole function would add an entry to the log each time.
+    co_await retry_until_success(
+        runtime_, kMinReportInterval, kMaxReportInterval,
+        [&] { return share_finding(database_.get_worker(), {database_.get_id(), finding}); },
+        [&](const Error& error) {
+          log_warning("finding_commit_failed",
+                      {{"database_id", database_.get_id()}, {"error", error}});
+        });
+  }
   finding_counter.Increment();
   uncommitted_failures_.remove_failures(failures);
   record_commit(std::move(failures));

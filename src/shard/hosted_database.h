@@ -11,7 +11,8 @@ namespace pagestore {
 class HostedDatabase {
  public:
   HostedDatabase(const WorkerContext& context, DatabaseRoute route)
-      : client_(context.runtime, context.endpoint, std::move(route), report_no_route,
+      : worker_(context),
+        client_(context.runtime, context.endpoint, std::move(route), report_no_route,
                 kMaxReplayWait),
         route_signal_(context.runtime),
         fsm_read_limiter_(context.runtime, FsmReadLimiter::kMaxRequestCount),
@@ -19,6 +20,7 @@ class HostedDatabase {
     client_.skip_range_check();
   }
 
+  [[nodiscard]] const WorkerContext& get_worker() const { return worker_; }
   [[nodiscard]] Database& get_client() { return client_; }
   // Is notified by update_route.
   [[nodiscard]] Signal& get_route_signal() { return route_signal_; }
@@ -42,6 +44,7 @@ class HostedDatabase {
     co_return make_error(ErrorCode::kUnavailable, "the controller sends routes unasked");
   }
 
+  const WorkerContext& worker_;
   Database client_;
   Signal route_signal_;
   FsmReadLimiter fsm_read_limiter_;

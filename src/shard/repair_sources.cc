@@ -1,6 +1,7 @@
 #include "shard/repair_sources.h"
 
 #include "metadata/backup.h"
+#include "metadata/worker_catalog.h"
 #include "router/router.h"
 #include "storage/verification/evidence.h"
 
@@ -40,6 +41,20 @@ Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, Hash
     first_index = position.index + 1;
   }
   co_return {};
+}
+
+Task<Status> replay_other_log(const WorkerContext& worker, DatabaseId database_id, HashRange range,
+                              uint64_t first_index, uint64_t last_index,
+                              ShardStoreHost::PieceConsumer consume) {
+  Result<DatabaseRoute> route = co_await load_route(worker.metadata_store, database_id);
+  if (!route && route.error().code == ErrorCode::kNotFound) {
+    co_return make_error(ErrorCode::kLsnTooOld, "database_id={} has been deleted with its log",
+                         database_id);
+  }
+  CO_RETURN_IF_ERROR(route);
+  HostedDatabase database(worker, std::move(*route));
+  co_return co_await replay_raw_log(worker.runtime, database, range, first_index, last_index,
+                                    std::move(consume));
 }
 
 Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, DatabaseRoute route,

@@ -11,6 +11,11 @@ Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, Hash
                             uint64_t first_index, uint64_t last_index,
                             ShardStoreHost::PieceConsumer consume);
 
+// Implements ShardStoreHost::replay_ancestor_log.
+Task<Status> replay_other_log(const WorkerContext& worker, DatabaseId database_id, HashRange range,
+                              uint64_t first_index, uint64_t last_index,
+                              ShardStoreHost::PieceConsumer consume);
+
 // Implements ShardStoreHost::read_findings.
 Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, DatabaseRoute route,
                                                        HashRange range, uint64_t first_index,

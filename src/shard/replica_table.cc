@@ -144,6 +144,9 @@ void ShardReplicaTable::apply_route(DatabaseRoute route) {
     final_revisions_[database_id] = route.revision;
     return;
   }
+  if (database != nullptr) remove_name(database->get_route());  // It can have been renamed.
+  DatabaseId& named_id = database_ids_by_name_[route.name];
+  named_id = std::max(named_id, database_id);
   if (database != nullptr) {
     const DatabaseRoute& previous = database->get_route();
     const bool has_new_leader = route.log.epoch != previous.log.epoch;
@@ -152,8 +155,6 @@ void ShardReplicaTable::apply_route(DatabaseRoute route) {
     update_replicas(database_id, &database->get_route());
     update_closed_shards(database_id, has_new_leader, has_new_retention);
   } else {
-    DatabaseId& named_id = database_ids_by_name_[route.name];
-    named_id = std::max(named_id, database_id);
     databases_[database_id] = std::make_shared<HostedDatabase>(context_.worker, std::move(route));
   }
   start_attach(database_id);
@@ -164,11 +165,15 @@ void ShardReplicaTable::remove_database(DatabaseId database_id) {
   const HostedDatabase* database = find_database(database_id);
   if (database == nullptr) return;
   update_replicas(database_id, nullptr);
-  if (const auto named = database_ids_by_name_.find(database->get_route().name);
-      named != database_ids_by_name_.end() && named->second == database_id) {
+  remove_name(database->get_route());
+  databases_.erase(database_id);
+}
+
+void ShardReplicaTable::remove_name(const DatabaseRoute& route) {
+  const auto named = database_ids_by_name_.find(route.name);
+  if (named != database_ids_by_name_.end() && named->second == route.database_id) {
     database_ids_by_name_.erase(named);
   }
-  databases_.erase(database_id);
 }
 
 void ShardReplicaTable::apply_inventory(const RouteInventory& inventory) {

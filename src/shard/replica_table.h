@@ -58,6 +58,7 @@ class ShardReplicaTable {
   [[nodiscard]] Scheduler& get_scheduler() const { return context_.worker.runtime; }
 
  private:
+  void remove_name(const DatabaseRoute& route);
   struct PackedRoute {
     uint64_t revision = 0;
     Buffer bytes;

@@ -514,6 +514,12 @@ Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,
                         last_index, std::move(consume));
 }
 
+Task<Status> ShardReplica::replay_ancestor_log(DatabaseId ancestor_id, uint64_t first_index,
+                                               uint64_t last_index, PieceConsumer consume) {
+  return replay_other_log(context_.worker, ancestor_id, get_info().range, first_index, last_index,
+                          std::move(consume));
+}
+
 Task<Result<storage::Quarantine>> ShardReplica::read_findings(uint64_t first_index,
                                                               uint64_t last_index) {
   return read_logged_findings(context_.worker.endpoint, database_->get_route(), get_info().range,

@@ -123,6 +123,11 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
   void on_failures_changed() override { get_finding_reporter().on_failures_changed(); }
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
+  Task<Status> replay_ancestor_log(DatabaseId ancestor_id, uint64_t first_index,
+                                   uint64_t last_index, PieceConsumer consume) override;
+  [[nodiscard]] bool is_branch() const override {
+    return database_->get_route().parent_id != DatabaseId::kNone;
+  }
   Task<Result<storage::Quarantine>> read_findings(uint64_t first_index,
                                                   uint64_t last_index) override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;

@@ -2,6 +2,10 @@
 // and those whose removal has failed.
 #include "storage/cache_erasure.h"
 
+#include <absl/strings/str_replace.h>
+
+#include "storage/format/manifest.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -51,7 +55,14 @@ Task<> erase_deleted_databases(StorageContext& context, StorageEngine::DeletionC
     co_await yield_to_io(context.runtime);
     const auto& [database_id, names] = *groups.begin();
     if (!co_await is_deleted(database_id)) continue;
+    // The objects that outlast the deletion are those that branches reference.
+    const auto objects =
+        (co_await context.object_store.list_unconfirmed(make_object_prefix(database_id)))
+            .value_or(std::vector<ObjectInfo>());
     for (const std::string& name : names.layer_names) {
+      if (std::ranges::binary_search(objects, absl::StrReplaceAll(name, {{"+", "/"}}), {},
+                                     &ObjectInfo::name))
+        continue;
       context.disk_cache.erase_local_file(name);
       co_await yield_to_io(context.runtime);
     }

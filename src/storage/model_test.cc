@@ -1,11 +1,13 @@
-// Compares stores with LogModel under random pieces, roles, splits, retention and faults.
+// Compares stores with LogModel under random pieces, roles, splits, branches, retention and faults.
 // PAGESTORE_SEED_COUNT and PAGESTORE_FIRST_SEED choose the runs.
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <cstdlib>
 
+#include "protocol/branch_point.h"
 #include "protocol/merge_messages.h"
+#include "storage/format/branch_manifest.h"
 #include "storage/testing/object_damage.h"
 #include "tests/hooks/hooks.h"
 
@@ -172,6 +174,8 @@ class RandomRun {
     if (choice < 8) change_roles();
     if (choice == 8) split_shard();
     if (choice == 9) merge_shards();
+    // No log reproduces the layers of a deleted parent, so their damage is a loss.
+    if (choice == 45 && level_ != FaultLevel::kObjectDamage) continue_as_branch();
     if (choice >= 10 && choice < 20) advance_retention();
     if (choice >= 20 && choice < 30) tasks_.spawn(collect_objects());
     if (choice >= 30 && choice < 36 && has_faults_) corrupt_cache(choose_replica());
@@ -195,7 +199,10 @@ class RandomRun {
     ScrubPacer pacer(replica.node.get_runtime(), kGiB);
     (void)co_await replica.store->scrub(pacer);
   }
-  Task<> collect_objects() { (void)co_await cluster_.collect(); }
+  Task<> collect_objects() {
+    (void)co_await cluster_.collect();
+    if (parent_id_) (void)co_await cluster_.collect(*parent_id_);
+  }
 
   [[nodiscard]] Status accept_refusal(Status status) const {
     const bool is_refusal = !status && status.error().code == ErrorCode::kCorruption;
@@ -334,7 +341,7 @@ class RandomRun {
     });
     if (right == cluster_.replicas.end()) return;
     const std::array parents{left.identity, (*right)->identity};
-    const MergePlan plan{kDatabaseId,
+    const MergePlan plan{cluster_.database_id,
                          ShardId{++last_shard_number_},
                          kStripeSizePages,
                          {parents[0].range, cluster_.shards[parents[0].shard_id].pointer},
@@ -353,6 +360,61 @@ class RandomRun {
     cluster_.add_primary(last_shard_number_, range, &left.node);
     cluster_.add_replica(last_shard_number_, range);
     for (const ShardIdentity& parent : parents) remove_shard(parent.shard_id);
+  }
+
+  // Returns a record's end up to max_lsn at which no dependent piece has yet to take effect.
+  Lsn choose_branch_lsn(Lsn max_lsn) {
+    std::vector<Lsn> lsns;
+    Lsn effect_lsn;
+    for (uint64_t index = 1; index <= cluster_.log.get_position().index; ++index) {
+      for (const OwnedPiece& piece : cluster_.log.get_entry(index).pieces) {
+        if (piece.kind == PieceKind::kFsmCandidate) effect_lsn = piece.lsn + 2 * kLsnStep;
+        if (piece.lsn >= std::max(effect_lsn, cluster_.retention_lsn) && piece.lsn <= max_lsn)
+          lsns.push_back(piece.lsn);
+      }
+    }
+    return lsns.empty() ? Lsn{} : random_.draw_element(lsns);
+  }
+
+  // Replaces the database by a branch of it, and leaves the parent's objects to the collector.
+  void continue_as_branch() {
+    Lsn published_lsn = kMaxLsn;
+    for (const auto& [shard_id, shard] : cluster_.shards) {
+      if (shard.pointer.prepared_lsn < cluster_.retention_lsn) return;
+      published_lsn = std::min(published_lsn, shard.pointer.position.lsn);
+    }
+    const Lsn lsn = choose_branch_lsn(published_lsn);
+    if (lsn == Lsn{}) return;
+    tasks_.cancel_all();  // The controller serializes collections with the creation.
+    Simulator& simulator = cluster_.simulator;
+    ObjectStore& object_store = cluster_.control_node.get_object_store();
+    const DatabaseId branch_id{static_cast<uint64_t>(cluster_.database_id) + 1};
+    const auto parents = cluster_.shards;
+    std::vector<std::tuple<uint32_t, HashRange, ManifestPointer>> children;
+    for (const auto& [shard_id, shard] : parents) {
+      const auto manifest = simulator.run_task(
+          load_manifest(cluster_.control_node.get_runtime(), object_store, shard.pointer));
+      if (!manifest) return;
+      const auto pointer = simulator.run_task(store_branch_manifest(
+          object_store, {branch_id, ShardId{++last_shard_number_}, lsn, cluster_.retention_lsn},
+          make_branch_manifest(*manifest, cluster_.database_id, lsn)));
+      if (!pointer) return;
+      children.emplace_back(last_shard_number_, shard.primary->identity.range, *pointer);
+    }
+    for (const auto& [shard_id, shard] : parents) remove_shard(shard_id);
+    cluster_.log = cluster_.log.create_branch(lsn);
+    cluster_.log.append_entry({}, 1);
+    parent_id_ = std::exchange(cluster_.database_id, branch_id);
+    cluster_.first_log_index = std::max(cluster_.first_log_index, kInheritedLogIndex + 1);
+    cluster_.target_lsn = cluster_.retention_lsn;
+    for (auto& [number, range, pointer] : children) {
+      pointer.revision = ++cluster_.revision;
+      cluster_.shards[ShardId{number}].pointer = pointer;
+      // The caches of a parent's node have the hidden versions.
+      cluster_.add_primary(number, range, &random_.draw_element(cluster_.replicas)->node);
+      cluster_.add_replica(number, range);
+    }
+    CHECK(cluster_.save_backup());
   }
 
   [[nodiscard]] bool is_target_prepared() const {
@@ -496,6 +558,7 @@ class RandomRun {
   double outage_probability_;
   const std::vector<PageKey> keys_ = make_all_keys();
   uint32_t last_shard_number_ = 1;
+  std::optional<DatabaseId> parent_id_;
   Status background_status_;
   std::map<const TestReplica*, TaskGroup> reads_;
   TaskGroup tasks_;
@@ -565,7 +628,7 @@ TEST_P(StorageDefectTest, ModelDetectsDefect) {
 
 INSTANTIATE_TEST_SUITE_P(, StorageDefectTest,
                          ::testing::Values("ignore_barriers", "publish_unflushed_position",
-                                           "collect_unpublished_upload"));
+                                           "collect_unpublished_upload", "branch_without_limit"));
 
 }  // namespace
 }  // namespace pagestore::storage::testing

@@ -44,6 +44,8 @@ class ShardStoreHost {
   virtual void on_rewind() {}
   // ShardStore::list_failures can have grown. The host must not call the store before it suspends.
   virtual void on_failures_changed() {}
+  // Returns true if the log lacks the inherited history from its start.
+  [[nodiscard]] virtual bool is_branch() const { return false; }
 
   // Receives the shard's pieces of the entries up to a position.
   using PieceConsumer = absl::AnyInvocable<Task<Status>(LogPosition, Buffer)>;
@@ -53,7 +55,13 @@ class ShardStoreHost {
                                   PieceConsumer /*consume*/) {
     co_return make_error(ErrorCode::kLsnTooOld, "the host has no log: index={}", first_index);
   }
-  // Returns the findings among those entries, for the keys of the shard.
+  // The same for the log of an ancestor. Also returns kLsnTooOld if that has been deleted.
+  virtual Task<Status> replay_ancestor_log(DatabaseId ancestor_id, uint64_t /*first_index*/,
+                                           uint64_t /*last_index*/, PieceConsumer /*consume*/) {
+    co_return make_error(ErrorCode::kLsnTooOld, "the host has no log of database_id={}",
+                         ancestor_id);
+  }
+  // Returns the findings among the entries of the shard's own log, for the keys of the shard.
   virtual Task<Result<storage::Quarantine>> read_findings(uint64_t /*first_index*/,
                                                           uint64_t /*last_index*/) {
     co_return storage::Quarantine();
@@ -274,6 +282,8 @@ struct CollectionRoots {
   std::vector<std::pair<ShardId, ManifestPointer>> pointers;
   // Shards that have been aborted or retired, and so can publish nothing.
   std::vector<ShardId> removed_shard_ids;
+  // If set, returns true for the objects that branches reference.
+  std::function<bool(const std::string&)> is_shared;
 };
 Task<Result<size_t>> collect_objects(
     Scheduler& scheduler, ObjectStore& object_store, DatabaseId database_id,

@@ -103,10 +103,21 @@ def check_node_operations(cluster, api, database_name):
     assert api.call("GET", "/v1/quarantine")["unreachable_servers"] == []
 
 
-def test_every_operation_takes_effect_and_replies_as_specified(cluster, api):
+def check_branch_operations(cluster, api, lsn):
+    body = {"name": "child", "lsn": lsn, "retention_seconds": 60}
+    branch = api.call("POST", f"{DATABASE}/branches", body, database="db")
+    assert branch["branch"] == {"parent_id": cluster.show_database("db")["id"], "lsn": lsn}
+    assert api.request("POST", f"{DATABASE}/branches", body, database="db").status == 409
+    renamed = api.call("POST", f"{DATABASE}/rename", {"name": "renamed"}, database="child")
+    assert renamed == {"name": "renamed", "id": branch["id"]}
+    assert api.call("GET", f"{DATABASE}/retention", database="renamed")["retention_seconds"] == 60
+
+
+def test_every_operation_takes_effect_and_replies_as_specified(cluster, api, load_database):
     name = 'a/b c+d%2F?#"é'
     check_database_operations(cluster, api, name)
     check_shard_operations(api, name)
+    check_branch_operations(cluster, api, load_database(cluster))
     check_node_operations(cluster, api, name)
     api.call("DELETE", DATABASE, database=name)
     assert api.request("GET", DATABASE, database=name).status == 404

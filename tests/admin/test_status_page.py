@@ -281,3 +281,17 @@ def test_shard_is_unavailable_without_its_server_and_never_falsely_empty(
     wait_for_health(browser, "Healthy")
     assert read_rows(browser, "#database")[0][7] != "0 B"
     assert cluster.run_json("shard", "status", "db")["replicas"][0]["stored_bytes"] != 0
+
+
+def test_page_creates_and_shows_a_branch(cluster, api, browser, load_database):
+    lsn = load_database(cluster)
+    browser.get(f"http://{api.address}/#token={api.token}&database=db")
+    name_input = browser.find_element(By.ID, "branch-name")
+    wait_until(name_input.is_displayed, "the form is shown")
+    name_input.send_keys("db\n")
+    status = browser.find_element(By.ID, "branch-status")
+    wait_until(lambda: "already exists" in status.text, "the refusal is shown")
+    name_input.send_keys("-test\n")
+    view = browser.find_element(By.ID, "database")
+    wait_until(lambda: "branch of id" in view.text.lower(), "the branch is shown")
+    assert cluster.show_database("db-test")["branch"]["lsn"] == lsn

@@ -435,7 +435,7 @@ def test_refuses_targets_that_cannot_be_restored(
     expect_error(name, ["--time=2001-01-01T00:00:00Z"], 1, "precedes the base backup")
     expect_error(name, ["--time=2999-01-01 00:00:00+05:30"], 1, "no commit after")
     expect_error(name, ["--time=2999-01-01 00:00:00"], 2, "with a UTC offset")
-    expect_error(name, [], 2, "exactly one of --lsn and --time")
+    expect_error(name, ["--lsn=0/1", "--time=2027-01-06 08:00+01"], 2, "exclude each other")
 
     cluster.run("database", "create", "plain", "--shards=1")
     expect_error("plain", ["--lsn=0/1"], 1, "not created from a base backup")

@@ -16,7 +16,16 @@ Task<Result<recovery::RecoveryReport>> validate_and_finish_recovery(
     return recovery::validate_recovery(host.get_runtime(), host.get_metadata_store(),
                                        host.get_object_store(), options);
   };
-  if (const Status status = co_await validate(); !status) {
+  Status status = co_await validate();
+  // The creation of a branch is unfinished. Any other branch would fail its check.
+  while (!status && status.error().message.find("a branch whose creation") != std::string::npos) {
+    constexpr std::string_view kKey = "database_id=";
+    const std::string& message = status.error().message;
+    options.abandoned_database_ids.push_back(
+        std::stoull(message.substr(message.find(kKey) + kKey.size())));
+    status = co_await validate();
+  }
+  if (!status) {
     // An unfinished creation has no backup. The new name would fail the check of any other
     // database.
     const std::string& message = status.error().message;

@@ -19,6 +19,7 @@ constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kOperatorDelay = 20s;
 constexpr Duration kOverloadRecoveryTimeout = 5s;
 constexpr size_t kClientCount = 2;
+constexpr size_t kMaxDatabaseCount = 3;
 
 // Redirects spdlog while it exists.
 class SimulationLog {
@@ -98,7 +99,8 @@ class SimulationRun {
       : simulator_(seed),
         log_(simulator_, log_level),
         random_(simulator_.get_random_source()),
-        server_options_(draw_server_options(random_)) {
+        server_options_(draw_server_options(random_)),
+        creates_branches_(seed % 5 == 0) {
     simulator_.get_object_store_state().shares_file_system = seed % 4 == 0;
     add_servers("controller", NodeRole::kController, 2, 1);
     add_servers("log", NodeRole::kLogServer, random_.draw_between(3, 4),
@@ -122,6 +124,7 @@ class SimulationRun {
     if (status) status = restart_corrupted_log_server();
     if (status && random_.draw_boolean(0.05)) status = run_overload();
     if (status) status = run_final_phase();
+    std::ranges::move(deleted_workloads_, std::back_inserter(workloads_));
     for (const auto& workload : workloads_) {
       std::ranges::move(check_history(workload->get_history()),
                         std::back_inserter(result_.violations));
@@ -171,6 +174,7 @@ class SimulationRun {
       client_hosts_.push_back(fmt::format("client{}", index));
       runtimes.push_back(&simulator_.add_node(client_hosts_.back()).get_runtime());
     }
+    client_runtime_ = runtimes.front();
     administrator_.emplace(simulator_, *runtimes.front(),
                            std::vector{servers_[0]->get_address(), servers_[1]->get_address()});
     const size_t database_count = random_.draw_boolean(0.3) ? 2 : 1;
@@ -203,6 +207,8 @@ class SimulationRun {
     }
     administrator_->start_actions(std::move(server_names));
     for (const auto& workload : workloads_) workload->start_load();
+    TaskGroup branch_task;
+    if (creates_branches_) branch_task.spawn(create_and_delete_branches());
     const MetadataStoreState snapshot = simulator_.get_metadata_store_state();
     injector.run_with_faults(random_.draw_duration(1s, 8s), may_destroy);
     injector.heal();
@@ -210,10 +216,33 @@ class SimulationRun {
     RETURN_IF_ERROR(check_no_refusal());
     if (random_.draw_boolean(0.15)) RETURN_IF_ERROR(lose_and_recover_metadata(snapshot));
     simulator_.run_for(random_.draw_duration(0s, 1s));
+    branch_task.cancel_all();
     for (const auto& workload : workloads_) workload->stop_load();
     administrator_->stop_actions();
     corrupted_log_server_ = injector.find_corrupted_log_server();
     return verify_recovery();
+  }
+
+  // Parents are deleted as often as their branches.
+  Task<> create_and_delete_branches() {
+    while (true) {
+      co_await sleep_for(*client_runtime_, random_.draw_duration(0s, 1500ms));
+      const auto workload = workloads_.begin() + random_.draw_below(workloads_.size());
+      if (workloads_.size() > 1 && random_.draw_boolean(0.3)) {
+        auto& deleted = *deleted_workloads_.emplace_back(std::move(*workload));
+        workloads_.erase(workload);
+        deleted.stop_load();
+        result_.statistics.deletion_count += (co_await deleted.delete_database()).has_value();
+      } else if (workloads_.size() < kMaxDatabaseCount) {
+        auto branch =
+            co_await (*workload)->create_branch(fmt::format("branch{}", ++branch_name_count_));
+        spdlog::info("operator: branch{}: {}", branch_name_count_,
+                     branch ? "created" : to_string(branch.error()));
+        if (!branch) continue;
+        ++result_.statistics.branch_count;
+        workloads_.emplace_back(std::move(*branch))->start_load();
+      }
+    }
   }
 
   [[nodiscard]] Status check_no_refusal() const {
@@ -321,6 +350,7 @@ class SimulationRun {
   SimulationLog log_;
   RandomSource& random_;
   const ServerOptions server_options_;
+  const bool creates_branches_;
   SimulatedNode& operator_host_ = simulator_.add_node("operator");
   std::list<SimulatedServer> owned_servers_;
   std::vector<SimulatedServer*> servers_;
@@ -328,6 +358,9 @@ class SimulationRun {
   SimulatedServer* corrupted_log_server_ = nullptr;
   Duration max_clock_skew_{};
   std::vector<std::unique_ptr<checker::Workload>> workloads_;
+  std::vector<std::unique_ptr<checker::Workload>> deleted_workloads_;
+  Runtime* client_runtime_ = nullptr;
+  size_t branch_name_count_ = 0;
   std::optional<Administrator> administrator_;
   RunResult result_;
 };
@@ -346,6 +379,8 @@ RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
   committed_merge_count += other.committed_merge_count;
   division_count += other.division_count;
   rejoin_count += other.rejoin_count;
+  branch_count += other.branch_count;
+  deletion_count += other.deletion_count;
   event_count += other.event_count;
   virtual_time_ms += other.virtual_time_ms;
   return *this;
@@ -355,13 +390,15 @@ std::string to_string(const RunStatistics& statistics) {
   return fmt::format(
       "faults={} metadata_recoveries={} writers={} acknowledged_appends={} answered_reads={} "
       "expired_reads={} "
-      "committed_splits={} aborted_splits={} merges={} divisions={} rejoins={} events={} "
+      "committed_splits={} aborted_splits={} merges={} divisions={} rejoins={} branches={} "
+      "deletions={} events={} "
       "virtual_seconds={}",
       statistics.fault_count, statistics.metadata_recovery_count, statistics.writer_count,
       statistics.acknowledged_append_count, statistics.answered_read_count,
       statistics.expired_read_count, statistics.committed_split_count,
       statistics.aborted_split_count, statistics.committed_merge_count, statistics.division_count,
-      statistics.rejoin_count, statistics.event_count, statistics.virtual_time_ms / 1000);
+      statistics.rejoin_count, statistics.branch_count, statistics.deletion_count,
+      statistics.event_count, statistics.virtual_time_ms / 1000);
 }
 
 RunResult run_simulation(uint64_t seed, const std::string& log_level) {

@@ -17,6 +17,8 @@ struct RunStatistics {
   uint64_t committed_merge_count = 0;
   uint64_t division_count = 0;
   uint64_t rejoin_count = 0;
+  uint64_t branch_count = 0;
+  uint64_t deletion_count = 0;  // Of branches and of their parents.
   uint64_t event_count = 0;
   uint64_t virtual_time_ms = 0;
 

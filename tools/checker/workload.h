@@ -36,6 +36,10 @@ class Workload {
   Workload(const std::vector<Runtime*>& runtimes, WorkloadOptions options);
 
   Task<Status> create_database();
+  // Returns the workload of a new branch at a recent acknowledged append. Its load is not started.
+  Task<Result<std::unique_ptr<Workload>>> create_branch(std::string name);
+  // After stop_load.
+  Task<Status> delete_database();
   void start_load();
   // Abandons the calls in progress.
   void stop_load();

@@ -120,6 +120,8 @@ class DatabaseRoute:
     retention_target_lsn: int
     record_revision: int
     validation: Validation
+    parent_id: int
+    branch_lsn: int
 
     @property
     def shards(self) -> list[ShardPlacement]:

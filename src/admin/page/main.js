@@ -59,13 +59,18 @@ function getTokenDatabase() {
   }
 }
 
-async function fetchDocument(path, parameters = {}) {
+// Sends a POST if requestBody is set.
+async function fetchDocument(path, parameters = {}, requestBody = null) {
   const token = sessionStorage.getItem("token");
   if (/[^ -~]/.test(token ?? "")) {
     throw Object.assign(new Error("the token has a character that is not printable ASCII"), { status: 401 });
   }
   const response = await fetch(`/v1/${path}?${new URLSearchParams(parameters)}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: {
+      ...(token && { Authorization: `Bearer ${token}` }),
+      ...(requestBody && { "Content-Type": "application/json" }),
+    },
+    ...(requestBody && { method: "POST", body: JSON.stringify(requestBody) }),
     redirect: "manual",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
@@ -172,6 +177,7 @@ function checkDataAge() {
 
 function showView(id) {
   for (const other of ["token-form", "overview", "database"]) getElement(other).hidden = other !== id;
+  getElement("branch-form").hidden = id !== "database" || getTokenDatabase() !== null;
 }
 
 function showError(error) {
@@ -219,6 +225,26 @@ function changePage(newCursors) {
   refreshTimer = setTimeout(refresh, 100);  // Combines keystrokes.
 }
 
+async function createBranch(form) {
+  const name = getElement("branch-name").value;
+  const lsn = getElement("branch-lsn").value.trim();
+  const parent = encodeURIComponent(getFragment().get("database"));
+  setContent("branch-status", ["Creating the branch"]);
+  try {
+    await fetchDocument(`databases/${parent}/branches`, {}, { name, ...(lsn && { lsn }) });
+  } catch (error) {
+    setContent("branch-status", [`Cannot create the branch: ${error.message}`]);
+    return;
+  }
+  setContent("branch-status", []);
+  form.reset();
+  location.hash = new URLSearchParams({ database: name });
+}
+
+getElement("branch-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  createBranch(event.target);
+});
 getElement("search").addEventListener("input", () => changePage([""]));
 getElement("order").addEventListener("change", () => changePage([""]));
 getElement("previous-page").addEventListener("click", () => changePage(cursors.slice(0, -1)));

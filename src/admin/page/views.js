@@ -93,6 +93,7 @@ function createDatabaseBadges(database) {
   const hasShard = (predicate) => database.shards.some(predicate);
   return [
     (hasShard(isUnavailable) || database.is_log_reachable === false) && createStateBadge("unavailable"),
+    database.branch && createBadge("branch", ""),
     database.quarantined_ids.size > 0 && createBadge("quarantine", "bad"),
     hasShard((shard) => shard.state === "staged") && createBadge("splitting", "warning"),
     hasShard((shard) => shard.hot_stripe !== null) && createBadge("hot stripe", "warning"),
@@ -220,6 +221,7 @@ export function createDatabaseView(activity, quarantine) {
       createTile("Commit LSN", database.commit_lsn ?? "no answer", database.commit_lsn ? "" : "bad"),
       createTile("Retention LSN", database.retention_lsn),
       createTile("Log leader", database.log_leader),
+      ...(database.branch ? [createTile(`Branch of ID ${database.branch.parent_id}`, database.branch.lsn)] : []),
       ...LOAD_COLUMNS.map(([heading, , getContent]) => createTile(heading, getContent(database))),
       createTile("Lag", formatBytes(database.lag_bytes) ?? "–")),
     ...createQuarantineSection(quarantine),

@@ -126,6 +126,11 @@ std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange ran
     summary.has_overdue_barrier =
         unix_time_ms >= oldest.creation_time_ms + options.barrier_reclaim_interval / 1ms &&
         layer.barriers->has_barrier(oldest.folded_lsn, cutoff_lsn);
+    // A rewrite would free nothing while the layer is shared, and give each idle branch a copy.
+    if (*layer.info.origin) {
+      summary.expired_bytes = 0;
+      summary.has_overdue_barrier = false;
+    }
   }
   return summaries;
 }

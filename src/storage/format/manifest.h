@@ -22,6 +22,15 @@ struct FileInfo {
   uint32_t crc = 0;  // Of the whole file.
 };
 
+// The database that has written an inherited layer, and the entries of its log that the layer has.
+struct LayerOrigin {
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t start_index = 0;
+  uint64_t end_index = 0;
+  // The files continue above LayerInfo::max_lsn, with versions from after the branch point.
+  bool has_hidden_versions = false;
+};
+
 // One sorted sequence of pieces. It holds every piece of `range` above start_lsn in the log entries
 // (start_index, end_index], and can hold images at lower LSNs.
 struct LayerInfo {
@@ -52,6 +61,12 @@ struct LayerInfo {
   bool lacks_images = false;
   // Of its last image that is evidence or gap in the digests, or 0. Absent if that is unknown.
   Since<6, std::optional<Lsn>> last_evidence_lsn;
+  Since<6, std::optional<LayerOrigin>> origin;  // Set in a layer that a branch has inherited.
+
+  // No reader may see a piece, image, FSM entry or barrier of the files above this LSN.
+  [[nodiscard]] Lsn get_last_visible_lsn() const {
+    return *origin && (*origin)->has_hidden_versions ? max_lsn : kMaxLsn;
+  }
 
   // Calls visit(const FileInfo&) for files, duplicate_files and barrier_file, in this order.
   template <typename Visitor>

@@ -3,7 +3,7 @@
 // The roots are loaded after the listing. An object that they do not reference can be referenced
 // later only by a publication of its own shard and term, because every other pointer derives from
 // the roots. The pointer of that shard tells whether such a publication is still possible.
-#include <absl/container/flat_hash_set.h>
+#include "storage/publication/collector.h"
 
 #include <algorithm>
 
@@ -12,7 +12,6 @@
 #include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
 #include "storage/format/manifest.h"
-#include "storage/shard_store.h"
 
 namespace pagestore {
 namespace {
@@ -31,6 +30,14 @@ bool can_be_published(const storage::ObjectId& id, const CollectionRoots& roots)
   return std::ranges::count(roots.removed_shard_ids, id.shard_id) == 0;
 }
 
+Task<Status> remove_object(ObjectStore& object_store, const std::string& name) {
+  CO_RETURN_IF_ERROR(co_await object_store.remove(name));
+  collected_count.Increment();
+  co_return {};
+}
+
+}  // namespace
+
 Task<Result<absl::flat_hash_set<std::string>>> load_referenced_names(Scheduler& scheduler,
                                                                      ObjectStore& object_store,
                                                                      const CollectionRoots& roots) {
@@ -48,14 +55,6 @@ Task<Result<absl::flat_hash_set<std::string>>> load_referenced_names(Scheduler& 
   co_return names;
 }
 
-Task<Status> remove_object(ObjectStore& object_store, const std::string& name) {
-  CO_RETURN_IF_ERROR(co_await object_store.remove(name));
-  collected_count.Increment();
-  co_return {};
-}
-
-}  // namespace
-
 Task<Result<size_t>> collect_objects(
     Scheduler& scheduler, ObjectStore& object_store, DatabaseId database_id,
     absl::AnyInvocable<Task<Result<CollectionRoots>>()> load_roots) {
@@ -69,6 +68,7 @@ Task<Result<size_t>> collect_objects(
   std::erase_if(objects, [&](const ObjectInfo& object) {
     const std::optional<storage::ObjectId> id = storage::parse_object_name(object.name);
     return !id || referenced_names.contains(object.name) ||
+           (roots.is_shared && roots.is_shared(object.name)) ||
            (can_be_published(*id, roots) && !ignores_pending);
   });
   CO_RETURN_IF_ERROR(co_await run_concurrently(

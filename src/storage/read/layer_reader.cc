@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/read/layer_visibility.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -116,7 +118,8 @@ Task<Result<IndexBlockPtr>> load_index(ReadContext& context, LayerFile& file, Bl
   co_return index;
 }
 
-LeafLookup find_cached_leaf(ReadContext& context, const Layer& layer, const KeyQuery& query) {
+LeafLookup find_cached_leaf(ReadContext& context, const Layer& layer, const KeyQuery& requested) {
+  const KeyQuery query = limit_to_visible_versions(requested, layer);
   const std::optional<size_t> file_index = find_file(layer, query);
   if (!file_index) return {};
   LayerFile& file = *layer.files[*file_index];
@@ -146,6 +149,7 @@ Status PieceCursor::extract_pieces(const KeyQuery& query, std::vector<Piece>& pi
 
 Task<Result<LayerVersions>> read_layer(ReadContext& context, const Layer& layer, KeyQuery query,
                                        IndexBlockPtr first_leaf) {
+  query = limit_to_visible_versions(query, layer);
   LayerVersions versions;
   while (const std::optional<size_t> file_index = find_file(layer, query)) {
     LayerFile& file = *layer.files[*file_index];
@@ -248,6 +252,10 @@ Task<Result<std::span<const IndexEntry>>> LayerScanner::find_next_blocks() {
 }
 
 Task<Result<Buffer>> LayerScanner::read_next_blocks() {
+  return read_visible_blocks(context_.runtime, *layer_, [this] { return read_stored_blocks(); });
+}
+
+Task<Result<Buffer>> LayerScanner::read_stored_blocks() {
   co_await yield_to_io(context_.runtime);
   CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
   if (entries.empty()) co_return Buffer();

@@ -97,6 +97,7 @@ class LayerScanner {
   Task<Status> prefetch_blocks();
 
  private:
+  Task<Result<Buffer>> read_stored_blocks();
   // Returns the entries of the next adjacent blocks, which belong to get_file().
   Task<Result<std::span<const IndexEntry>>> find_next_blocks();
   // Returns false if no leaf remains.

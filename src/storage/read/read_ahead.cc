@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "runtime/concurrency.h"
+#include "storage/read/layer_visibility.h"
 
 namespace pagestore::storage {
 namespace {
@@ -44,7 +45,7 @@ void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t
   const Lsn max_lsn = entry.layer->info.max_lsn;
   LeafLookup lookup;
   for (const size_t index : sorted_indexes) {
-    const KeyQuery& query = queries_[index];
+    const KeyQuery query = limit_to_visible_versions(queries_[index], *entry.layer);
     KeyPlan& plan = plans_[index];
     if (!entry.overlaps(query.after_lsn, query.lsn)) continue;
     if (plan.has_base) {
@@ -162,7 +163,8 @@ bool BlockRuns::collect_versions(size_t query_index, Chain& chain) {
     }
     query.after_lsn = std::max(chain.after_lsn, run.entry->covered_lsn);
     pieces_.clear();
-    if (!run.cursor.extract_pieces(query, pieces_)) return false;
+    if (!run.cursor.extract_pieces(limit_to_visible_versions(query, *run.entry->layer), pieces_))
+      return false;
     for (const Piece& piece : pieces_) chain.add_piece(piece);
   }
   return chain.after_lsn >= plans_[query_index].after_lsn && !chain.is_partial;

@@ -9,12 +9,12 @@
 namespace pagestore::storage {
 namespace {
 
-Status insert_pieces(MemoryLayer& layer, ByteSpan pieces, Lsn start_lsn,
+Status insert_pieces(MemoryLayer& layer, ByteSpan pieces, Lsn start_lsn, Lsn last_lsn,
                      uint32_t stripe_size_pages) {
   Piece piece;
   for (PieceReader reader(pieces); !reader.is_at_end();) {
     RETURN_IF_ERROR(reader.read(piece));
-    if (piece.lsn <= start_lsn) continue;
+    if (piece.lsn <= start_lsn || piece.lsn > last_lsn) continue;
     if (is_barrier(piece.kind)) {
       ASSIGN_OR_RETURN(const Barrier barrier, parse_barrier(piece));
       layer.add_barrier(barrier);
@@ -81,21 +81,31 @@ MergeJob LayerRebuilder::make_job() {
 }
 
 Task<Status> LayerRebuilder::replay_log(LayerInfo info) {
-  replay_position_ = {.index = info.start_index, .lsn = info.start_lsn};
-  if (info.start_index >= info.end_index) co_return {};
-  CO_RETURN_IF_ERROR(co_await state_.host.replay_log(
-      info.start_index + 1, info.end_index,
-      std::bind_front(&LayerRebuilder::add_pieces, this, info.start_lsn)));
+  const LayerOrigin origin =
+      info.origin->value_or(LayerOrigin{DatabaseId::kNone, info.start_index, info.end_index});
+  replay_position_ = {.index = origin.start_index, .lsn = info.start_lsn};
+  if (origin.start_index >= origin.end_index) co_return {};
+  // The entries of an ancestor can continue after the branch point.
+  auto consume = std::bind_front(&LayerRebuilder::add_pieces, this, info.start_lsn,
+                                 *info.origin ? info.max_lsn : kMaxLsn);
+  ShardStoreHost& host = state_.host;
+  Task<Status> replay = *info.origin
+                            ? host.replay_ancestor_log(origin.database_id, origin.start_index + 1,
+                                                       origin.end_index, consume)
+                            : host.replay_log(origin.start_index + 1, origin.end_index, consume);
+  CO_RETURN_IF_ERROR(co_await replay);
   co_return co_await flush_pieces();
 }
 
-Task<Status> LayerRebuilder::add_pieces(Lsn start_lsn, LogPosition position, Buffer pieces) {
+Task<Status> LayerRebuilder::add_pieces(Lsn start_lsn, Lsn last_lsn, LogPosition position,
+                                        Buffer pieces) {
   if (!memory_layer_) memory_layer_ = std::make_shared<MemoryLayer>(replay_position_);
   replay_position_ = position;
   memory_layer_->set_end_index(position.index);
   CO_RETURN_IF_ERROR(co_await run_offloaded(
-      state_.context.runtime, [layer = memory_layer_, pieces, start_lsn, shard = state_.identity] {
-        return insert_pieces(*layer, pieces, start_lsn, shard.stripe_size_pages);
+      state_.context.runtime,
+      [layer = memory_layer_, pieces, start_lsn, last_lsn, shard = state_.identity] {
+        return insert_pieces(*layer, pieces, start_lsn, last_lsn, shard.stripe_size_pages);
       }));
   if (memory_layer_->get_byte_count() < state_.context.options.flush_threshold_bytes) co_return {};
   co_return co_await flush_pieces();

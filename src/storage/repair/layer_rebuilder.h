@@ -39,7 +39,7 @@ class LayerRebuilder {
   [[nodiscard]] MergeJob make_job();
   // Fills replayed_layers_ with the pieces of the entries that info covers.
   Task<Status> replay_log(LayerInfo info);
-  Task<Status> add_pieces(Lsn start_lsn, LogPosition position, Buffer pieces);
+  Task<Status> add_pieces(Lsn start_lsn, Lsn last_lsn, LogPosition position, Buffer pieces);
   Task<Status> flush_pieces();
   // Includes the replayed barriers, which a compaction can have dropped.
   [[nodiscard]] std::vector<Barrier> list_copies() const;

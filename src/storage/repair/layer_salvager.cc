@@ -1,5 +1,7 @@
 #include "storage/repair/layer_salvager.h"
 
+#include "storage/read/layer_visibility.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -87,6 +89,11 @@ void LayerSalvager::record_loss(const PendingBlock& block) {
 }
 
 Task<Result<Buffer>> LayerSalvager::read_next_blocks() {
+  return read_visible_blocks(state_.context.runtime, *layer_,
+                             [this] { return read_stored_blocks(); });
+}
+
+Task<Result<Buffer>> LayerSalvager::read_stored_blocks() {
   while (!pending_blocks_.empty()) {
     co_await yield_to_io(state_.context.runtime);
     const PendingBlock block = pending_blocks_.front();

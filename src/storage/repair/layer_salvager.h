@@ -36,6 +36,7 @@ class LayerSalvager {
   // Returns the entries of the adjacent data blocks at the front of the queue.
   [[nodiscard]] std::vector<IndexEntry> get_adjacent_entries() const;
   void record_loss(const PendingBlock& block);
+  Task<Result<Buffer>> read_stored_blocks();
 
   StoreState& state_;
   LayerPtr layer_;

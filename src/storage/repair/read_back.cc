@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/branch_point.h"
 #include "runtime/concurrency.h"
 #include "storage/repair/file_check.h"
 
@@ -133,7 +134,8 @@ Task<Status> read_back_output(StoreState& state, LayerPtr output) {
     const Lsn prepared_lsn = std::max(
         {state.versions.get_prepared_lsn(), state.get_pointer().prepared_lsn, state.retention_lsn});
     std::vector<StoredFile> files;
-    if (output->info.start_lsn < prepared_lsn) {
+    if (output->info.start_lsn < prepared_lsn ||
+        (state.host.is_branch() && output->info.start_index < kInheritedLogIndex)) {
       append_all_files(files, output);
     } else if (prepared_lsn != Lsn{}) {
       append_duplicates(files, output, {}, prepared_lsn);

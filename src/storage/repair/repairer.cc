@@ -21,7 +21,7 @@ constexpr int kMaxDamageRecordCount = 60;  // Manifests within one repair_timeou
 // backup.
 Task<Result<ShardStoreHost::SavedManifest>> load_saved_manifest(StoreState& state,
                                                                 ManifestPointer pointer) {
-  if (pointer.prepared_lsn != Lsn{} || state.retention_lsn != Lsn{}) {
+  if (pointer.prepared_lsn != Lsn{} || state.retention_lsn != Lsn{} || state.host.is_branch()) {
     auto saved = co_await state.host.load_saved_manifest();
     if (saved ? saved->position.index <= pointer.position.index
               : is_transient(saved.error().code)) {
@@ -282,7 +282,7 @@ Task<Result<LayerPtr>> Repairer::recover_barriers(LayerInfo info) {
   const Result<Buffer> bytes =
       co_await salvager.read_block(*layer->files.back(), info.barrier_file->root);
   if (bytes) {
-    CO_ASSIGN_OR_RETURN(layer->barriers, decode_barriers(*bytes));
+    CO_ASSIGN_OR_RETURN(layer->barriers, decode_barriers(*bytes, info.get_last_visible_lsn()));
     co_return LayerPtr(layer);
   }
   if (!is_damage(bytes.error())) co_return Failure(bytes.error());

@@ -59,6 +59,18 @@ class LogModel {
     entries_.push_back({{1, entries_.size() + 1, end_lsn}, std::move(pieces)});
   }
 
+  // Returns the log of a branch at lsn, whose first entry stands for the pieces up to there.
+  [[nodiscard]] LogModel create_branch(Lsn lsn) const {
+    std::vector<OwnedPiece> pieces;
+    for (const Entry& entry : entries_) {
+      std::ranges::copy_if(entry.pieces, std::back_inserter(pieces),
+                           [&](const OwnedPiece& piece) { return piece.lsn <= lsn; });
+    }
+    LogModel branch;
+    branch.add_entry(std::move(pieces), lsn);
+    return branch;
+  }
+
   [[nodiscard]] LogPosition get_position() const {
     return entries_.empty() ? LogPosition{} : entries_.back().position;
   }

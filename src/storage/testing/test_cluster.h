@@ -67,6 +67,7 @@ class TestReplica final : public ShardStoreHost {
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<SavedManifest>> load_saved_manifest() override;
+  [[nodiscard]] bool is_branch() const override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
 
   SimulatedNode& node;
@@ -96,7 +97,7 @@ class TestCluster {
   // A null node selects a new one.
   TestReplica& add_replica(uint32_t shard_number = 1, HashRange range = {},
                            SimulatedNode* node = nullptr) {
-    const ShardIdentity identity{kDatabaseId, ShardId{shard_number}, range, kStripeSizePages};
+    const ShardIdentity identity{database_id, ShardId{shard_number}, range, kStripeSizePages};
     if (node == nullptr) node = &simulator.add_node(fmt::format("node{}", replicas.size()));
     replicas.push_back(std::make_unique<TestReplica>(*this, *node, identity));
     replicas.back()->start();
@@ -164,8 +165,10 @@ class TestCluster {
     return true;
   }
 
-  Task<Result<size_t>> collect() {
-    return collect_objects(control_node.get_runtime(), control_node.get_object_store(), kDatabaseId,
+  Task<Result<size_t>> collect() { return collect(database_id); }
+  // owner_id can be an ancestor, all of whose shards have been removed.
+  Task<Result<size_t>> collect(DatabaseId owner_id) {
+    return collect_objects(control_node.get_runtime(), control_node.get_object_store(), owner_id,
                            [this] { return load_roots(); });
   }
 
@@ -208,6 +211,7 @@ class TestCluster {
   uint64_t revision = 0;
   uint64_t first_log_index = UINT64_MAX;  // Repair can read the entries from here on.
   bool fails_log_reads = false;
+  DatabaseId database_id = kDatabaseId;  // Each branch has the next one.
   bool shares_copies = false;          // Between replicas, none of which may crash during a repair.
   bool collects_after_backup = false;  // As the controller does.
   ServiceFaults pointer_faults;
@@ -254,6 +258,8 @@ inline void TestReplica::start() {
   store = engine->open_store(identity, cluster_.shards[identity.shard_id].pointer, *this);
   store->set_retention(cluster_.retention_lsn, cluster_.target_lsn);
 }
+
+inline bool TestReplica::is_branch() const { return cluster_.database_id != kDatabaseId; }
 
 inline Buffer TestReplica::route_entry(uint64_t index) const {
   PieceWriter writer;

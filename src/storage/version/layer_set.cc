@@ -30,9 +30,11 @@ Task<Result<LayerPtr>> open_layer(CacheContext& context, LayerInfo info, LayerSe
   CO_ASSIGN_OR_RETURN(
       const Buffer bytes,
       co_await context.disk_cache.read_block(*layer->files.back(), layer->info.barrier_file->root));
-  CO_ASSIGN_OR_RETURN(layer->barriers, co_await run_offloaded(context.runtime, [bytes] {
-                        return decode_barriers(bytes);
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      layer->barriers,
+      co_await run_offloaded(context.runtime, [bytes, lsn = layer->info.get_last_visible_lsn()] {
+        return decode_barriers(bytes, lsn);
+      }));
   co_return layer;
 }
 
@@ -54,7 +56,8 @@ std::optional<DirectoryCopy> find_last_copy(const LayerSet& layers, Predicate is
 
 }  // namespace
 
-Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes) {
+Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes,
+                                                          Lsn last_visible_lsn) {
   // The encoded std::vector is not built, since it would have three times the size.
   ByteReader reader(bytes);
   BarrierSet::Builder builder;
@@ -62,7 +65,7 @@ Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes) {
     Barrier barrier;
     codec_internal::read_value(reader, bytes, barrier);
     if (reader.has_failed()) break;
-    builder.add_barrier(barrier);
+    if (barrier.lsn <= last_visible_lsn) builder.add_barrier(barrier);
   }
   if (reader.is_at_end() && !reader.has_failed()) return builder.finish_set();
   return make_error(ErrorCode::kCorruption, "barrier file of byte_count={} is malformed",

@@ -120,7 +120,9 @@ Task<Result<LayerSet>> open_layer_set(CacheContext& context, Manifest manifest,
                                       LayerSetPtr previous);
 // Returns a layer without its barriers.
 [[nodiscard]] std::shared_ptr<Layer> make_unopened_layer(CacheContext& context, LayerInfo info);
-Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes);
+// Omits the barriers above last_visible_lsn.
+Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes,
+                                                          Lsn last_visible_lsn);
 
 // Releases the local files of a layer, which may be null, that will not be installed.
 void discard_layer(CacheContext& context, const LayerPtr& layer);

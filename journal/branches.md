@@ -1,0 +1,37 @@
+# Branches
+
+## Problem
+
+A database had one history. After a restore, or a failover of the source to a lagging standby, the only way on was a new import of up to 8 TB.
+A split child already starts from its parent's manifest, so sharing files was not the difficulty. These four things were:
+
+1. A layer can continue above the branch point, and the branch later has other records at the same LSNs.
+2. Layers, pointers and repairs name log indexes, which mean nothing in another log.
+3. The collector and the deletion each assumed that only one database references `databases/ID/`.
+4. A finding is final only when nobody can serve the version, and now other databases can.
+
+The options below were compared by reading the code. Only the chosen ones were built.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where the limit is stored | In each layer of a new manifest, whose `max_lsn` is lowered too. Every check of overlap then stays right unchanged | In the pointer, with the parent's manifest. That writes no object, but the backup, a replica's copy and the recovery decode manifests without a pointer, and each would have shown the parent's future |
+| Where it is applied | `read/layer_visibility`: a point query's LSN is lowered before the index search, and a scan's blocks are filtered before any consumer gets them | A parameter of the block decoder. A read of a hot page would have fetched every hidden block first, and each of five consumers would have to pass the value. A scan of a spanning layer now copies its pieces once more, on the thread pool |
+| The branch's first log index | 1, released from the start. Inherited layers have the entries (0, 1] | An index above the parent's needs a log that starts from a snapshot. Index 0 looks simplest, but the rebuild of a lost manifest "from the whole log" would then succeed and return a shard without its inherited pages. With a released entry, repair, `verify` and `metadata recover` refuse that by their existing rules |
+| Branch points | Any record boundary | Only the ends of log entries, because an FSM candidate stands for updates up to the end of its entry. That worry was unfounded: the branch point is the end of entry 1, and a new router repeats its candidates. `--time` and a promotion both need a point within an entry |
+| Which manifests | Those of the active shards, which have all retained history of their ranges | Those of the owners at the branch point. A sealed shard does not ingest later findings, and can be retired during the creation |
+| Atomic creation | The ID is reserved as a deleted database, and one transaction makes it live | One transaction for everything holds 32 pointers. A new state "creating" would have needed its own cleanup, and every part of the controller would have had to know it |
+| References | The ancestor's collector reads the saved manifests of its descendants once in a term, and keeps the hashes of the inherited names. Such a set only shrinks, so an old one is safe | Stored reference counts must survive a recovery of etcd. Reading all descendants at each collection costs 8,000 requests for 1,000 idle branches |
+| Findings | The leader marks a finding as shared if it starts at or below the log's highest branch point. Each replica that sees the mark asks the controller to commit it to the relatives, and waits | A flag in the route arrives too late to be ordered with a creation. Asking the controller for every finding would make databases without branches depend on it |
+| Rename | Requests that state an ID may use a former name | Without that, a running compute loses its route at the next failover, since it asks by name and ID |
+
+Two background jobs would have given every idle branch its own copy of the data: the compaction of expired history, and the rejoin of idle partitions.
+Neither starts for inherited layers now. The price is that an idle branch keeps its parent's expired history in shared files.
+
+## Tests
+
+- Parent, branch and a branch of that equal stock recovery of their own timelines at several LSNs, with splits, and after the deletion of both ancestors and of all caches.
+- The storage model continues as a branch at random points, and a fifth of the simulator's seeds create and delete branches and parents under faults.
+  Each has a planted defect that it must find: no limit, and no references.
+- The first runs found no defect in the product. One model seed failed because a branch with only control entries does not publish, which is intended.

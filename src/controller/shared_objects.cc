@@ -1,0 +1,94 @@
+#include "controller/shared_objects.h"
+
+#include "base/test_hook.h"
+#include "storage/format/manifest.h"
+#include "storage/publication/collector.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kMaxCreationWait = 5s;
+
+}  // namespace
+
+Task<Result<SharedObjects::NameSet>> SharedObjects::list_shared_names(DatabaseId database_id) {
+  NameSet names;
+  if (is_test_hook_active("defect.controller.ignore_branch_references")) co_return names;
+  CO_RETURN_IF_ERROR(co_await families_.visit_relatives(
+      database_id,
+      std::bind_front(&SharedObjects::add_references, this, database_id, std::ref(names))));
+  co_return names;
+}
+
+Task<Status> SharedObjects::add_references(DatabaseId ancestor_id, NameSet& names,
+                                           DatabaseId relative_id) {
+  const auto entry = context_.catalog.get_databases().find(relative_id);
+  if (entry == context_.catalog.get_databases().end()) co_return {};
+  const std::optional<BranchRecord>& branch = *entry->second.record.branch;
+  if (!branch || std::ranges::count(branch->ancestors, ancestor_id,
+                                    &BranchRecord::Ancestor::database_id) == 0) {
+    co_return {};
+  }
+  while (!references_.contains(relative_id))
+    CO_RETURN_IF_ERROR(co_await load_references(relative_id));
+  const std::vector<size_t>& hashes = references_.at(relative_id);
+  names.hashes_.insert(hashes.begin(), hashes.end());
+  co_return {};
+}
+
+// Uses the pointers of the backup, from which those in etcd derive.
+Task<Status> SharedObjects::load_references(DatabaseId branch_id) {
+  const Failure refusal =
+      make_error(ErrorCode::kUnavailable,
+                 "the branch with database_id={} is being created or deleted", branch_id);
+  // A backup must not precede the start of the log.
+  const TimePoint deadline = context_.runtime.get_time() + kMaxCreationWait;
+  for (const DatabaseRecord* database = context_.catalog.find_database(branch_id);
+       database == nullptr || !database->log.is_created;
+       database = context_.catalog.find_database(branch_id)) {
+    if (database == nullptr || !co_await context_.writer.wait_for_change(deadline))
+      co_return refusal;
+  }
+  CO_ASSIGN_OR_RETURN(auto pointers, co_await backups_.save_database(branch_id));
+  CollectionRoots roots;
+  for (ShardPointer& entry : pointers)
+    roots.pointers.emplace_back(entry.shard_id, std::move(entry.pointer));
+  CO_ASSIGN_OR_RETURN(const auto names, co_await load_referenced_names(
+                                            context_.runtime, context_.object_store, roots));
+  const DatabaseRecord* const database = context_.catalog.find_database(branch_id);
+  if (database == nullptr) co_return refusal;
+  std::vector<size_t> hashes;
+  for (const std::string& name : names) {
+    const DatabaseId owner_id = storage::parse_database_id(name);
+    if (owner_id == branch_id || owner_id == DatabaseId::kNone) continue;
+    hashes.push_back(std::hash<std::string>()(name));
+  }
+  // Of two concurrent calls, the one with the later pointers has fewer references.
+  const auto [known, is_new] = references_.try_emplace(branch_id, hashes);
+  if (hashes.size() < known->second.size()) {
+    known->second = std::move(hashes);
+    notify_ancestors(*database);
+  }
+  co_return {};
+}
+
+Task<Status> SharedObjects::refresh_references(DatabaseId database_id) {
+  const DatabaseRecord* const database = context_.catalog.find_database(database_id);
+  const auto known = references_.find(database_id);
+  if (database == nullptr || !*database->branch ||
+      (known != references_.end() && known->second.empty())) {
+    co_return {};
+  }
+  co_return co_await load_references(database_id);
+}
+
+void SharedObjects::remove_database(const DatabaseRecord& database) {
+  families_.remove_database(database);
+  if (references_.erase(database.id) > 0) notify_ancestors(database);
+}
+
+void SharedObjects::notify_ancestors(const DatabaseRecord& database) {
+  for (const auto& ancestor : (*database.branch)->ancestors) on_release_(ancestor.database_id);
+}
+
+}  // namespace pagestore
