@@ -111,11 +111,16 @@ void PageView::shift_storage_below(size_t offset, int distance) {
   uint8_t* storage = page_.data() + get_upper();
   std::memmove(storage + distance, storage, offset - get_upper());
   set_upper(get_upper() + distance);
+  uint8_t* const first_address = get_line_pointer_address(1);
   const size_t item_count = get_item_count();
   for (size_t number = 1; number <= item_count; ++number) {
-    LinePointer pointer = load_line_pointer(number);
-    pointer.offset += pointer.length != 0 && pointer.offset <= offset ? distance : 0;
-    store_line_pointer(number, pointer);
+    // Changes the packed form, for which the loop needs few vector instructions.
+    constexpr uint32_t kOffsetMask = 0x7FFF;
+    uint8_t* const address = first_address + (number - 1) * kLinePointerSize;
+    const auto bits = load<uint32_t>(address);
+    const bool is_moved = bits >> 17 != 0 && (bits & kOffsetMask) <= static_cast<uint32_t>(offset);
+    store<uint32_t>(address,
+                    (bits & ~kOffsetMask) | ((bits + (is_moved ? distance : 0)) & kOffsetMask));
   }
 }
 

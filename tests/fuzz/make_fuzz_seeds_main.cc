@@ -76,7 +76,9 @@ class SeedWriter {
                            const WalRecord& record) {
     Bytes seed;
     append_fixed(seed,
-                 WalInput{.leading_word_count = static_cast<uint16_t>(shape_counts_.size() % 16)});
+                 WalInput{.leading_word_count = static_cast<uint16_t>(shape_counts_.size() % 16),
+                          .version_index =
+                              static_cast<uint16_t>(record.major_version - kOldestMajorVersion)});
     append_record_bytes(seed, chunk, record);
     return write_seed("wal_fuzz", name, seed);
   }

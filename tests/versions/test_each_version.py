@@ -1,6 +1,7 @@
 """A small set for each major version after 15, which all other tests use."""
 
 import pytest
+from pagestore import cut_wal_chunks
 
 from tests.compute import test_lifecycle
 from tests.mount import test_mount
@@ -63,6 +64,22 @@ def test_initdb_and_compute(cluster, start_compute, major_version):
     compute.check_relations()
     compute.stop()
     cluster.verify_database("db")
+
+
+def test_library_cuts_wal_with_and_without_a_page_header(start_server):
+    server = start_server()
+    server.run_sql("SELECT pg_switch_wal(); SELECT pg_create_restore_point('first')")
+    query = "SELECT pg_current_wal_insert_lsn();"
+    start_lsn, short_end_lsn, long_end_lsn = map(
+        postgres.parse_lsn,
+        server.run_sql(f"{query} CHECKPOINT; {query} VACUUM FREEZE; CHECKPOINT; {query}").split(),
+    )
+    assert start_lsn // 8192 == short_end_lsn // 8192
+    segment = (server.wal_directory / f"00000001{start_lsn >> 24:016X}").read_bytes()
+    for end_lsn in (short_end_lsn, long_end_lsn):
+        content = segment[start_lsn % len(segment) : end_lsn % len(segment)]
+        chunks = cut_wal_chunks(content, start_lsn, timeline=1, end_lsn=end_lsn)
+        assert b"".join(chunk.content for chunk in chunks) == content
 
 
 def test_streamed_import_keeps_tablespaces_settings_and_included_rules(

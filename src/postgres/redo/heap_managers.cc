@@ -98,8 +98,8 @@ std::span<const BlockReference> get_leading_references(const WalRecord& record) 
 }
 
 // heap_blocks are the record's leading references.
-const char* find_vm_reference_defect(const WalRecord& record,
-                                     std::span<const BlockReference> heap_blocks) {
+[[gnu::noinline]] const char* find_vm_reference_defect(
+    const WalRecord& record, std::span<const BlockReference> heap_blocks) {
   if (!get_layouts(record.major_version).has_vm_references) {
     return "heap page is not in the main fork";
   }
@@ -120,9 +120,10 @@ const char* find_vm_reference_defect(const WalRecord& record,
   return nullptr;
 }
 
-const char* find_shape_defect(const RecordShapes& shapes, const WalRecord& record) {
-  const RecordShape& shape = shapes[(record.info & kTypeMask) >> 4];
-  const std::span<const BlockReference> blocks = get_leading_references(record);
+template <uint8_t kManagerId, const RecordShapes& kShapes>
+[[gnu::always_inline]] inline const char* find_leading_defect(
+    const WalRecord& record, std::span<const BlockReference> blocks) {
+  const RecordShape& shape = kShapes[(record.info & kTypeMask) >> 4];
   if (record.main_data.size() < shape.min_main_data_size) return "main data is too short";
   if (blocks.size() < shape.min_block_count || blocks.size() > shape.max_block_count) {
     return "wrong number of block references";
@@ -140,19 +141,29 @@ const char* find_shape_defect(const RecordShapes& shapes, const WalRecord& recor
       (blocks[1].will_initialize || blocks[1].key.relation != blocks[0].key.relation)) {
     return "second block reference is not an existing page of the same relation";
   }
-  if (blocks[0].key.fork != Fork::kMain && record.resource_manager == kHeapId) {
+  if (kManagerId == kHeapId && blocks.size() == 2 && blocks[0].key.fork != Fork::kMain) {
     return "heap page is not in the main fork";
   }
+  return nullptr;
+}
+
+template <uint8_t kManagerId, const RecordShapes& kShapes>
+const char* find_shape_defect(const WalRecord& record) {
+  // Most checks fold away for the usual record.
+  if (record.blocks.size() == 1)
+    return find_leading_defect<kManagerId, kShapes>(record, record.blocks.first(1));
+  const std::span<const BlockReference> blocks = get_leading_references(record);
+  if (const char* defect = find_leading_defect<kManagerId, kShapes>(record, blocks)) return defect;
   return blocks.size() == record.blocks.size() ? nullptr : find_vm_reference_defect(record, blocks);
 }
 
 const char* find_heap_defect(const WalRecord& record) {
-  return find_shape_defect(kHeapShapes, record);
+  return find_shape_defect<kHeapId, kHeapShapes>(record);
 }
 
 template <const RecordShapes& kShapes>
 const char* find_heap2_defect(const WalRecord& record) {
-  if (const char* defect = find_shape_defect(kShapes, record)) return defect;
+  if (const char* defect = find_shape_defect<kHeap2Id, kShapes>(record)) return defect;
   if (record.info != kVisible) return nullptr;
   const PageKey& map_key = record.blocks[kVisibleMapPageId].key;
   const BlockNumber heap_block = record.blocks[kVisibleHeapPageId].key.block;
@@ -166,10 +177,9 @@ const char* find_heap2_defect(const WalRecord& record) {
 }
 
 // A record with any reference to a VM page clears bits only through its references.
-void add_implicit_vm_clears(uint8_t resource_manager, const WalRecord& record,
-                            RecordEffects& effects) {
-  const auto [old_bits, new_bits] =
-      get_cleared_vm_bits(resource_manager, record.info, record.main_data);
+template <uint8_t kManagerId>
+void add_implicit_vm_clears(const WalRecord& record, RecordEffects& effects) {
+  const auto [old_bits, new_bits] = get_cleared_vm_bits(kManagerId, record.info, record.main_data);
   if ((old_bits | new_bits) == 0) return;
   const PageKey& old_key = record.blocks.back().key;
   const PageKey& new_key = record.blocks.front().key;
@@ -189,14 +199,14 @@ void add_insertion_candidate(const BlockReference& block, RecordEffects& effects
 }
 
 const char* collect_heap_effects(const WalRecord& record, RecordEffects& effects) {
-  add_implicit_vm_clears(kHeapId, record, effects);
+  add_implicit_vm_clears<kHeapId>(record, effects);
   const uint8_t type = record.info & kTypeMask;
   if (type == kInsert || type == kUpdate) add_insertion_candidate(record.blocks[0], effects);
   return nullptr;
 }
 
 const char* collect_heap2_effects(const WalRecord& record, RecordEffects& effects) {
-  add_implicit_vm_clears(kHeap2Id, record, effects);
+  add_implicit_vm_clears<kHeap2Id>(record, effects);
   const uint8_t type = record.info & kTypeMask;
   if (type == kMultiInsert) {
     if (!record.blocks[0].image.is_applied) effects.fsm_candidate = record.blocks[0].key;

@@ -340,7 +340,7 @@ bool is_vm_clear(const BlockChange& change) {
 
 // An update has one reference if both of its heap pages have the same VM page. Unlike an implicit
 // clear, this one sets pd_lsn if it changes a bit.
-void redo_vm_clear(const BlockChange& change, PageView& page) {
+[[gnu::noinline]] void redo_vm_clear(const BlockChange& change, PageView& page) {
   const auto [old_bits, new_bits] =
       get_cleared_vm_bits(change.resource_manager, change.info, change.main_data);
   const std::optional<BlockNumber> new_block = change.find_block(kNewPageId);

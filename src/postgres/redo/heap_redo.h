@@ -25,27 +25,37 @@ struct ClearedVmBits {
   uint8_t new_page = 0;
 };
 
+// Where the main data of a record type announces that. A flag is 0 if the type lacks it.
+struct VmClearFlags {
+  uint8_t offset = 0;
+  uint8_t old_page_flag = 0;
+  uint8_t new_page_flag = 0;
+  uint8_t bits = 0;
+};
+
+// Indexed by the resource manager minus kHeap2Id, and then by the record type.
+inline constexpr auto kVmClearFlags = [] {
+  constexpr uint8_t kOffset = offsetof(XmaxData, flags);
+  std::array<VmClearFlags, 8> heap{};
+  std::array<VmClearFlags, 8> heap2{};
+  heap[kInsert >> 4] = {offsetof(InsertData, flags), 0, kClearsVmBits, kVmAllBits};
+  heap[kDelete >> 4] = {kOffset, 0, kClearsVmBits, kVmAllBits};
+  heap[kUpdate >> 4] = {kOffset, kClearsVmBits, kUpdateClearsNewVmBits, kVmAllBits};
+  heap[kHotUpdate >> 4] = heap[kUpdate >> 4];
+  heap[kLock >> 4] = {kOffset, 0, kClearsVmBits, kVmAllFrozen};
+  heap2[kMultiInsert >> 4] = {offsetof(MultiInsertData, flags), 0, kClearsVmBits, kVmAllBits};
+  heap2[kLockUpdated >> 4] = heap[kLock >> 4];
+  return std::array{heap2, heap};
+}();
+
 [[nodiscard]] inline ClearedVmBits get_cleared_vm_bits(uint8_t resource_manager, uint8_t info,
                                                        ByteSpan main_data) {
-  const auto select_bits = [&](size_t offset, uint8_t flag, uint8_t bits) -> uint8_t {
-    return offset < main_data.size() && (main_data[offset] & flag) != 0 ? bits : 0;
-  };
-  const auto select_for_page = [&](size_t offset, uint8_t bits) {
-    return ClearedVmBits{.new_page = select_bits(offset, kClearsVmBits, bits)};
-  };
-  constexpr size_t kFlagsOffset = offsetof(XmaxData, flags);
-  const uint8_t type = info & kTypeMask;
-  if (resource_manager == kHeap2Id) {
-    if (type == kMultiInsert) return select_for_page(offsetof(MultiInsertData, flags), kVmAllBits);
-    return type == kLockUpdated ? select_for_page(kFlagsOffset, kVmAllFrozen) : ClearedVmBits{};
-  }
-  if (type == kInsert) return select_for_page(offsetof(InsertData, flags), kVmAllBits);
-  if (type == kUpdate || type == kHotUpdate) {
-    return {.old_page = select_bits(kFlagsOffset, kClearsVmBits, kVmAllBits),
-            .new_page = select_bits(kFlagsOffset, kUpdateClearsNewVmBits, kVmAllBits)};
-  }
-  if (type == kDelete) return select_for_page(kFlagsOffset, kVmAllBits);
-  return type == kLock ? select_for_page(kFlagsOffset, kVmAllFrozen) : ClearedVmBits{};
+  const VmClearFlags& layout = kVmClearFlags[resource_manager - kHeap2Id][(info & kTypeMask) >> 4];
+  if (layout.offset >= main_data.size()) return {};
+  const uint8_t flags = main_data[layout.offset];
+  if ((flags & (layout.old_page_flag | layout.new_page_flag)) == 0) return {};
+  return {.old_page = (flags & layout.old_page_flag) != 0 ? layout.bits : uint8_t{0},
+          .new_page = (flags & layout.new_page_flag) != 0 ? layout.bits : uint8_t{0}};
 }
 
 void redo_heap(const BlockChange& change, PageView& page);
