@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -10,6 +11,7 @@
 
 #include "base/metrics.h"
 #include "http/http_server.h"
+#include "net/device_budget.h"
 #include "net/system_runtime.h"
 #include "net/temporary_directory.h"
 #include "object_store/s3_store.h"
@@ -219,6 +221,18 @@ TEST_P(DirectoryStoreTest, MissingRootIsAnOutage) {
   EXPECT_EQ(run(store_->get("a/b")).error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(run(store_->list("a/")).error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(run(store_->put("a/b", {})).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_P(DirectoryStoreTest, GetBesideAJournalReturnsTheWholeObject) {
+  struct stat attributes{};
+  ASSERT_EQ(::stat(directory_.get_path().c_str(), &attributes), 0);
+  DeviceBudget& budget = DeviceBudget::get_for_device(attributes.st_dev);
+  for (const size_t byte_count : {512 * kKiB, 512 * kKiB + 1, kMiB - 1, kMiB, kMiB + 4 * kKiB}) {
+    const Buffer content = make_content(byte_count);
+    ASSERT_TRUE(run(store_->put("a/object", content)));
+    budget.record_journal_write(std::chrono::steady_clock::now());
+    EXPECT_TRUE(run(store_->get("a/object")).value() == content) << byte_count;
+  }
 }
 
 TEST_P(DirectoryStoreTest, ListHidesUploadsAndRemovesAbandonedOnes) {
