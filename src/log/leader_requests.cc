@@ -21,7 +21,6 @@ Counter& appended_bytes =
 
 constexpr Duration kPollInterval = 2ms;
 constexpr Duration kPacingDuration = 1s;
-constexpr Duration kMinBusyBacklog = 1ms;
 constexpr size_t kAppendOverheadBytes = 2 * kKiB;  // Coroutine frames.
 
 }  // namespace
@@ -257,10 +256,7 @@ Task<Status> Leader::validate_and_replicate() {
                   compresses_all = environment_.is_link_limited()]() mutable {
     *prepared = prepare_appends(tail, std::move(appends), compresses_all);
   };
-  const bool is_busy =
-      batch.size() > 1 || environment_.runtime.get_backlog_duration() >= kMinBusyBacklog;
-  if (!batch.front()->part &&
-      byte_count <= environment_.options.max_inline_append_bytes / (is_busy ? 8 : 1)) {
+  if (!batch.front()->part && byte_count <= environment_.options.max_inline_append_bytes) {
     prepare();
   } else {
     const Promise<bool> completion(environment_.runtime);

@@ -52,8 +52,8 @@ struct LogOptions {
   // Recent entries that stay in memory, over all logs. They cover 3 s of a busy log, so that a
   // brief lag of a shard or the archiver adds no disk reads; see journal/read-back-on-one-disk.md.
   size_t cache_bytes = 512 * kMiB;
-  // Larger appends are validated on another thread; on a busy loop, those above an eighth of this.
-  size_t max_inline_append_bytes = 128 * kKiB;
+  // Larger appends are validated on another thread; see journal/leader-thread.md.
+  size_t max_inline_append_bytes = 16 * kKiB;
   // Larger reads are checksummed and decompressed on the thread pool.
   size_t max_inline_bytes = 512 * kKiB;
 
