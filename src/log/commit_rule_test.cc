@@ -134,7 +134,7 @@ TEST(CommitRuleTest, CommitTakesOneWriteAndTwoWhileAnyVoterIsLate) {
     for (int append_index = 0; append_index < 6; ++append_index) {
       log.simulator.run_for(1s);
       const Duration wait_duration = log.measure_append() - 2 * kWriteLatency - network_duration;
-      EXPECT_LT(wait_duration, append_index < 3 ? 1ms : 200us);
+      EXPECT_LT(wait_duration, append_index < 3 ? LogOptions().late_voter_timeout + 500us : 200us);
     }
     log.set_write_latencies();
     log.simulator.run_for(1s);

@@ -18,10 +18,8 @@ class DiskMeter {
     last_end_time_ = end_time;
     const Duration duration = end_time - window_start_time_;
     if (duration < options_.window_duration) return;
-    // Compression itself lowers both measures.
-    const double scale = is_limited(end_time) ? 0.8 : 1;
-    if (busy_duration_ >= scale * options_.min_busy_fraction * duration &&
-        window_bytes_ >= scale * options_.min_bytes_per_second * (duration / 1.0s)) {
+    if (busy_duration_ >= options_.min_busy_fraction * duration &&
+        window_bytes_ >= options_.min_bytes_per_second * (duration / 1.0s)) {
       relief_end_time_ = end_time + options_.relief_duration;
     }
     window_bytes_ = 0;

@@ -119,7 +119,7 @@ TEST_F(LogDelegationTest, LeaderAsksForCompressionAndRefusesInvalidFrames) {
 }
 
 TEST_F(LogDelegationTest, LeaderAsksForCompressionWhileBytesKeepItsDiskBusy) {
-  // Returns the leader's preference after 200 ms or more of such appends.
+  // Returns the leader's preference after one such append in each millisecond.
   const auto append_entries = [&](size_t append_count, size_t byte_count, Duration disk_latency) {
     log_.servers[0].node.get_disk().get_faults() = {disk_latency, disk_latency};
     for (; append_count > 0; --append_count) {
@@ -129,9 +129,9 @@ TEST_F(LogDelegationTest, LeaderAsksForCompressionWhileBytesKeepItsDiskBusy) {
     const CompressibleAppendRequest request{kDatabaseId, 1, log_.make_append().entry};
     return log_.call(request).value().prefers_compression;
   };
-  EXPECT_FALSE(append_entries(250, 40'000, 100us));
-  EXPECT_FALSE(append_entries(250, 1000, 2ms));
-  EXPECT_TRUE(append_entries(250, 40'000, 2ms));
+  EXPECT_FALSE(append_entries(1100, 40'000, 100us));
+  EXPECT_FALSE(append_entries(1100, 1000, 2ms));
+  EXPECT_TRUE(append_entries(1100, 40'000, 2ms));
   EXPECT_EQ(get_delegation(), LogDelegation{});
   log_.simulator.run_for(3s);
   EXPECT_FALSE(append_entries(0, 0, 2ms));

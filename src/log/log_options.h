@@ -18,7 +18,7 @@ struct LinkLimitOptions {
 
 // When a journal's disk counts as the limit of commits; see disk_meter.h.
 struct DiskLimitOptions {
-  Duration window_duration = 100ms;
+  Duration window_duration = 500ms;  // Longer than the stalls of a disk with spare time.
   double min_busy_fraction = 0.9;
   // Of payloads. Below this rate, the number of writes keeps a disk busy, and not their size.
   double min_bytes_per_second = 24e6;
@@ -76,8 +76,9 @@ struct LogOptions {
   size_t max_batch_bytes = kMiB;
   size_t replication_window_bytes = 16 * kMiB;
   // Once a majority has an entry, the leader waits this long for the other voters before it asks
-  // for durable ends. That is about as long as those take; see journal/one-durable-write.md.
-  Duration late_voter_timeout = 500us;
+  // for durable ends. Those add load to a disk that replicas share; see
+  // journal/one-durable-write.md.
+  Duration late_voter_timeout = 1ms;
   // Timeout of a small request to a peer. A large one gets more time.
   Duration peer_timeout = 1s;
   // A candidate whose election makes no progress for this long asks for another one.
