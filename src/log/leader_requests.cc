@@ -21,6 +21,7 @@ Counter& appended_bytes =
 
 constexpr Duration kPollInterval = 2ms;
 constexpr Duration kPacingDuration = 1s;
+constexpr size_t kMaxUrgentBytes = 4 * kMiB;
 constexpr size_t kAppendOverheadBytes = 2 * kKiB;  // Coroutine frames.
 
 }  // namespace
@@ -261,8 +262,11 @@ Task<Status> Leader::validate_and_replicate() {
   } else {
     const Promise<bool> completion(environment_.runtime);
     is_tail_reserved_ = true;
-    environment_.runtime.offload_urgently(std::move(prepare),
-                                          [completion] { completion.set_value(true); });
+    // A very large append must not occupy a thread that the commits of other logs wait for.
+    const bool is_urgent = !batch.front()->part && byte_count <= kMaxUrgentBytes;
+    std::invoke(is_urgent ? &Scheduler::offload_urgently : &Scheduler::offload,
+                environment_.runtime, std::move(prepare),
+                [completion] { completion.set_value(true); });
     co_await completion.get_future();
     is_tail_reserved_ = false;
     CO_RETURN_IF_ERROR(check_leading());
