@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <cstdlib>
 #include <span>
@@ -23,6 +24,8 @@ struct TraceRecord {
 constexpr size_t kMaxRecordCount = (size_t{96} << 20) / sizeof(TraceRecord);
 constexpr size_t kFileBytes = kMaxRecordCount * sizeof(TraceRecord);
 
+std::atomic<uint64_t> mapped_bytes = 0;
+
 // The mapping is shared, so the records outlast a kill. Returns no records after an error.
 std::span<TraceRecord> map_trace_file() {
   const std::string path = fmt::format("{}/{}.trace", trace_directory, ::gettid());
@@ -37,12 +40,15 @@ std::span<TraceRecord> map_trace_file() {
   }
   if (descriptor >= 0) ::close(descriptor);
   if (address == MAP_FAILED) return {};
+  mapped_bytes += kFileBytes;
   return {static_cast<TraceRecord*>(address), kMaxRecordCount};
 }
 
 }  // namespace
 
 const char* const trace_directory = std::getenv("PAGESTORE_TRACE_DIRECTORY");
+
+uint64_t get_trace_bytes() { return mapped_bytes; }
 
 void write_trace_event(TraceEvent event, uint64_t first, uint64_t second, uint64_t third) {
   thread_local std::span<TraceRecord> free_records = map_trace_file();

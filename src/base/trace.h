@@ -25,6 +25,9 @@ enum class TraceEvent : uint8_t {
 
 extern const char* const trace_directory;
 
+// Returns the resident memory that this process's trace files take.
+[[nodiscard]] uint64_t get_trace_bytes();
+
 void write_trace_event(TraceEvent event, uint64_t first, uint64_t second, uint64_t third);
 
 // Records the event with the monotonic time in the calling thread's file, until that is full.

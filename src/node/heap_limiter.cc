@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/trace.h"
 #include "net/thread_pool.h"
 
 // Sanitized builds and test programs do not link jemalloc.
@@ -30,12 +31,14 @@ struct ResidentMemory {
 };
 
 ResidentMemory read_resident_memory() {
+  const size_t trace_bytes = get_trace_bytes();
   size_t virtual_pages = 0;
   size_t resident_pages = 0;
   size_t shared_pages = 0;
   std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages >> shared_pages;
   const size_t page_bytes = ::sysconf(_SC_PAGESIZE);
-  return {resident_pages * page_bytes, shared_pages * page_bytes};
+  const size_t excluded_bytes = std::min(trace_bytes, shared_pages * page_bytes);
+  return {resident_pages * page_bytes - excluded_bytes, shared_pages * page_bytes - excluded_bytes};
 }
 
 std::atomic<bool> is_above_limit = false;
