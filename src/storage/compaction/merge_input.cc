@@ -79,26 +79,46 @@ bool MergeInput::read_stored_piece(Source& source, KeyedPiece& item) {
   return true;
 }
 
+void MergeInput::load_head(Source& source) {
+  while (!source.has_head && read_from_source(source)) {
+    source.has_head = source.head.piece.lsn > source.covered_lsn &&
+                      source.head.piece.lsn <= source.last_lsn &&
+                      source.range.contains(source.head.key.get_stripe_hash()) &&
+                      selection_.contains(source.head.key) &&
+                      !is_omitted(source.head, source.omitted_keys);
+  }
+}
+
+MergeInput::ReadResult MergeInput::find_first_sources() {
+  if (first_ != nullptr) {
+    load_head(*first_);
+    if (first_->has_head && (second_ == nullptr || precedes(first_->head, second_->head))) {
+      return ReadResult::kPiece;
+    }
+  }
+  first_ = second_ = nullptr;
+  for (Source& source : sources_) {
+    load_head(source);
+    if (!source.has_head) {
+      if (source.has_all_blocks) continue;
+      first_ = nullptr;
+      return ReadResult::kNeedsBlocks;
+    }
+    if (first_ == nullptr || precedes(source.head, first_->head)) {
+      second_ = std::exchange(first_, &source);
+    } else if (second_ == nullptr || precedes(source.head, second_->head)) {
+      second_ = &source;
+    }
+  }
+  return first_ != nullptr ? ReadResult::kPiece : ReadResult::kEnd;
+}
+
 MergeInput::ReadResult MergeInput::read(KeyedPiece& item) {
   while (true) {
-    Source* first = nullptr;
-    for (Source& source : sources_) {
-      while (!source.has_head && read_from_source(source)) {
-        source.has_head = source.head.piece.lsn > source.covered_lsn &&
-                          source.head.piece.lsn <= source.last_lsn &&
-                          source.range.contains(source.head.key.get_stripe_hash()) &&
-                          selection_.contains(source.head.key) &&
-                          !is_omitted(source.head, source.omitted_keys);
-      }
-      if (!source.has_head && !source.has_all_blocks) return ReadResult::kNeedsBlocks;
-      if (source.has_head && (first == nullptr || precedes(source.head, first->head))) {
-        first = &source;
-      }
-    }
-    if (first == nullptr) return ReadResult::kEnd;
-    first->has_head = false;
-    if (first->head.piece.lsn == previous_lsn_ && first->head.key == previous_key_) continue;
-    item = first->head;
+    if (const ReadResult result = find_first_sources(); result != ReadResult::kPiece) return result;
+    first_->has_head = false;
+    if (first_->head.piece.lsn == previous_lsn_ && first_->head.key == previous_key_) continue;
+    item = first_->head;
     previous_key_ = item.key;
     previous_lsn_ = item.piece.lsn;
     return ReadResult::kPiece;

@@ -75,6 +75,10 @@ class MergeInput {
     std::optional<MemoryLayer::Cursor> cursor;
   };
 
+  // Sets source.head to its next selected piece, if it has none and blocks are left.
+  void load_head(Source& source);
+  // Sets first_ and second_. Returns kPiece if first_ is not null.
+  ReadResult find_first_sources();
   bool read_from_source(Source& source);
   bool read_stored_piece(Source& source, KeyedPiece& item);
   bool read_listed_entry(Source& source);
@@ -82,6 +86,9 @@ class MergeInput {
   KeySelection selection_;
   uint32_t stripe_size_pages_;
   std::deque<Source> sources_;
+  // The two sources with the lowest heads. Most pieces have the source of the previous one.
+  Source* first_ = nullptr;
+  Source* second_ = nullptr;
   std::vector<Buffer> consumed_buffers_;
   LayerKey previous_key_ = kMaxLayerKey;
   Lsn previous_lsn_;
