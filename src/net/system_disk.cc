@@ -19,6 +19,43 @@ void trace_write(OperationKind kind, TimePoint start_time, size_t byte_count) {
   trace_event(TraceEvent::kDurableWrite, start_time.time_since_epoch().count(), byte_count);
 }
 
+// Returns nothing if the read would block.
+std::optional<size_t> read_cached_bytes(const FileHandle& file, uint64_t offset,
+                                        MutableByteSpan output) {
+  if (file.is_direct()) return std::nullopt;
+  const int flags = file.is_in_memory() ? 0 : RWF_NOWAIT;  // tmpfs refuses the flag.
+  size_t read_bytes = 0;
+  while (read_bytes < output.size()) {
+    const iovec segment{&output[read_bytes], output.size() - read_bytes};
+    const ssize_t result =
+        ::preadv2(file.get_descriptor(), &segment, 1, offset + read_bytes, flags);
+    if (result < 0) return std::nullopt;
+    if (result == 0) {
+      // Linux 5.9 and 5.10 also return 0 before the end of the file; see readv(2).
+      if (offset + read_bytes < file.get_size().value_or(UINT64_MAX)) return std::nullopt;
+      break;
+    }
+    read_bytes += result;
+  }
+  return read_bytes;
+}
+
+Result<RangeContents> read_ranges(const FileHandle& file, const std::vector<FileRange>& ranges) {
+  RangeContents contents;
+  for (const auto& [offset, byte_count] : ranges) {
+    if (!file.is_direct()) {
+      const IoBuffer buffer(byte_count, false);
+      if (const std::optional<size_t> read_bytes = read_cached_bytes(file, offset, buffer.bytes)) {
+        contents.buffers.push_back(buffer.get_prefix(*read_bytes));
+        continue;
+      }
+    }
+    ++contents.device_read_count;
+    ASSIGN_OR_RETURN(contents.buffers.emplace_back(), file.read(offset, byte_count));
+  }
+  return contents;
+}
+
 class SystemFile final : public File {
  public:
   SystemFile(JobRunner& runner, IoRing* ring, std::shared_ptr<FileHandle> file)
@@ -30,7 +67,7 @@ class SystemFile final : public File {
     };
     if (byte_count > kMaxInlineBytes) return runner_.run_blocking(std::move(read_blocking));
     IoBuffer buffer(byte_count, file_->is_direct());
-    if (const std::optional<size_t> read_bytes = read_cached_bytes(offset, buffer.bytes)) {
+    if (const std::optional<size_t> read_bytes = read_cached_bytes(*file_, offset, buffer.bytes)) {
       return make_ready_future<Result<Buffer>>(buffer.get_prefix(*read_bytes));
     }
     if (ring_ == nullptr) return runner_.run_blocking(std::move(read_blocking));
@@ -48,6 +85,11 @@ class SystemFile final : public File {
                     {{buffer.bytes.data(), byte_count}},
                     std::move(on_complete)});
     return promise.get_future();
+  }
+
+  Task<Result<RangeContents>> read_in_background(std::vector<FileRange> ranges) override {
+    co_return co_await runner_.run_blocking(
+        [file = file_, ranges = std::move(ranges)] { return read_ranges(*file, ranges); });
   }
 
   Future<Status> write(uint64_t offset, std::vector<Buffer> buffers) override {
@@ -86,27 +128,6 @@ class SystemFile final : public File {
   Future<Result<uint64_t>> get_size() override { return make_ready_future(file_->get_size()); }
 
  private:
-  // Returns nothing if the read would block.
-  [[nodiscard]] std::optional<size_t> read_cached_bytes(uint64_t offset,
-                                                        MutableByteSpan output) const {
-    if (file_->is_direct()) return std::nullopt;
-    const int flags = file_->is_in_memory() ? 0 : RWF_NOWAIT;  // tmpfs refuses the flag.
-    size_t read_bytes = 0;
-    while (read_bytes < output.size()) {
-      const iovec segment{&output[read_bytes], output.size() - read_bytes};
-      const ssize_t result =
-          ::preadv2(file_->get_descriptor(), &segment, 1, offset + read_bytes, flags);
-      if (result < 0) return std::nullopt;
-      if (result == 0) {
-        // Linux 5.9 and 5.10 also return 0 before the end of the file; see readv(2).
-        if (offset + read_bytes < file_->get_size().value_or(UINT64_MAX)) return std::nullopt;
-        break;
-      }
-      read_bytes += result;
-    }
-    return read_bytes;
-  }
-
   static auto make_blocking_write(std::shared_ptr<FileHandle> file, OperationKind kind,
                                   uint64_t offset, std::vector<Buffer> buffers) {
     return

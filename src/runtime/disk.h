@@ -10,8 +10,19 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "runtime/future.h"
+#include "runtime/task.h"
 
 namespace pagestore {
+
+struct FileRange {
+  uint64_t offset = 0;
+  size_t byte_count = 0;
+};
+
+struct RangeContents {
+  std::vector<Buffer> buffers;   // One for each range.
+  size_t device_read_count = 0;  // The ranges that were not in the kernel's cache.
+};
 
 // Stays open until the last reference is gone and its operations have completed.
 class File {
@@ -21,6 +32,8 @@ class File {
   // Returns fewer than byte_count bytes only at the end of the file. Holes read as zeros. The
   // future is ready at once if the bytes are in the kernel's cache.
   virtual Future<Result<Buffer>> read(uint64_t offset, size_t byte_count) = 0;
+  // Reads one range after the other, at a cost to the event loop that does not depend on them.
+  virtual Task<Result<RangeContents>> read_in_background(std::vector<FileRange> ranges);
   // Writes the concatenation of buffers.
   virtual Future<Status> write(uint64_t offset, std::vector<Buffer> buffers) = 0;
   // Like write, but completes when these bytes are durable.
