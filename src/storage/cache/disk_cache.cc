@@ -181,6 +181,28 @@ Duration DiskCache::get_pending_io_duration() const {
   return io_start_times_.empty() ? Duration() : runtime_.get_time() - io_start_times_.front();
 }
 
+DiskCache::Extent DiskCache::align_read(Extent extent) const {
+  return options_.uses_direct_io ? align_extent(extent, kDirectIoAlignment) : extent;
+}
+
+Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
+                                                       std::vector<BlockExtent> extents) {
+  const PendingIo pending_io(io_start_times_, runtime_.get_time());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> handle, co_await open_file(file));
+  std::vector<FileRange> ranges;
+  for (const BlockExtent& extent : extents) {
+    const Extent aligned = align_read({extent.offset, extent.get_end()});
+    ranges.push_back({aligned.offset, aligned.end - aligned.offset});
+  }
+  CO_ASSIGN_OR_RETURN(RangeContents contents, co_await handle->read_in_background(ranges));
+  for (size_t index = 0; index < extents.size(); ++index) {
+    Buffer& bytes = contents.buffers[index];
+    bytes = get_available_slice(bytes, extents[index].offset - ranges[index].offset,
+                                extents[index].byte_count);
+  }
+  co_return contents;
+}
+
 Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool counts_as_use) {
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
   std::shared_ptr<File> handle = file.handle_;
@@ -192,8 +214,7 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool 
   if (file.recency_entry_ && counts_as_use) {
     local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
   }
-  const Extent aligned =
-      options_.uses_direct_io ? align_extent(extent, kDirectIoAlignment) : extent;
+  const Extent aligned = align_read(extent);
   CO_ASSIGN_OR_RETURN(const Buffer bytes,
                       co_await handle->read(aligned.offset, aligned.end - aligned.offset));
   co_return get_available_slice(bytes, extent.offset - aligned.offset, extent.end - extent.offset);

@@ -120,6 +120,9 @@ class DiskCache {
                                    ReadPattern pattern);
   Task<Result<Buffer>> read_block(LayerFile& file, BlockReference block,
                                   ReadPattern pattern = ReadPattern::kPoint);
+  // Returns the unverified local bytes of extents, for which has_blocks is true, as
+  // File::read_in_background does. After an error or a mismatch, the caller uses read_blocks.
+  Task<Result<RangeContents>> read_unverified(LayerFile& file, std::vector<BlockExtent> extents);
   // Returns true if the blocks are read in place, or have been stored locally by this process.
   [[nodiscard]] bool has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const;
 
@@ -190,6 +193,7 @@ class DiskCache {
   Task<Result<std::shared_ptr<File>>> open_file(LayerFile& file);
   Task<Result<std::shared_ptr<File>>> open_local_file(std::string path);
   void close_file(LayerFile& file);
+  [[nodiscard]] Extent align_read(Extent extent) const;
   Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
   // For a file that is not uploaded. Marks it as lost if the read keeps failing.
   Task<Result<Buffer>> read_sole_copy(LayerFile& file, Extent extent);

@@ -11,8 +11,7 @@ namespace {
 
 // Reading this many unneeded bytes costs less than a second device read.
 constexpr size_t kMaxGapBytes = 8 * kKiB;
-// The same for the time of the event loop alone.
-constexpr size_t kMaxBackgroundGapBytes = 32 * kKiB;
+constexpr size_t kMaxRunsPerBackgroundRead = 32;
 constexpr size_t kMaxConcurrentBackgroundReadCount = 4;
 constexpr size_t kMaxExtentBytes = 240 * kKiB;
 constexpr size_t kMaxConcurrentReadCount = 64;
@@ -28,10 +27,10 @@ Task<Status> cache_index(ReadContext& context, LayerFile& file, BlockReference b
 
 }  // namespace
 
-bool BlockRuns::Run::try_extend(std::span<const IndexEntry> next_blocks, size_t max_gap_bytes) {
+bool BlockRuns::Run::try_extend(std::span<const IndexEntry> next_blocks) {
   const BlockExtent extent = get_block_extent(blocks);
   const BlockExtent addition = get_block_extent(next_blocks);
-  if (addition.offset < extent.offset || addition.offset > extent.get_end() + max_gap_bytes ||
+  if (addition.offset < extent.offset || addition.offset > extent.get_end() + kMaxGapBytes ||
       addition.get_end() - extent.offset > kMaxExtentBytes) {
     return false;
   }
@@ -41,7 +40,6 @@ bool BlockRuns::Run::try_extend(std::span<const IndexEntry> next_blocks, size_t 
 
 void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t> sorted_indexes,
                            MissingIndexes& missing_indexes) {
-  const size_t max_gap_bytes = is_background_ ? kMaxBackgroundGapBytes : kMaxGapBytes;
   const Lsn max_lsn = entry.layer->info.max_lsn;
   LeafLookup lookup;
   for (const size_t index : sorted_indexes) {
@@ -67,12 +65,13 @@ void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t
     const IndexBlockPtr& leaf = *lookup.leaf;
     if (!leaf->may_have_key(query.key_hash)) continue;
     const std::span<const IndexEntry> blocks = find_blocks(*leaf, query);
-    if (runs_.empty() || runs_.back().leaf != leaf ||
-        !runs_.back().try_extend(blocks, max_gap_bytes)) {
+    if (runs_.empty() || runs_.back().leaf != leaf || !runs_.back().try_extend(blocks)) {
       runs_.push_back({&entry, lookup.file, leaf, blocks});
     }
     plan.parts.push_back({runs_.size() - 1, blocks});
-    plan.has_base = leaf->may_have_base(query.key_hash);
+    // A background job often needs the very version that the layer's base has replaced.
+    plan.has_base =
+        leaf->may_have_base(query.key_hash) && (!is_background_ || query.lsn >= max_lsn);
     if (continues_chain(blocks.front(), query)) {
       plan.after_lsn = std::max(plan.after_lsn, blocks.front().first_lsn - 1);
     }
@@ -117,18 +116,18 @@ Task<> BlockRuns::load_blocks() {
                                   [this](size_t index) { return read_run(runs_[index]); });
 }
 
-Task<Status> BlockRuns::read_run_in_background(Run& run, size_t& device_read_count) {
+Task<Status> BlockRuns::read_runs_in_background(std::span<Run* const> runs,
+                                                size_t& device_read_count) {
+  std::vector<BlockExtent> extents;
+  for (const Run* const run : runs) extents.push_back(get_block_extent(run->blocks));
   const Semaphore::Permit permit = co_await context_.batch_read_permits.acquire();
-  co_await context_.background_slicer.wait_for_turn();
-  // The kernel's cache copies at least this fast.
-  constexpr size_t kBytesPerNanosecond = 2;
-  const TimePoint cached_end_time =
-      context_.runtime.get_time() + kMinDeviceReadDuration +
-      Duration(get_block_extent(run.blocks).byte_count / kBytesPerNanosecond);
-  CO_RETURN_IF_ERROR(co_await read_run(run));
-  if (!run.stored.empty() &&
-      (context_.options.uses_direct_io || context_.runtime.get_time() >= cached_end_time)) {
-    ++device_read_count;
+  context_.metrics.block_reads.Increment(static_cast<double>(runs.size()));
+  Result<RangeContents> contents =
+      co_await context_.disk_cache.read_unverified(*runs.front()->file, std::move(extents));
+  if (!contents) co_return {};
+  device_read_count += contents->device_read_count;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    runs[index]->stored = std::move(contents->buffers[index]);
   }
   co_return {};
 }
@@ -137,12 +136,21 @@ Task<size_t> BlockRuns::load_blocks_in_background(ChainBudget::Account& account)
   is_background_ = true;
   co_await plan_runs();
   size_t byte_count = 0;
-  for (const Run& run : runs_) byte_count += get_block_extent(run.blocks).byte_count;
+  std::vector<std::vector<Run*>> groups;
+  for (Run& run : runs_) {
+    if (!context_.disk_cache.has_blocks(*run.file, run.blocks)) continue;
+    byte_count += get_block_extent(run.blocks).byte_count;
+    if (groups.empty() || groups.back().front()->file != run.file ||
+        groups.back().size() == kMaxRunsPerBackgroundRead) {
+      groups.emplace_back();
+    }
+    groups.back().push_back(&run);
+  }
   size_t device_read_count = 0;
-  if (runs_.empty() || !account.charge_bytes(byte_count)) co_return 0;
+  if (groups.empty() || !account.charge_bytes(byte_count)) co_return 0;
   (void)co_await run_concurrently(
-      context_.runtime, runs_.size(), kMaxConcurrentBackgroundReadCount,
-      [&](size_t index) { return read_run_in_background(runs_[index], device_read_count); });
+      context_.runtime, groups.size(), kMaxConcurrentBackgroundReadCount,
+      [&](size_t index) { return read_runs_in_background(groups[index], device_read_count); });
   co_return device_read_count;
 }
 
@@ -154,8 +162,11 @@ bool BlockRuns::collect_versions(size_t query_index, Chain& chain) {
     if (run.stored.empty()) return false;
     if (run.decoded_block != blocks.data() || run.decoded_block_count != blocks.size()) {
       const BlockExtent extent = get_block_extent(blocks);
-      Result<Buffer> content = decompress_blocks(
-          run.stored.get_slice(extent.offset - run.blocks.front().block.offset, extent.byte_count));
+      const size_t offset = extent.offset - run.blocks.front().block.offset;
+      if (offset + extent.byte_count > run.stored.size()) return false;
+      const Buffer stored = run.stored.get_slice(offset, extent.byte_count);
+      if (is_background_ && !are_blocks_intact(blocks, stored)) return false;
+      Result<Buffer> content = decompress_blocks(stored);
       if (!content) return false;
       run.cursor = PieceCursor(std::move(*content));
       run.decoded_block = blocks.data();

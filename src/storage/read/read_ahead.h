@@ -21,6 +21,10 @@ class BlockRuns {
   // May run on any thread.
   [[nodiscard]] bool collect_versions(size_t query_index, Chain& chain);
 
+  // Returns false if collect_versions adds nothing for this query.
+  [[nodiscard]] bool has_stored_versions(size_t query_index) const {
+    return !plans_[query_index].parts.empty();
+  }
   [[nodiscard]] const LayerSet& get_layers() const { return *layers_; }
   [[nodiscard]] const KeyQuery& get_query(size_t query_index) const {
     return queries_[query_index];
@@ -33,14 +37,14 @@ class BlockRuns {
     LayerFile* file = nullptr;
     IndexBlockPtr leaf;
     std::span<const IndexEntry> blocks;
-    Buffer stored;  // Empty unless they have been read.
+    Buffer stored;  // Empty unless they have been read. Unverified if is_background_.
     // The blocks that were decoded last.
     const IndexEntry* decoded_block = nullptr;
     size_t decoded_block_count = 0;
     PieceCursor cursor;
 
     // Returns false if next_blocks are not close behind those of the run.
-    bool try_extend(std::span<const IndexEntry> next_blocks, size_t max_gap_bytes);
+    bool try_extend(std::span<const IndexEntry> next_blocks);
   };
   struct RunPart {
     size_t run_index = 0;
@@ -57,7 +61,8 @@ class BlockRuns {
                   MissingIndexes& missing_indexes);
   Task<> plan_runs();
   Task<Status> read_run(Run& run);
-  Task<Status> read_run_in_background(Run& run, size_t& device_read_count);
+  // runs belong to one file.
+  Task<Status> read_runs_in_background(std::span<Run* const> runs, size_t& device_read_count);
 
   ReadContext& context_;
   LayerSetPtr layers_;

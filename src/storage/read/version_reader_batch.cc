@@ -6,6 +6,9 @@
 namespace pagestore::storage {
 namespace {
 
+// A chain that exceeds the budget has been read in vain.
+constexpr size_t kBatchBudgetFactor = 2;
+
 using Chains = std::vector<std::optional<Chain>>;
 
 // Adds the stored pieces to each of chains, which correspond to the queries of runs. Resets those
@@ -24,7 +27,8 @@ Chains complete_chains(BlockRuns& runs, Chains chains, size_t max_bytes) {
       continue;
     }
     finish_chain(*chain);
-    detach_payloads(*chain);
+    // The next call of collect_versions can free the blocks.
+    if (runs.has_stored_versions(index)) detach_payloads(*chain);
     byte_count += count_owned_bytes(*chain);
   }
   return chains;
@@ -54,7 +58,7 @@ Task<ChainBatch> VersionReader::load_chains(LayerSetPtr layers,
     query.after_lsn = chain.after_lsn;
     batch.chains[index] = std::move(chain);
   }
-  const size_t max_bytes = context_.chain_budget.get_max_batch_bytes();
+  const size_t max_bytes = kBatchBudgetFactor * context_.chain_budget.get_max_batch_bytes();
   auto runs = std::make_unique<BlockRuns>(context_, std::move(layers), std::move(queries));
   ChainBudget::Account account(context_.chain_budget);
   batch.device_read_count = co_await runs->load_blocks_in_background(account);

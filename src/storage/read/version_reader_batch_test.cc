@@ -63,6 +63,13 @@ TEST_F(ChainBatchTest, LoadsSeveralVersionsOfEachKeyInAnyOrder) {
   expect_model_values(versions, load_chains(versions));
 }
 
+TEST_F(ChainBatchTest, LoadsTheVersionBeforeAStoredBase) {
+  const Lsn lsn = append({make_base(make_key(0), draw_content())}, 0);
+  flush(replica);
+  const std::vector<PageVersion> versions{{make_key(0), lsn}, {make_key(0), lsns.back()}};
+  expect_model_values(versions, load_chains(versions));
+}
+
 TEST_F(ChainBatchTest, OmitsTheVersionsWhoseBlocksTheChainBudgetRefuses) {
   ChainBudget::Account account(state.context.chain_budget);
   ASSERT_TRUE(account.charge_bytes(cluster.options.chain_buffer_bytes / 2));

@@ -26,32 +26,32 @@ bool needs_previous_version(const LayerSet& layers, const PageKey& key, Lsn lsn,
 using VersionChecks = std::vector<std::optional<VersionCheck>>;
 
 Task<VersionChecks> load_checks_together(StoreState& state, LayerSetPtr layers,
-                                         std::vector<PageVersion> versions) {
-  ChainBatch batch = co_await state.reader.load_chains(layers, versions, /*uses_page_cache=*/false);
-  VersionChecks checks(versions.size());
-  std::vector<PageVersion> previous_versions;
-  std::vector<size_t> check_indexes;  // One for each of previous_versions.
-  for (size_t index = 0; index < versions.size(); ++index) {
-    const auto& [key, lsn] = versions[index];
-    if (!batch.chains[index] || lsn <= layers->oldest_lsn) continue;
-    if (needs_previous_version(*layers, key, lsn, *batch.chains[index])) {
-      previous_versions.push_back({key, lsn - 1});
-      check_indexes.push_back(index);
-    } else {
-      checks[index] = {.key = key, .chain = std::move(*batch.chains[index])};
+                                         std::span<const PendingVersion> versions) {
+  std::vector<PageVersion> loaded_versions;
+  for (const PendingVersion& version : versions) {
+    loaded_versions.push_back({version.key, version.lsn});
+    if (version.affects_only_earlier_lsns)
+      loaded_versions.push_back({version.key, version.lsn - 1});
+  }
+  ChainBatch batch =
+      co_await state.reader.load_chains(layers, loaded_versions, /*uses_page_cache=*/false);
+  state.context.jobs.verification_budget.add_reads(state.context.runtime.get_time(),
+                                                   static_cast<int64_t>(batch.device_read_count));
+  VersionChecks checks;
+  checks.reserve(versions.size());
+  auto next_chain = batch.chains.begin();
+  for (const auto& [key, lsn, has_previous_chain] : versions) {
+    std::optional<Chain> chain = std::move(*next_chain++);
+    std::optional<Chain> previous_chain =
+        has_previous_chain ? std::move(*next_chain++) : std::nullopt;
+    std::optional<VersionCheck>& check = checks.emplace_back();
+    if (!chain || lsn <= layers->oldest_lsn) continue;
+    if (!needs_previous_version(*layers, key, lsn, *chain)) {
+      check = {key, std::move(*chain), {}, layers->memory_layers};
+    } else if (previous_chain) {
+      check = {key, std::move(*previous_chain), std::move(*chain), layers->memory_layers};
     }
   }
-  ChainBatch previous =
-      co_await state.reader.load_chains(layers, previous_versions, /*uses_page_cache=*/false);
-  for (size_t index = 0; index < previous_versions.size(); ++index) {
-    if (!previous.chains[index]) continue;
-    checks[check_indexes[index]] = {.key = previous_versions[index].key,
-                                    .chain = std::move(*previous.chains[index]),
-                                    .next_chain = std::move(*batch.chains[check_indexes[index]])};
-  }
-  state.context.jobs.verification_budget.add_reads(
-      state.context.runtime.get_time(),
-      static_cast<int64_t>(batch.device_read_count + previous.device_read_count));
   co_return checks;
 }
 
@@ -108,17 +108,14 @@ Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet&
 
 Task<VersionChecks> load_version_checks(StoreState& state,
                                         std::span<const PendingVersion> versions) {
-  std::vector<PageVersion> page_versions;
   for (const PendingVersion& version : versions) {
     if (!state.can_read_at(version.lsn)) co_return VersionChecks(versions.size());
-    page_versions.push_back({version.key, version.lsn});
   }
   state.is_recently_used = true;
   state.context.trim_caches();
   const LayerSetPtr layers = state.get_layers();
   std::optional<VersionChecks> checks = co_await state.context.snapshots.run_read(
-      *layers, state.context.runtime.get_time(),
-      load_checks_together(state, layers, std::move(page_versions)));
+      *layers, state.context.runtime.get_time(), load_checks_together(state, layers, versions));
   co_return checks ? std::move(*checks) : VersionChecks(versions.size());
 }
 
