@@ -81,7 +81,10 @@ void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t
 Task<> BlockRuns::plan_runs() {
   std::vector<size_t> sorted_indexes(queries_.size());
   std::iota(sorted_indexes.begin(), sorted_indexes.end(), 0);
-  std::ranges::sort(sorted_indexes, {}, [&](size_t index) { return queries_[index].key; });
+  // plan_layer only advances from one index leaf to the next, and a key can span several.
+  std::ranges::sort(sorted_indexes, {}, [&](size_t index) {
+    return std::tie(queries_[index].key, queries_[index].lsn);
+  });
   for (int depth = 0;; ++depth) {
     runs_.clear();
     plans_.clear();

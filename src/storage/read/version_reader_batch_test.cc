@@ -12,9 +12,10 @@ constexpr int kLayerCount = 4;
 
 class ChainBatchTest : public StoreFixture {
  protected:
-  ChainBatchTest()
-      : StoreFixture(
-            {.cache_directory = make_tiny_options().cache_directory, .uses_direct_io = true}) {
+  explicit ChainBatchTest(
+      StorageOptions options = {.cache_directory = make_tiny_options().cache_directory,
+                                .uses_direct_io = true})
+      : StoreFixture(std::move(options)) {
     for (int index = 0; index < kLayerCount; ++index) {
       write_pages(kPageCount, 2);
       lsns.push_back(get_last_lsn());
@@ -63,10 +64,24 @@ TEST_F(ChainBatchTest, LoadsSeveralVersionsOfEachKeyInAnyOrder) {
   expect_model_values(versions, load_chains(versions));
 }
 
-TEST_F(ChainBatchTest, LoadsTheVersionBeforeAStoredBase) {
-  const Lsn lsn = append({make_base(make_key(0), draw_content())}, 0);
+// Every second base starts an index leaf.
+class SmallLeafChainBatchTest : public ChainBatchTest {
+ protected:
+  SmallLeafChainBatchTest()
+      : ChainBatchTest({.cache_directory = make_tiny_options().cache_directory,
+                        .target_block_bytes = 1,
+                        .index_leaf_entry_count = 2}) {}
+};
+
+TEST_F(SmallLeafChainBatchTest, LoadsTheVersionsOnBothSidesOfAStoredBase) {
+  std::vector<PageVersion> versions;
+  for (BlockNumber block = 0; block < 8; ++block) {
+    if (block % 3 != 0) write_deltas(make_key(block), 1);
+    const Lsn previous_lsn = get_last_lsn();
+    versions.push_back({make_key(block), append({make_base(make_key(block), draw_content())}, 0)});
+    versions.push_back({make_key(block), previous_lsn});
+  }
   flush(replica);
-  const std::vector<PageVersion> versions{{make_key(0), lsn}, {make_key(0), lsns.back()}};
   expect_model_values(versions, load_chains(versions));
 }
 
