@@ -148,7 +148,7 @@ Task<Status> Flusher::merge_one_window() {
     const LayerSet candidates{.layers = {first.base(), layers.layers.end()}};
     const std::optional<MergeWindow> window = choose_tier_window(
         summarize_layers(candidates, state_.identity.range, Lsn{}, 0, context.options),
-        context.options);
+        choose_merge_limits(context.options, state_.is_newest_cache_on()));
     if (!window) return {};
     return {first.base() + window->begin_index, first.base() + window->end_index};
   };

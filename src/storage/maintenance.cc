@@ -264,6 +264,10 @@ bool Maintenance::needs_compaction_check() const {
   return has_term() && needs_compaction_check_ && !(repairer_ && repairer_->is_rebuilding_keys());
 }
 
+MergeLimits Maintenance::get_merge_limits() const {
+  return choose_merge_limits(state_.context.options, state_.is_newest_cache_on());
+}
+
 Lsn Maintenance::get_cutoff_lsn() const {
   return compute_cutoff_lsn(*state_.get_layers(),
                             std::min(state_.retention_lsn, state_.get_pointer().prepared_lsn));
@@ -294,7 +298,6 @@ void Maintenance::reclaim_overdue_barriers() {
 Task<Status> Maintenance::start_compactions() {
   CO_RETURN_IF_ERROR(co_await state_.load_layers());
   needs_compaction_check_ = false;
-  const StorageOptions& options = state_.context.options;
   const LayerSetPtr layers = state_.get_layers();
   std::vector<LayerSummary> summaries =
       summarize_current_layers(std::exchange(reclaims_barriers_early_, false));
@@ -313,7 +316,7 @@ Task<Status> Maintenance::start_compactions() {
           std::ranges::count(get_active_state().compaction_inputs, layer) == 0;
     }
     const std::optional<MergeWindow> window =
-        get_active_state().merge_planner.take_window(summaries, options);
+        get_active_state().merge_planner.take_window(summaries, get_merge_limits());
     if (!window) break;
     std::vector<StoredLayerEntry> inputs;
     double byte_count = 0;
@@ -329,7 +332,7 @@ Task<Status> Maintenance::start_compactions() {
 Semaphore& Maintenance::get_merge_permits(double byte_count) const {
   StorageContext& context = state_.context;
   const StorageOptions& options = context.options;
-  return byte_count > 2.0 * options.compaction_fanout * options.flush_threshold_bytes
+  return byte_count > 2.0 * get_merge_limits().fanout * options.flush_threshold_bytes
              ? context.jobs.large_merge_permits
              : context.jobs.small_merge_permits;
 }
@@ -346,7 +349,7 @@ absl::AnyInvocable<Duration(uint64_t)> Maintenance::make_merge_pacer(const Layer
     const double seconds = (total_bytes - std::exchange(previous_bytes, total_bytes)) / rate;
     time = std::max(now, time + Duration(static_cast<int64_t>(seconds * 1e9)));
     if (context.jobs.waiting_merge_count > 0 ||
-        compute_layer_limit_ratio(*state_.get_layers(), state_.identity.range, context.options) >
+        compute_layer_limit_ratio(*state_.get_layers(), state_.identity.range, get_merge_limits()) >
             1) {
       time = now;
     }

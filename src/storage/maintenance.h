@@ -88,6 +88,7 @@ class Maintenance {
   // Returns MergeJob::get_pause for a merge that starts now.
   [[nodiscard]] absl::AnyInvocable<Duration(uint64_t)> make_merge_pacer(const Layer& oldest_input,
                                                                         double byte_count) const;
+  [[nodiscard]] MergeLimits get_merge_limits() const;
   [[nodiscard]] Lsn get_cutoff_lsn() const;
   [[nodiscard]] std::vector<LayerSummary> summarize_current_layers(
       bool reclaims_barriers_early) const;

@@ -32,8 +32,8 @@ std::optional<MergeWindow> choose_retention_window(std::span<const LayerSummary>
   return window;
 }
 
-bool is_final(double byte_count, const StorageOptions& options) {
-  return byte_count > kFinalLayerShare * options.max_merge_bytes;
+bool is_final(double byte_count, const MergeLimits& limits) {
+  return byte_count > kFinalLayerShare * limits.max_merge_bytes;
 }
 
 struct CandidateWindow {
@@ -46,8 +46,8 @@ struct CandidateWindow {
 // Returns the windows of at least two available layers that end at end_index and are within
 // max_merge_bytes, shortest first.
 std::vector<CandidateWindow> list_windows(std::span<const LayerSummary> layers, size_t end_index,
-                                          const StorageOptions& options) {
-  const double min_bytes = kSmallLayerShare * options.flush_threshold_bytes;
+                                          const MergeLimits& limits) {
+  const double min_bytes = limits.small_layer_bytes;
   std::vector<CandidateWindow> candidates;
   double total_bytes = 0;
   double max_bytes = 0;
@@ -55,14 +55,14 @@ std::vector<CandidateWindow> list_windows(std::span<const LayerSummary> layers, 
     const LayerSummary& layer = layers[end_index - length];
     total_bytes += std::max(layer.get_byte_count(), min_bytes);
     max_bytes = std::max({max_bytes, layer.get_byte_count(), min_bytes});
-    if (!layer.is_available || is_final(max_bytes, options) ||
-        total_bytes > options.max_merge_bytes) {
+    if (!layer.is_available || is_final(max_bytes, limits) ||
+        total_bytes > limits.max_merge_bytes) {
       break;
     }
     if (length == 1) continue;
     candidates.push_back({{end_index - length, end_index},
                           total_bytes / max_bytes,
-                          total_bytes + max_bytes > options.max_merge_bytes});
+                          total_bytes + max_bytes > limits.max_merge_bytes});
   }
   return candidates;
 }
@@ -70,11 +70,11 @@ std::vector<CandidateWindow> list_windows(std::span<const LayerSummary> layers, 
 // Returns the window with the highest growth, which acts as a lower fanout. The window with the
 // fewest bytes would rewrite the newest layer after nearly every flush.
 std::optional<MergeWindow> choose_fullest_window(std::span<const LayerSummary> layers,
-                                                 const StorageOptions& options) {
+                                                 const MergeLimits& limits) {
   std::optional<MergeWindow> window;
   double max_growth = 0;
   for (size_t end_index = layers.size(); end_index > 0; --end_index) {
-    for (const CandidateWindow& candidate : list_windows(layers, end_index, options)) {
+    for (const CandidateWindow& candidate : list_windows(layers, end_index, limits)) {
       if (candidate.growth <= max_growth) continue;
       window = candidate.window;
       max_growth = candidate.growth;
@@ -92,6 +92,15 @@ double estimate_expired_share(const LayerInfo& info, Lsn cutoff_lsn) {
 }
 
 }  // namespace
+
+MergeLimits choose_merge_limits(const StorageOptions& options, bool has_newest_cache) {
+  const size_t factor = has_newest_cache ? 2 : 1;
+  return {.fanout = factor * options.compaction_fanout,
+          .max_layer_count = factor * options.max_layer_count,
+          .max_merge_bytes = static_cast<double>(options.max_merge_bytes),
+          .small_layer_bytes = kSmallLayerShare * options.flush_threshold_bytes,
+          .merges_for_reads = !has_newest_cache};
+}
 
 Lsn compute_cutoff_lsn(const LayerSet& layers, Lsn retention_lsn) {
   Lsn cutoff_lsn = std::max(retention_lsn, layers.oldest_lsn);
@@ -144,14 +153,13 @@ double choose_merge_rate(double byte_count, Duration oldest_input_age,
 }
 
 std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
-                                              const StorageOptions& options) {
-  const double min_growth = kMinGrowthShare * options.compaction_fanout;
+                                              const MergeLimits& limits) {
+  const double min_growth = kMinGrowthShare * limits.fanout;
   std::optional<MergeWindow> window;
   for (size_t end_index = layers.size(); end_index > 0 && !window; --end_index) {
-    for (const CandidateWindow& candidate : list_windows(layers, end_index, options)) {
+    for (const CandidateWindow& candidate : list_windows(layers, end_index, limits)) {
       const size_t length = end_index - candidate.window.begin_index;
-      if ((length >= options.compaction_fanout && candidate.growth >= min_growth) ||
-          candidate.is_full) {
+      if ((length >= limits.fanout && candidate.growth >= min_growth) || candidate.is_full) {
         window = candidate.window;
       }
     }
@@ -160,9 +168,9 @@ std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> laye
 }
 
 std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,
-                                               const StorageOptions& options) {
+                                               const MergeLimits& limits) {
   if (const auto window = choose_retention_window(layers)) return window;
-  if (const auto window = choose_tier_window(layers, options)) return window;
+  if (const auto window = choose_tier_window(layers, limits)) return window;
   for (size_t end_index = layers.size(); end_index > 0; --end_index) {
     const LayerSummary& layer = layers[end_index - 1];
     if (layer.is_available && (layer.needs_fsm_entries || layer.lacks_images)) {
@@ -170,20 +178,20 @@ std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> lay
     }
   }
   const size_t mergeable_count = std::ranges::count_if(layers, [&](const LayerSummary& layer) {
-    return layer.is_available && !is_final(layer.get_byte_count(), options);
+    return layer.is_available && !is_final(layer.get_byte_count(), limits);
   });
-  if (mergeable_count <= options.max_layer_count) return std::nullopt;
-  return choose_fullest_window(layers, options);
+  if (mergeable_count <= limits.max_layer_count) return std::nullopt;
+  return choose_fullest_window(layers, limits);
 }
 
 double compute_layer_limit_ratio(const LayerSet& layers, HashRange range,
-                                 const StorageOptions& options) {
+                                 const MergeLimits& limits) {
   const auto count = std::ranges::count_if(layers.layers, [&](const StoredLayerEntry& entry) {
     const double byte_count = entry.layer->info.live_bytes + entry.layer->info.history_bytes;
-    return !is_final(byte_count, options) ||
-           !is_final(entry.layer->get_share(range) * byte_count, options);
+    return !is_final(byte_count, limits) ||
+           !is_final(entry.layer->get_share(range) * byte_count, limits);
   });
-  return static_cast<double>(count) / options.max_layer_count;
+  return static_cast<double>(count) / limits.max_layer_count;
 }
 
 }  // namespace pagestore::storage

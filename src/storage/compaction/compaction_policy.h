@@ -31,6 +31,19 @@ struct MergeWindow {
   friend bool operator==(const MergeWindow&, const MergeWindow&) = default;
 };
 
+// The settings of StorageOptions as they apply to one store.
+struct MergeLimits {
+  size_t fanout = 0;
+  size_t max_layer_count = 0;
+  double max_merge_bytes = 0;
+  double small_layer_bytes = 0;  // Smaller layers count as equal in size.
+  bool merges_for_reads = true;  // See MergePlanner.
+};
+
+// With the cache of newest versions, few reads use the layers, so they are merged less often. See
+// journal/merge-policy.md.
+[[nodiscard]] MergeLimits choose_merge_limits(const StorageOptions& options, bool has_newest_cache);
+
 // Returns the highest LSN up to retention_lsn below which history can be dropped, because no read
 // at or above it needs the source of an earlier directory copy. It is at least layers.oldest_lsn.
 [[nodiscard]] Lsn compute_cutoff_lsn(const LayerSet& layers, Lsn retention_lsn);
@@ -47,12 +60,12 @@ struct MergeWindow {
 
 // Returns the number of layers that count towards max_layer_count, divided by that limit.
 [[nodiscard]] double compute_layer_limit_ratio(const LayerSet& layers, HashRange range,
-                                               const StorageOptions& options);
+                                               const MergeLimits& limits);
 
 // Returns the newest, and then longest, window of layers of similar size that has at least
-// compaction_fanout of them, or as many as max_merge_bytes allows.
+// limits.fanout of them, or as many as max_merge_bytes allows.
 [[nodiscard]] std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
-                                                            const StorageOptions& options);
+                                                            const MergeLimits& limits);
 
 // Returns true if a merge with cutoff_lsn derives the FSM entries that layer lacks.
 [[nodiscard]] bool needs_fsm_entries(const LayerSet& layers, const LayerInfo& layer,
@@ -60,6 +73,6 @@ struct MergeWindow {
 
 // layers are oldest first.
 [[nodiscard]] std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,
-                                                             const StorageOptions& options);
+                                                             const MergeLimits& limits);
 
 }  // namespace pagestore::storage

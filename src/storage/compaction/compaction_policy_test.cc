@@ -8,6 +8,7 @@ namespace pagestore::storage {
 namespace {
 
 const StorageOptions kOptions;
+const MergeLimits kLimits = choose_merge_limits(kOptions, /*has_newest_cache=*/false);
 const double kFlushBytes = kOptions.flush_threshold_bytes;
 
 TEST(CompactionPolicyTest, BoundsWriteAmplificationAndLayerCount) {
@@ -17,7 +18,7 @@ TEST(CompactionPolicyTest, BoundsWriteAmplificationAndLayerCount) {
   for (int count = 0; count < kFlushCount; ++count) {
     layers.push_back({.history_bytes = kFlushBytes});
     written_bytes += kFlushBytes;
-    while (const auto window = choose_merge_window(layers, kOptions)) {
+    while (const auto window = choose_merge_window(layers, kLimits)) {
       LayerSummary& merged = layers[window->begin_index];
       for (size_t index = window->begin_index + 1; index < window->end_index; ++index) {
         merged.history_bytes += layers[index].history_bytes;
@@ -35,11 +36,11 @@ TEST(CompactionPolicyTest, MergesOldestLayersOnceHalfHasExpired) {
       {.live_bytes = 10 * kFlushBytes},
       {.history_bytes = 12 * kFlushBytes, .expired_bytes = 10 * kFlushBytes},
       {.history_bytes = kFlushBytes}};
-  EXPECT_EQ(choose_merge_window(layers, kOptions), std::nullopt);
+  EXPECT_EQ(choose_merge_window(layers, kLimits), std::nullopt);
   layers[1].expired_bytes = 11 * kFlushBytes;
-  EXPECT_EQ(choose_merge_window(layers, kOptions), (MergeWindow{0, 2}));
+  EXPECT_EQ(choose_merge_window(layers, kLimits), (MergeWindow{0, 2}));
   layers[0].is_available = false;
-  EXPECT_EQ(choose_merge_window(layers, kOptions), std::nullopt);
+  EXPECT_EQ(choose_merge_window(layers, kLimits), std::nullopt);
 }
 
 TEST(CompactionPolicyTest, CutoffStopsAtCopyThatIsNotMaterialized) {
@@ -69,11 +70,12 @@ TEST(MergePlannerTest, MergesTheLongestWindowThatReadsHavePaidFor) {
       {.history_bytes = 1e8, .merge_savings_bytes = 1e8, .end_index = 3},
       {.history_bytes = 1e8, .end_index = 4},
       {.is_available = false, .history_bytes = 1e8, .end_index = 5}};
-  EXPECT_EQ(MergePlanner().take_window(layers, {}), std::nullopt);
+  EXPECT_EQ(MergePlanner().take_window(layers, kLimits), std::nullopt);
   layers[2].merge_savings_bytes = 3e8;
-  EXPECT_EQ(MergePlanner().take_window(layers, {}), (MergeWindow{2, 4}));
+  EXPECT_EQ(MergePlanner().take_window(layers, kLimits), (MergeWindow{2, 4}));
   layers[1].merge_savings_bytes = 4e8;
-  EXPECT_EQ(MergePlanner().take_window(layers, {}), (MergeWindow{1, 4}));
+  EXPECT_EQ(MergePlanner().take_window(layers, kLimits), (MergeWindow{1, 4}));
+  EXPECT_EQ(MergePlanner().take_window(layers, choose_merge_limits(kOptions, true)), std::nullopt);
 }
 
 TEST(MergePlannerTest, UnlimitedReadsCauseLimitedRewrites) {
@@ -85,7 +87,7 @@ TEST(MergePlannerTest, UnlimitedReadsCauseLimitedRewrites) {
   for (uint64_t index = 1; index <= kFlushCount; ++index) {
     for (LayerSummary& layer : layers) layer.merge_savings_bytes = 1e15;
     layers.push_back({.history_bytes = kFlushBytes, .end_index = index});
-    while (const std::optional<MergeWindow> window = planner.take_window(layers, options)) {
+    while (const std::optional<MergeWindow> window = planner.take_window(layers, kLimits)) {
       LayerSummary output{.end_index = layers[window->end_index - 1].end_index};
       for (size_t input = window->begin_index; input < window->end_index; ++input) {
         output.history_bytes += layers[input].history_bytes;

@@ -81,11 +81,10 @@ bool MergeInput::read_stored_piece(Source& source, KeyedPiece& item) {
 
 void MergeInput::load_head(Source& source) {
   while (!source.has_head && read_from_source(source)) {
-    source.has_head = source.head.piece.lsn > source.covered_lsn &&
-                      source.head.piece.lsn <= source.last_lsn &&
-                      source.range.contains(source.head.key.get_stripe_hash()) &&
-                      selection_.contains(source.head.key) &&
-                      !is_omitted(source.head, source.omitted_keys);
+    source.has_head =
+        source.head.piece.lsn > source.covered_lsn && source.head.piece.lsn <= source.last_lsn &&
+        source.range.contains(source.head.key.get_stripe_hash()) &&
+        selection_.contains(source.head.key) && !is_omitted(source.head, source.omitted_keys);
   }
 }
 

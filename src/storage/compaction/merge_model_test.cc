@@ -17,13 +17,13 @@ struct DayOfMerges {
   double max_merge_bytes = 0;
 };
 
-DayOfMerges model_day(const StorageOptions& options, int partition_count, double flush_bytes) {
+DayOfMerges model_day(const MergeLimits& limits, int partition_count, double flush_bytes) {
   const auto flush_count = static_cast<int>(kPieceBytesPerDay / partition_count / flush_bytes);
   std::vector<LayerSummary> layers{{.live_bytes = kShardBytes / partition_count}};
   DayOfMerges day;
   for (int index = 0; index < flush_count; ++index) {
     layers.push_back({.history_bytes = flush_bytes});
-    while (const std::optional<MergeWindow> window = choose_merge_window(layers, options)) {
+    while (const std::optional<MergeWindow> window = choose_merge_window(layers, limits)) {
       LayerSummary& output = layers[window->begin_index];
       for (size_t input = window->begin_index + 1; input < window->end_index; ++input) {
         output.history_bytes += layers[input].history_bytes;
@@ -37,25 +37,32 @@ DayOfMerges model_day(const StorageOptions& options, int partition_count, double
   fmt::print(
       "fanout={} max_layer_count={} partition_count={} flush_mb={}: rewrite_count={:.2f} "
       "mean_layer_count={:.0f} max_merge_gb={:.0f}\n",
-      options.compaction_fanout, options.max_layer_count, partition_count, flush_bytes / 1e6,
-      day.rewrite_count, day.mean_layer_count, day.max_merge_bytes / 1e9);
+      limits.fanout, limits.max_layer_count, partition_count, flush_bytes / 1e6, day.rewrite_count,
+      day.mean_layer_count, day.max_merge_bytes / 1e9);
   return day;
 }
 
 TEST(MergeModelTest, DefaultsBoundTheRewritesAndTheSizeOfEachMerge) {
-  const StorageOptions options;
+  const MergeLimits limits = choose_merge_limits({}, /*has_newest_cache=*/false);
   for (const auto& [partition_count, flush_bytes] : {std::pair{1, 90e6}, {8, 90e6}, {8, 20e6}}) {
-    const DayOfMerges day = model_day(options, partition_count, flush_bytes);
+    const DayOfMerges day = model_day(limits, partition_count, flush_bytes);
     EXPECT_LE(day.rewrite_count, 4.5);
-    EXPECT_LE(day.max_merge_bytes, options.max_merge_bytes);
-    const double max_final_count =
-        4 * kPieceBytesPerDay / partition_count / options.max_merge_bytes;
-    EXPECT_LE(day.mean_layer_count, (options.max_layer_count + max_final_count) / 2);
+    EXPECT_LE(day.max_merge_bytes, limits.max_merge_bytes);
+    const double max_final_count = 4 * kPieceBytesPerDay / partition_count / limits.max_merge_bytes;
+    EXPECT_LE(day.mean_layer_count, (limits.max_layer_count + max_final_count) / 2);
+  }
+}
+
+TEST(MergeModelTest, TheCacheOfNewestVersionsSavesRewrites) {
+  const MergeLimits limits = choose_merge_limits({}, /*has_newest_cache=*/true);
+  for (const double flush_bytes : {90e6, 20e6}) {
+    EXPECT_LE(model_day(limits, 8, flush_bytes).rewrite_count, 3);
   }
 }
 
 TEST(MergeModelTest, ALowLayerLimitActsAsALowerFanout) {
-  EXPECT_LE(model_day({.max_layer_count = 12}, 8, 90e6).rewrite_count, 5);
+  EXPECT_LE(model_day(choose_merge_limits({.max_layer_count = 12}, false), 8, 90e6).rewrite_count,
+            5);
 }
 
 }  // namespace

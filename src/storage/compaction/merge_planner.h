@@ -12,7 +12,7 @@ class MergePlanner {
 
   // The caller starts the merge. The layers that are new since the previous call earn credit.
   [[nodiscard]] std::optional<MergeWindow> take_window(std::span<const LayerSummary> layers,
-                                                       const StorageOptions& options);
+                                                       const MergeLimits& limits);
 
  private:
   uint64_t credited_index_ = 0;
