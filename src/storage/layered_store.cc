@@ -23,6 +23,8 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     : parsed_pieces_(parsed_pieces),
       state_(context, identity, std::move(pointer), host, store_id),
       maintenance_(state_) {
+  // Not for the StoreState that merges two shards, whose layers are not a snapshot of either.
+  state_.reader.set_chain_source(state_.get_newest_source());
   state_.on_change = [this] {
     maintenance_.start_tasks();
     fsm_backlog_.check_layers();

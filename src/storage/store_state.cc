@@ -68,9 +68,7 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       load_mutex_(context.runtime, 1),
       idle_timer_(context.runtime),
       newest_source_(std::make_unique<NewestSource>(context, context.newest_cache, this->identity,
-                                                    versions, reader)) {
-  reader.set_chain_source(*newest_source_);
-}
+                                                    versions, reader)) {}
 
 StoreState::~StoreState() {
   verifier_.reset();

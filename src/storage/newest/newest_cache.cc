@@ -19,6 +19,7 @@ constexpr size_t kConcurrentWriterCount = 3;
 constexpr size_t kConcurrentUpdateCount = 2;
 constexpr size_t kConcurrentLoadCount = 8;
 constexpr size_t kStripesBetweenYields = 128;
+constexpr size_t kReservationStepBytes = 1 * kMiB;
 constexpr Duration kMemoryTimeout = 1s;
 constexpr Duration kWriteFailurePause = 30s;
 // With more, the newest runs of similar size are merged. Each costs a miss about 1 microsecond.
@@ -143,8 +144,19 @@ void NewestCache::replace_runs(CachedStripe& stripe, size_t first_index, size_t 
     CHECK(merge_headers(stripe.runs).is_base_run() &&
           stripe.runs.size() - stripe.get_pending_runs().size() <= 2);
   }
-  context_.set_reserved_memory(usage_.index_bytes + usage_.pending_bytes);
+  if (!std::exchange(is_reserving_, true)) tasks_.spawn(reserve_memory());
   context_.disk_cache.set_reserved_bytes(usage_.disk_bytes);
+}
+
+Task<> NewestCache::reserve_memory() {
+  while (true) {
+    const size_t used_bytes = usage_.index_bytes + usage_.pending_bytes;
+    reserved_bytes_ = std::min(used_bytes, reserved_bytes_ + kReservationStepBytes);
+    context_.set_reserved_memory(reserved_bytes_);
+    if (reserved_bytes_ == used_bytes) break;
+    co_await yield_to_io(runtime_);
+  }
+  is_reserving_ = false;
 }
 
 bool NewestCache::add_stripe(RunPtr base_run) {

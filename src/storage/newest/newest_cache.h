@@ -90,6 +90,8 @@ class NewestCache {
   // Replaces run_count runs from first_index on by `run`, which may be null, and removes their
   // files.
   void replace_runs(CachedStripe& stripe, size_t first_index, size_t run_count, RunPtr run);
+  // Shrinks the page cache in steps, because each evicts pages on the event loop.
+  Task<> reserve_memory();
   Task<> load_files();
   void add_loaded_run(const RunPtr& run);
   [[nodiscard]] bool needs_write() const;
@@ -105,11 +107,13 @@ class NewestCache {
   Signal stripe_written_{runtime_};
   StripeMap stripes_;
   Usage usage_;
+  size_t reserved_bytes_ = 0;
   StripeId write_cursor_;
   size_t writer_count_ = 0;
   size_t writing_bytes_ = 0;  // Of the pending runs that are being written.
   TimePoint pause_end_time_ = TimePoint::min();
   bool is_loaded_ = false;
+  bool is_reserving_ = false;
   bool has_idle_task_ = false;
   TaskGroup tasks_;
 };

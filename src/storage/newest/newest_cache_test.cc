@@ -255,6 +255,18 @@ TEST_F(NewestCacheTest, ChildOfALaggingSecondaryCachesOnlyWhatItsStoredLayersHav
   EXPECT_GT(read_pages(child), 0);
 }
 
+TEST_F(NewestCacheTest, ChildCachesNoStripeOfItsSibling) {
+  write_layers(3);
+  TestReplica& child = cluster.add_child(ShardId{1}, 2, kLeftRange);
+  for (BlockNumber block = 0; block < kPageCount; ++block)
+    read(child, make_key(block), get_last_lsn());
+  run_for(1s);
+  ASSERT_FALSE(get_stripes(child).empty());
+  for (const auto& [id, stripe] : get_stripes(child)) {
+    EXPECT_TRUE(kLeftRange.contains(id.first_key.get_stripe_hash()));
+  }
+}
+
 TEST_F(NewestCacheTest, SecondaryFollowsThePublishedLayers) {
   TestReplica& secondary = cluster.add_replica();
   write_layers(6);

@@ -15,6 +15,8 @@ constexpr Duration kBuildPeriod = 1min;
 // A stripe is built again after this many bypassing device reads for each of its pages. Its base
 // run then gets the images that have been stored below its LSN, such as those of a copied database.
 constexpr uint32_t kMaxBypassReadsPerPage = 8;
+constexpr size_t kKeysBetweenYields = 128;
+constexpr Duration kUpdatePollInterval = 10ms;
 
 Counter& get_read_counter(const std::string& outcome) {
   return get_counter("storage_newest_cache_reads_total",
@@ -170,6 +172,7 @@ Task<Result<LayerVersions>> NewestSource::read_runs(KeyQuery query) {
         stored ? extract_chain(*run, *stored, query, versions) : Failure(stored.error());
     if (!has_version) cache_.report_unreadable_run(*run, has_version.error());
     if (!has_version.value_or(false)) co_return make_declined_error();
+    if (query.max_piece_count != 0 && versions.pieces.size() > query.max_piece_count) break;
   }
   served_reads.Increment();
   co_return versions;
@@ -250,11 +253,33 @@ bool NewestSource::count_uncached_miss(uint32_t device_read_count) {
   return now < build_end_time_;
 }
 
-void NewestSource::record_miss(const KeyQuery& query, uint32_t device_read_count) {
-  if (!cache_.is_loaded() || query.key.get_class() != KeyClass::kPage ||
-      identity_.stripe_size_pages > kMaxCachedStripePages) {
-    return;
+// A split child has only the older versions of its sibling's keys.
+bool NewestSource::is_cacheable(const KeyQuery& query) const {
+  return cache_.is_loaded() && query.key.get_class() == KeyClass::kPage &&
+         identity_.range.contains(query.key.get_stripe_hash()) &&
+         identity_.stripe_size_pages <= kMaxCachedStripePages;
+}
+
+Task<> NewestSource::cache_stripes(std::vector<PageKey> keys, Duration timeout) {
+  const TimePoint deadline = context_.runtime.get_time() + timeout;
+  build_end_time_ = deadline + kBuildPeriod;
+  for (size_t key_count = 0; const PageKey& key : keys) {
+    if (++key_count % kKeysBetweenYields == 0) co_await yield_to_io(context_.runtime);
+    const KeyQuery query{.key = make_layer_key(key, identity_.stripe_size_pages)};
+    if (!is_cacheable(query)) continue;
+    CachedStripe* const stripe = find_valid_stripe(*versions_.get_layers(), query);
+    if (stripe != nullptr) stripe->is_recently_read = true;
+    if (stripe == nullptr || get_updater().is_behind(*stripe)) {
+      get_updater().request_update(get_stripe_id(query));
+    }
   }
+  while (updater_ && updater_->has_queued_updates() && context_.runtime.get_time() < deadline) {
+    co_await sleep_for(context_.runtime, kUpdatePollInterval);
+  }
+}
+
+void NewestSource::record_miss(const KeyQuery& query, uint32_t device_read_count) {
+  if (!is_cacheable(query)) return;
   const LayerSet& layers = *versions_.get_layers();
   CachedStripe* const stripe = find_valid_stripe(layers, query);
   if (stripe == nullptr && !count_uncached_miss(device_read_count)) return;

@@ -22,6 +22,8 @@ class NewestSource final : public ChainSource {
   void record_miss(const KeyQuery& query, uint32_t device_read_count) override;
 
   [[nodiscard]] bool has_stripes() const { return !find_shard_stripes(cache_, identity_).empty(); }
+  // As ShardStore::cache_stripes.
+  Task<> cache_stripes(std::vector<PageKey> keys, Duration timeout);
   void remove_stripe(const PageKey& key);
   void on_layers_replaced(const LayerSet& previous);
   // Compares one random page of each stripe with the layers.
@@ -33,6 +35,7 @@ class NewestSource final : public ChainSource {
   [[nodiscard]] StripeId get_stripe_id(const KeyQuery& query) const {
     return make_stripe_id(identity_.database_id, query.key, identity_.stripe_size_pages);
   }
+  [[nodiscard]] bool is_cacheable(const KeyQuery& query) const;
   [[nodiscard]] StripeUpdater& get_updater();
   // Returns the key's stripe if `layers` have everything that has happened to it since.
   [[nodiscard]] CachedStripe* find_valid_stripe(const LayerSet& layers, const KeyQuery& query);

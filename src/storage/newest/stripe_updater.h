@@ -24,6 +24,7 @@ class StripeUpdater {
   [[nodiscard]] bool is_behind(const CachedStripe& stripe) const;
   // Builds the stripe from the stored layers, or catches it up.
   void request_update(const StripeId& id);
+  [[nodiscard]] bool has_queued_updates() const { return !update_queue_.empty(); }
 
  private:
   struct FlushedLayer {
