@@ -191,6 +191,7 @@ struct GetHotKeysRequest {
   struct Response {
     std::vector<PageKey> keys;
     uint64_t read_count = 0;  // As in ShardStatus.
+    bool is_newest_cache_on = false;
   };
 
   DatabaseId database_id = DatabaseId::kNone;

@@ -13,6 +13,7 @@ constexpr Duration kReportInterval = 20s;
 constexpr Duration kHotKeysTimeout = 1s;
 constexpr uint64_t kWarmUpReadCount = 4096;
 constexpr Duration kMaxWarmUpDuration = 2s;
+constexpr Duration kMaxStripeWarmUpDuration = 10s;
 // Following takes at most kMaxRoundDuration of the event loop for each pause of kRoundInterval.
 constexpr uint64_t kRoundReadCount = 1024;
 constexpr Duration kMaxRoundDuration = 15ms;
@@ -46,7 +47,9 @@ Task<> CacheWarmer::run() {
   }
   if (!is_warm_) {
     co_await prefetch_until_available();
-    co_await load_pages(co_await fetch_read_keys(kWarmUpReadCount), kMaxWarmUpDuration);
+    std::vector<PageKey> keys = co_await fetch_read_keys(kWarmUpReadCount);
+    co_await cache_stripes(keys, kMaxStripeWarmUpDuration);
+    co_await load_pages(std::move(keys), kMaxWarmUpDuration);
     is_warm_ = true;
   }
   if (get_state_().is_standby && !is_test_hook_active("defect.shard.ignore_hot_keys")) {
@@ -108,6 +111,7 @@ Task<> CacheWarmer::follow_primary() {
     if (!keys.empty()) idle_duration = {};
     const Duration interval = std::clamp(idle_duration / 4, kRoundInterval, kIdleRoundInterval);
     idle_duration += interval;
+    co_await cache_stripes(keys, {});
     std::erase_if(keys, is_first_read);
     if (get_state_().is_standby) co_await load_pages(std::move(keys), kMaxRoundDuration);
     co_await sleep_for(context_.runtime, interval);
@@ -122,7 +126,14 @@ Task<std::vector<PageKey>> CacheWarmer::fetch_read_keys(uint64_t max_read_count)
       kHotKeysTimeout);
   if (!response) co_return {};
   known_read_count_ = response->read_count;
+  is_primary_cached_ = response->is_newest_cache_on;
   co_return std::move(response->keys);
+}
+
+Task<> CacheWarmer::cache_stripes(const std::vector<PageKey>& keys, Duration timeout) {
+  if (!is_primary_cached_ || keys.empty()) co_return;
+  const std::shared_ptr<ShardStore> store = get_state_().store;
+  co_await store->cache_stripes(keys, timeout);
 }
 
 Task<> CacheWarmer::load_pages(std::vector<PageKey> keys, Duration max_duration) {

@@ -223,7 +223,8 @@ class DefaultShardWorker : public ShardWorker {
     const uint64_t new_count =
         std::min(read_count - request.known_read_count, request.max_read_count);
     co_return GetHotKeysRequest::Response{
-        replica->get_store()->get_hot_keys(replica->get_info().range, new_count), read_count};
+        replica->get_store()->get_hot_keys(replica->get_info().range, new_count), read_count,
+        replica->get_store()->is_newest_cache_on()};
   }
 
   Task<Result<EmptyResponse>> quarantine_finding(ReportAuditFindingRequest request) {

@@ -293,6 +293,10 @@ Task<Status> LayeredStore::prefetch_layers() {
   });
 }
 
+Task<> LayeredStore::cache_stripes(std::vector<PageKey> keys, Duration timeout) {
+  return state_.get_newest_source().cache_stripes(std::move(keys), timeout);
+}
+
 bool LayeredStore::is_quiescent() const {
   const Verifier* const verifier = state_.find_verifier();
   return state_.versions.is_primary() && !maintenance_.has_tasks() &&

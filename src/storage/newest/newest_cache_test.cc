@@ -332,5 +332,18 @@ TEST_F(NewestCacheActivationTest, OnlyManyExpensiveMissesTurnItOn) {
   EXPECT_TRUE(get_state(primary).is_newest_cache_on());
 }
 
+TEST_F(NewestCacheActivationTest, ReplicaCachesTheRequestedStripesBeforeItsFirstRead) {
+  write_layers(6);
+  TestReplica& secondary = cluster.add_replica();
+  ASSERT_TRUE(cluster.simulator.run_task(secondary.store->prefetch_layers()));
+  std::vector<PageKey> keys{kSizeKey};
+  for (BlockNumber block = 0; block < kPageCount; block += kStripeSizePages)
+    keys.push_back(make_key(block));
+  cluster.simulator.run_task(secondary.store->cache_stripes(keys, 10s));
+  const CounterIncrease blocks(metrics.miss_blocks);
+  EXPECT_EQ(read_pages(secondary), kPageCount);
+  EXPECT_EQ(blocks.get_value(), kPageCount);
+}
+
 }  // namespace
 }  // namespace pagestore::storage::testing
