@@ -56,8 +56,10 @@ void CacheContext::trim_caches() {
 
 void CacheContext::set_reserved_memory(size_t byte_count) {
   reserved_bytes_ = byte_count;
-  const auto total_bytes = static_cast<size_t>(get_memory_fraction() * options.page_cache_bytes);
-  page_cache.set_capacity(total_bytes - std::min(total_bytes, byte_count), runtime.get_time());
+  const double capacity_bytes =
+      std::max(get_memory_fraction() * options.page_cache_bytes - byte_count,
+               CacheTrimmer::kMinFraction * options.page_cache_bytes);
+  page_cache.set_capacity(static_cast<size_t>(capacity_bytes), runtime.get_time());
 }
 
 void CacheContext::schedule_cleanup() {

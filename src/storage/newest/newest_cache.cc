@@ -86,13 +86,16 @@ CachedStripe* NewestCache::find_stripe(const StripeId& id) {
 }
 
 size_t NewestCache::get_memory_budget() const {
-  return static_cast<size_t>(kMaxMemoryShare * context_.get_memory_fraction() *
-                             options_.page_cache_bytes);
+  return static_cast<size_t>(kMaxMemoryShare * options_.page_cache_bytes);
 }
 
+// In a shortage of memory the page cache shrinks first. Fewer pending bytes mean more writes, whose
+// buffers would prolong the shortage.
 size_t NewestCache::get_pending_budget() const {
-  const size_t budget = get_memory_budget();
-  return budget - std::min(usage_.index_bytes, static_cast<size_t>(kMaxAdmissionShare * budget));
+  const double share =
+      std::min(kMaxMemoryShare, context_.get_memory_fraction() - CacheTrimmer::kMinFraction);
+  return static_cast<size_t>(std::max(share * options_.page_cache_bytes - usage_.index_bytes,
+                                      (1 - kMaxAdmissionShare) * get_memory_budget()));
 }
 
 uint64_t NewestCache::get_disk_budget() const {

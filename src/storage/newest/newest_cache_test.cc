@@ -7,9 +7,9 @@ namespace {
 constexpr BlockNumber kPageCount = 16;
 constexpr size_t kStripeCount = kPageCount / kStripeSizePages;
 
-StorageOptions make_options(uint32_t min_excess_read_count) {
+StorageOptions make_options(uint32_t min_excess_read_count, size_t page_cache_bytes = 60 * kKiB) {
   StorageOptions options = make_tiny_options();
-  options.page_cache_bytes = 60 * kKiB;
+  options.page_cache_bytes = page_cache_bytes;
   options.uses_direct_io = true;
   options.image_delta_count = 1000;
   options.compaction_fanout = 100;
@@ -313,6 +313,25 @@ TEST_F(NewestCacheTest, ScrubRemovesAStripeThatDiffersFromTheLayers) {
   ASSERT_TRUE(cluster.simulator.run_task(primary.store->scrub(pacer)));
   EXPECT_EQ(get_stripes(primary).size(), kStripeCount - 1);
   read_pages(primary);
+}
+
+class LongPendingChainTest : public NewestCacheTest {
+ protected:
+  LongPendingChainTest() : NewestCacheTest(make_options(0, /*page_cache_bytes=*/kMiB)) {}
+};
+
+TEST_F(LongPendingChainTest, ReadNeedsNoVersionThatRetentionHasDropped) {
+  fill_cache();
+  const auto write_layer = [&] {
+    write_deltas(make_key(0), 200);
+    flush(primary);
+  };
+  for (int round = 0; round < 6; ++round) write_layer();
+  const Lsn retention_lsn = get_last_lsn();
+  write_layer();
+  advance_retention(retention_lsn);
+  ASSERT_EQ(get_state(primary).get_layers()->oldest_lsn, retention_lsn);
+  EXPECT_GE(read_pages(primary), kPageCount);
 }
 
 class NewestCacheActivationTest : public NewestCacheTest {

@@ -152,7 +152,7 @@ Task<Result<LayerVersions>> NewestSource::read_runs(KeyQuery query) {
     reads.push_back(cache_.get_files().read_blocks(*run, block));
   }
   if (query.account != nullptr && !query.account->charge_bytes(byte_count))
-    co_return LayerVersions();
+    co_return make_declined_error();
   LayerVersions versions;
   std::vector<Result<Buffer>> results;
   if (!reads.empty()) {
@@ -172,7 +172,6 @@ Task<Result<LayerVersions>> NewestSource::read_runs(KeyQuery query) {
         stored ? extract_chain(*run, *stored, query, versions) : Failure(stored.error());
     if (!has_version) cache_.report_unreadable_run(*run, has_version.error());
     if (!has_version.value_or(false)) co_return make_declined_error();
-    if (query.max_piece_count != 0 && versions.pieces.size() > query.max_piece_count) break;
   }
   served_reads.Increment();
   co_return versions;

@@ -374,6 +374,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
         if (std::exchange(has_read_source, true)) continue;
         KeyQuery source_query = limit_query(query, {}, chain);
         source_query.lsn = source_lsn;
+        source_query.max_piece_count = 0;
         source_query.miss_queue = &get_miss_queue();
         reads.push_back(source->read_versions(source_query));
         read_layers.push_back(nullptr);
@@ -423,7 +424,12 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
         events_.report_event(MergeSavingsEvent{layer, saved_bytes});
       }
       newer_cost_bytes = std::max(newer_cost_bytes, results[index]->cost_bytes);
+      // A step must not end at a piece of the source: retention can have dropped that version from
+      // the layers, which the next step would read.
+      const size_t max_piece_count = chain.max_piece_count;
+      if (layer == nullptr) chain.max_piece_count = SIZE_MAX;
       for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
+      chain.max_piece_count = max_piece_count;
       for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
       if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), layer);
     }

@@ -1,0 +1,66 @@
+# A local cache of newest versions
+
+## Problem
+
+With data of eight times the memory, `larger_than_memory.toml` held 26 of 120 MB/s. A miss read about 7 blocks, one from
+each layer that had changed its page, and each block cost the serving loop 18 to 26 microseconds. Merging more often lowers
+the count only by rewriting the history of hot pages, which no recent read needs.
+
+## Options
+
+A model of the layouts on a trace of 15 minutes, made before this work, gave these blocks for a miss and write amplifications:
+
+| Layout | Data 8x memory | 2 TB on 64 GB |
+|---|---|---|
+| Layers alone | 7.7 / 3.2 | 9.2 / 11.5 |
+| Fanout 3 | 4.3 / 5.3 | |
+| Write-back of single pages | 1.0 / 5.5 | 1.0 / 7.6 |
+| For each stripe, a base run | 1.0 / 5.9 | 1.0 / 10.8 |
+| A base run and 3 delta runs | 2.5 / 3.3 | 2.4 / 3.6 |
+| **A base run and 1 delta run** | 1.65 / 3.7 | 1.7 / 4.1 |
+
+Only the last was built. These choices within it were reasoned, not measured against each other:
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Validity | A stripe states its chains through an LSN. Each read checks that against its snapshot | Invalidation on each barrier, rewind and repair: a node that is down misses the event and keeps its files |
+| Owner | The worker, by database. Splits, merges and rewinds need no code | The store: each of those would have to hand over the files |
+| Barriers | A stripe is never extended across one, and is built again | Applying them to runs: a second implementation of their semantics |
+| When to absorb a layer | When a stored layer replaces it | When it is frozen: builds would have to read in-memory layers, and reads just behind the position would be below the cache's LSN |
+| Pending chains | Immutable runs that the thread pool builds and merges | One growing allocation for each page, as in the prototype: it needs locks or work on the loop, and 16 bytes for each page |
+| Disk layout | One immutable file for each run | One file with an allocator: it needs its own directory, checkpoints and erasure |
+| What is cached | Stripes that are read | Whole shards: append-only tables would cost writes for nothing |
+
+## Counts
+
+`count_storage_work --workload bench/workloads/larger_than_memory.toml --period-count 3`: one shard of 1 GiB on a simulated
+worker of 128 MiB, in periods of 30 s after 10 s of warm-up.
+
+COUNTS
+
+The prototype had 1.82 blocks and local writes of 2.1 with this budget. The index takes 12 bytes for each block, so at most
+3.2 GB for the base runs of 268 million pages (computed, not run). Eight workers of 8 GiB admit stripes up to 12 GB.
+
+## Failures and wrong guesses
+
+- **The flushed position is not the end of the stored layers.** A split child that inherits from a lagging secondary has a
+  newer pointer than manifest, and the difference is in its in-memory layers. A build through the flushed position lacked
+  those pieces. The comparison in the model test found it. The LSN now comes from the snapshot alone.
+- **The cache keeps versions that the layers have dropped.** A long chain is gathered in steps of 512 pieces. One step ended
+  among the cache's pieces below the retention LSN, and the next found nothing in the layers, so the read returned a wrong page. Each
+  answer of the cache was right, so the comparison saw nothing, and the model has no chain that long. A differential test against
+  stock recovery failed once: a visibility map page had exactly the bits of its last 512 records. The cache's pieces now never end a step.
+- **Not every set of layers is a snapshot.** The merge of two shards reads through a temporary store with rearranged layers,
+  and a child has old versions of its sibling's keys. Either could have started a build. Found by reading, not by a test.
+- **The budget must not follow the cache trimmer.** At first it fell with the page cache to an eighth whenever the heap was
+  above its limit. A run on overloaded cores, in which one server reached that limit, had 3.9 blocks for a miss and local writes of 3.9.
+  On a large worker the index alone would have exceeded that budget, and removed the stripes. The page cache now shrinks first.
+- **A warm replica's own misses are not enough.** It loads only pages that recur, so it now builds the stripes of all pages
+  that its primary reads.
+- The first mismatch that the comparison reported was its own: it did not resolve a copy barrier in the layers' chain.
+
+## Not done
+
+- A move builds the files again from the layers. A copy from the source would read less.
+- A rewrite of a base run decodes and compresses its unchanged pages too.
+- Batches of adjacent pages read the layers, and batches do not turn the cache on.
