@@ -29,7 +29,7 @@
 #define MAX_LENGTH 2
 #endif
 #ifndef MAX_RESTARTS
-#define MAX_RESTARTS 1
+#define MAX_RESTARTS (MAX_DAMAGES > 1 -> MAX_DAMAGES : 1)
 #endif
 #ifndef MAX_DAMAGES
 #if defined(NO_DURABLE_END) || defined(IGNORE_LOST_DISKS)
