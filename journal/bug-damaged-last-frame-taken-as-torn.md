@@ -51,3 +51,5 @@ heavily loaded, so they show only the direction.
 
 The figures in the manual were measured before
 this change.
+
+[one-durable-write.md](one-durable-write.md) later removed the second write from commits that all three replicas answer.

@@ -17,3 +17,5 @@ No rule of the election can therefore fix this. No code was tried.
 | Remove a server that is down from the voters, so that A and B are all of them | It is safe, because B then has every acknowledged entry. But if A or B fails before C is a voter again, the log waits although two replicas run. It exchanges this outage for another |
 
 **Test.** `test_two_intact_replicas_elect_after_a_restart` in `tests/faults/test_availability_limits.py` is expected to fail.
+
+Since [one-durable-write.md](one-durable-write.md), the commit rule also relies on this wait: a restarted replica can have lost a damaged frame above its durable end.

@@ -73,3 +73,30 @@ is about three quarters of a core, plus its waits for the routing thread, which 
 75% between runs of one case, and gave ratios of 0.84 and 1.19 for 100,000 relations, and 1.27 and 1.23
 for 64 shards. The third, at 14 to 24, varied by 6% and is the one in `docs/benchmark.md`. No change
 was made for either case.
+
+## Work that returned to the loop
+
+A trace of release 0.2.1 found two causes of long steps. Both fixes landed together, and only a prototype measured the first alone.
+
+| Cause | Fix | Gain |
+|---|---|---|
+| A change of subscribers discards the live cursor. Only the entry after the routed ones was routed early, so none was, until no append was in flight | The uncommitted entries are kept and routed again. `router_unprepared_commits_total` counts the rest | 236 to 553 such commits of 16,000, instead of 1,818 to 11,705 |
+| An upload checksummed its 16 MiB of cached entries in one step | Reads above 512 KiB are verified on the thread pool | 1.2% of the loop, in steps above 1.5 ms |
+
+A commit also checksummed a payload that it did not use, and a follower without subscribers decoded every entry. Neither removal was measured.
+
+## Validation on another thread
+
+Validation and encoding took 123 of the loop's 357 us for an append of 98 KB. Appends above 16 KiB now go to a thread of normal priority. Those that arrive meanwhile form the
+next job, up to 1 MiB, and share their sends and their write. One run each on an idle VM, at 120 MB/s:
+
+| Appends on the loop | The loop is busy | Its time in steps above 0.2 ms | Median from proposal to commit |
+|---|---|---|---|
+| Up to 128 KiB, or 16 KiB while it has a backlog | 64% | 3,500 ms | 927 us |
+| **Up to 16 KiB** | 47% | 215 ms | 763 us |
+
+The first row is `main.toml` for 10 s, and the second `main_journal_disk.toml` for 8 s, so the last column is weak evidence. I had expected the two wakeups to cost more than they gain below
+saturation; presumably replies and completed writes had waited behind the validation of the next append.
+
+The writer's limits are checked once for each batch. At first that let a throttled writer send 1 MiB at a time, and a simulated shard that can ingest 4 MB/s got 3.1.
+A writer that was throttled in the last second now gets no batches.

@@ -99,3 +99,5 @@ That VM's disk was three times as fast (0.24 ms), so the series shows no regress
 
 A run of the main job writes 40 GB to one disk, so any added I/O can start the slow state. The longest read of all shards took 0.5 to 1.1 s in 6 of the 24 runs of `main.toml`
 with the read-back, two of them with the larger cache, and in none of the 9 without it. All six had a mean disk write above 1 ms, like only one of the nine. The cause is unknown.
+
+[device-bytes.md](device-bytes.md) continues this.
