@@ -53,6 +53,16 @@ Steps had been tried before, and gained nothing. That was on a saturated disk, w
 zstd gains nothing on LZ4 frames, so the archive would have grown from 0.58 to 0.71, and for pgbench from 0.36 to 0.52. An upload therefore decompresses first. A journal that repairs
 an entry from the archive compresses it again and compares the CRC. If another version of LZ4 gives other bytes, the journal drops that archived entry, as it does without any copy.
 
+## The archiver behind the cache
+
+On a slow shared disk the preload outran the archiver. It then read the journal at full speed, 170 to 410 MB/s with its read-backs, and commits took 34 ms at p50 for a whole run of 10 s.
+
+| Option | Outcome |
+|---|---|
+| Pace it at 1.25 times the log's rate | Not built. A backlog of 2 GB would then cause reads for a minute |
+| Upload the cached entries first | Not built. The archived index would need gaps |
+| **Appends wait while it lags by half of the cache** | Chosen, if the archive shares a disk that is the limit, and has advanced within 1 s. So a slow or failed remote store delays nothing. Only the simulator shows the effect: no journal read |
+
 ## Not done
 
 - **The cache of 512 MiB stays.** With it the archiver read nothing from a journal in [three runs](read-back-on-one-disk.md#options). It still does after an outage of the store or a restart, which only a stopped writer could avoid;
@@ -60,5 +70,3 @@ an entry from the archive compresses it again and compares the CRC. If another v
 - **The reads of 0.5 to 1.1 s are still unexplained.** Their runs had allocated segments, and so had doubled their writes. A catch-up cursor may also wait 1 s for a slower one. Neither is confirmed.
 - Avoiding the inode's write gains a bare writer 30 us, and depends on the file system.
 - **Frames are still sent only at the commit.** In these runs the slowest reads of the splitting shard waited 0.14 ms for their LSN, and 0.8 ms for the shard's loop.
-- **A bulk load on a slow shared disk leaves the archiver behind the cache.** After one such preload it read 170 to 410 MB/s, read-backs included, and commits took 34 ms at p50 for the whole run of 10 s.
-  Pacing it would prolong that state. Making the load wait for the archiver would prevent it, and is not measured yet.

@@ -16,6 +16,11 @@ Task<> archive_backlog(ReplicaPtr replica) {
   LogEnvironment& environment = replica->get_environment();
   const uint64_t epoch = replica->get_promised_epoch();
   Backoff backoff(environment.runtime, 50ms, 2s);
+  if (!environment.shares_disk_with_archive.has_value()) {
+    environment.shares_disk_with_archive =
+        co_await environment.context.object_store.shares_file_system(
+            environment.context.data_directory + "/journal");
+  }
   while (replica->get_promised_epoch() == epoch && should_archive(*replica)) {
     const Status status =
         co_await archive_entries(replica, environment.options.archive_object_bytes - 1);
@@ -28,6 +33,16 @@ Task<> archive_backlog(ReplicaPtr replica) {
 }
 
 }  // namespace
+
+bool should_wait_for_archive(const Replica& replica) {
+  constexpr Duration kProgressTimeout = 1s;
+  const LogEnvironment& environment = replica.get_environment();
+  return environment.shares_disk_with_archive.value_or(false) &&
+         environment.journal.is_disk_limited() &&
+         replica.count_unarchived_bytes() > environment.options.cache_bytes / 2 &&
+         !replica.get_slot(replica.get_archived_index() + 1).cached_payload.expired() &&
+         environment.runtime.get_time() < replica.get_archive_time() + kProgressTimeout;
+}
 
 void start_archiving_backlog(const ReplicaPtr& replica) {
   LogEnvironment& environment = replica->get_environment();

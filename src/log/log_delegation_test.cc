@@ -161,6 +161,31 @@ TEST_F(LogDelegationTest, CompressedEntryThatEveryJournalHasLostIsRepairedFromTh
   EXPECT_GE(repairs.Value() - initial_repair_count, 3);
 }
 
+TEST(SharedDiskTest, WriterThatSaturatesTheDiskWaitsOnlyForAWorkingArchive) {
+  const Counter& uncached_bytes = get_counter("log_archive_uncached_bytes_total", "");
+  for (const bool shares_disk : {false, true}) {
+    SCOPED_TRACE(shares_disk);
+    LogScenario log(
+        {.cache_bytes = 4 * kMiB,
+         .archive_object_bytes = 128 * kKiB,
+         .disk_limit = {
+             .window_duration = 50ms, .min_busy_fraction = 0.5, .min_bytes_per_second = 0}});
+    ObjectStoreState& store = log.simulator.get_object_store_state();
+    store.shares_file_system = shares_disk;
+    store.faults.min_latency = store.faults.max_latency = 200ms;
+    for (LogServer& server : log.servers) server.node.get_disk().get_faults() = {2ms, 2ms};
+    const double initial_bytes = uncached_bytes.Value();
+    log.append(400, 40'000);
+    log.simulator.run_for(5s);
+    EXPECT_EQ(uncached_bytes.Value() == initial_bytes, shares_disk);
+
+    store.faults.is_unavailable = true;
+    const TimePoint start_time = log.simulator.get_time();
+    log.append(200, 40'000);
+    EXPECT_LT(log.simulator.get_time() - start_time, 200 * 4ms);
+  }
+}
+
 TEST(PayloadFormatTest, CompressedEntryDecodesAndExpandsByBoundedFactor) {
   postgres::WalWriter writer = make_wal_writer({});
   const Buffer encoded = encode_tagged(

@@ -107,8 +107,9 @@ struct LogEnvironment {
   TimePoint link_relief_end_time = TimePoint::min();
   // The highest rate of replication to one peer since is_link_limited became true; 0 if unknown.
   double peak_peer_bytes_per_second = 0;
-  std::set<const Replica*> archiving_replicas;  // See start_archiving_backlog.
-  std::weak_ptr<BulkPermit> bulk_permit;        // Held by at most one staged chunk.
+  std::optional<bool> shares_disk_with_archive;  // Set before the first backlog is archived.
+  std::set<const Replica*> archiving_replicas;   // See start_archiving_backlog.
+  std::weak_ptr<BulkPermit> bulk_permit;         // Held by at most one staged chunk.
   // Every task of the replicas. Each holds shared references to the objects that it uses.
   TaskGroup tasks;
 };
