@@ -58,6 +58,16 @@ bool contains_text(std::string_view name, std::wstring_view lower_case_text) {
          convert_to_lower_case(name).find(lower_case_text) != std::wstring::npos;
 }
 
+int64_t count_extra_partitions(const DatabaseRecord* database) {
+  if (database == nullptr || database->is_deleted || database->map.logical_shards->empty())
+    return 0;
+  std::set<ShardId> logical_ids;
+  for (const ShardRecord& partition : database->shards) {
+    logical_ids.insert(database->map.get_shard(partition.shard_id).get_logical_id());
+  }
+  return std::ssize(database->shards) - std::ssize(logical_ids);
+}
+
 }  // namespace
 
 StatusReporter::~StatusReporter() {
@@ -67,6 +77,7 @@ StatusReporter::~StatusReporter() {
 
 void StatusReporter::on_database_change(const DatabaseRecord* previous,
                                         const DatabaseRecord& current) {
+  extra_partition_count_ += count_extra_partitions(&current) - count_extra_partitions(previous);
   const uint64_t unix_time_ms = context_.runtime.get_unix_time_ms();
   if (current.split && !current.is_deleted) {
     if (*current.split->stage.is_division) return;
@@ -166,7 +177,7 @@ uint64_t StatusReporter::count_shards() const {
   for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
     count += server->get_total_usage().leader_count;
   }
-  return count;
+  return count - extra_partition_count_;
 }
 
 std::vector<WorkerId> StatusReporter::list_shard_workers() const {

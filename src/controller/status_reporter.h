@@ -37,6 +37,7 @@ class StatusReporter {
   const TermContext& context_;
   std::map<DatabaseId, SplitActivity> running_splits_;
   std::deque<SplitActivity> finished_splits_;  // The latest first.
+  int64_t extra_partition_count_ = 0;  // Placed partitions beyond one for each logical shard.
 };
 
 }  // namespace pagestore

@@ -46,6 +46,7 @@ def run_verifier(directory, model_name, definitions, optimization):
     [
         ("election.pml", ["MAX_EPOCH=4", "MAX_RESTARTS=0"]),
         ("election.pml", ["MAX_EPOCH=3", "MAX_RESTARTS=3"]),
+        ("election.pml", ["MAX_EPOCH=2", "MAX_RESTARTS=2", "MAX_DAMAGES=2"]),
         ("split.pml", []),
         ("inheritance.pml", []),
         ("merge.pml", []),
@@ -56,6 +57,7 @@ def run_verifier(directory, model_name, definitions, optimization):
     ids=[
         "election",
         "recovery",
+        "damage",
         "split",
         "inheritance",
         "merge",
