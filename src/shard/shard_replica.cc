@@ -415,13 +415,19 @@ double ShardReplica::get_reported_pressure() const {
 
 ProgressReporter::ReplicaState ShardReplica::get_progress_state() const {
   const bool exceeds_share = context_.ingest_meter.exceeds_share(database_->get_id());
-  return {.is_serving = is_serving() && !has_reached_end(),
+  // The only secondary takes over after a failure, so the writer must not outrun its CPU. Only the
+  // primary's flushes free its memory, so it reports no write pressure.
+  const ShardPlacement* placement =
+      is_primary_ || !is_live_ ? nullptr : database_->get_route().find_placement(shard_id_);
+  const bool is_successor =
+      placement != nullptr && placement->replicas.size() == 2 && warmer_.is_warm();
+  return {.is_serving = (is_serving() || is_successor) && !has_reached_end(),
           .has_been_live = phase_.has_been_live(),
           .has_waiting_reads = waiting_read_count_ > 0,
           .is_paused = must_pause_stream(),
           .lsn = store_->get_position().lsn,
           .ingested_bytes = ingested_bytes_,
-          .write_pressure = get_reported_pressure(),
+          .write_pressure = is_successor ? 0 : get_reported_pressure(),
           .backlog_duration = exceeds_share ? context_.worker.runtime.get_backlog_duration() : 0s};
 }
 

@@ -6,6 +6,7 @@
 #include "client/client.h"
 #include "postgres/wal_test_support.h"
 #include "tests/hooks/hooks.h"
+#include "tests/simulation/cost_model.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
@@ -135,6 +136,20 @@ TEST_F(BackpressureTest, StandbyWithFullWriteBufferDoesNotThrottle) {
   read_repeatedly(6s);
   ASSERT_GT(read_counter("stream_catch_up_bytes_total"), initial_catch_up_bytes + kMiB);
   EXPECT_EQ(read_counter("log_throttled_seconds_total"), initial_throttled_seconds);
+  EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
+}
+
+TEST_F(BackpressureTest, SaturatedStandbySlowsWriterUntilItStops) {
+  start_writer();
+  const uint64_t unthrottled_bytes = count_committed_bytes(1s);
+  SimulatedServer& standby =
+      servers.emplace_back(simulator, "standby", NodeRole::kShardServer, 1, standby_options);
+  read_repeatedly(6s);
+  standby.get_node().set_cost_model(make_shard_cost_model(100));  // Below 5 MB/s.
+  read_repeatedly(2s);
+  EXPECT_LT(count_committed_bytes(1s), unthrottled_bytes * 2 / 3);
+  standby.get_node().pause();
+  simulator.run_for(500ms);
   EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
 }
 

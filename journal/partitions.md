@@ -1,0 +1,54 @@
+# One shard on several workers
+
+## Problem
+
+In `whole_log.toml` one shard receives 120 MB/s of log and 20,000 reads/s. That needs 1.04 event loops: 0.30 for ingest and
+0.74 for reads. Its worker was saturated, so the writer was slowed to about 90 MB/s, commits waited 5 to 7 s behind the
+generator's schedule, and the split read p99 was 42 to 201 ms. One store's flush also ends at about 225 MB/s.
+
+## Options
+
+A queueing model with real frames, redo and checked reads gave these figures at 20,000 reads/s. Only partitions were built
+into the product, so the other rows are not measurements of a cluster.
+
+| Design | Busiest loop at 120; 360 MB/s | Read p99 at 360 MB/s, ms |
+|---|---|---|
+| One worker | 0.88; 1.44 | Overloaded |
+| Zero-copy pieces | 0.81; 1.24 | Overloaded |
+| An ingest thread beside one reading loop | 0.65; 0.76 | 0.7, and overloaded on a host 1.5 times slower |
+| 2 partitions | 0.51; 0.83 | 0.52 |
+| 4 partitions | 0.28; 0.45 | 0.22 |
+| 8 partitions | 0.16; 0.24 | 0.13 |
+
+An ingest thread leaves the reads, the flush and the merges serial, and needs a memory layer with concurrent readers.
+
+There were two ways to build partitions.
+
+1. **Inside the server**, with one etcd transaction that publishes all ranges. The map and the controller would not change.
+   But each worker has its own port and stream, so clients and the router need the ranges anyway, or each read and frame crosses
+   threads. The handover of a range, its fencing, its backup and its recovery would be new protocols, and the slowest flush would delay all.
+2. **As elements of the log-decided map** (chosen). A division is the existing split in place, a rejoin the existing merge, and each partition has its
+   own fenced pointer. Release and retention already use the minimum of all pointers, and barriers already reach every element. The store, the
+   router and the read path did not change. The price: a division needs the controller and etcd, and sealed partitions stay in the map for the retention window.
+
+## Decisions within option 2
+
+- **Two sequences of IDs.** With one, the children of shard 1 would be 9 and 10 or 15 and 16 depending on the load, which breaks scripts.
+  A separate high range for partitions would be unambiguous in logs, but recovery and retirement rely on IDs in order of time.
+  So the map has a second list, the logical shards, to which the same split and merge functions apply. It is empty until the first division.
+- **Labels, not geometry.** A partition's shard seemed to follow from its range and LSNs. In an idle database several changes have the same
+  LSN, so each partition stores its shard's ID.
+- **A split between two partitions is one log entry.** No reader is refused, and no layer is frozen. A partition then answers on both sides of the
+  cutover, so `page get --shard` asks the log for the map after the read; `spec/partitions.pml` has the counterexample without that.
+- **A move within a server** could not be a migration, whose record and failover rules assume one replica for each server. The joining and leaving workers
+  are separate lists that only routes see, so no failover rule changed.
+- **One server for each shard** is kept by convergence, not by a joint transaction: every choice prefers the siblings' servers, and the reconciler migrates a partition that
+  differs from the first. A joint failover would make ready partitions wait for the slowest.
+- **A load of 0.2** divides, because the model's p99 doubles between 0.45 and 0.83 of a loop, and the controller's loads are about a fifth below the profile's. It also has the main job's hot shard (0.25 to 0.3) clearly on one side.
+- **The rejoin delay doubles** with every second change of a range. With a constant 10 s, a burst every 30 s would add 26,000 sealed partitions a day.
+
+## What failed
+
+- The first version kept the partitions' timers for a hot shard across a split between them. Each child was therefore hot at once, and split again before
+  it could divide: a load of 2.6 on servers of 4 workers ended with four shards instead of two. A split for load now waits until no division is possible.
+- I expected to need a notice for clients, so that they leave a demoted worker before it is removed. They already poll the route after each change of the map.
