@@ -45,10 +45,26 @@ There were two ways to build partitions.
 - **One server for each shard** is kept by convergence, not by a joint transaction: every choice prefers the siblings' servers, and the reconciler migrates a partition that
   differs from the first. A joint failover would make ready partitions wait for the slowest.
 - **A load of 0.2** divides, because the model's p99 doubles between 0.45 and 0.83 of a loop, and the controller's loads are about a fifth below the profile's. It also has the main job's hot shard (0.25 to 0.3) clearly on one side.
+- **A division goes on until 0.125.** A saturated worker reports only what it achieves. With one limit for both, `whole_log.toml` (0.83, or 0.21 for each of four) was at that limit.
 - **The rejoin delay doubles** with every second change of a range. With a constant 10 s, a burst every 30 s would add 26,000 sealed partitions a day.
+
+## Measurements
+
+`whole_log.toml` for 10 s at d4706654, in single runs on a 32-core VM with a slow disk and up to 1.7 cores of steal time. They precede the lower limit for
+the end of a division, and its shorter delay. Times are in ms.
+
+| Workers of a server | Partitions at the split | MB/s | Split read p99; maximum | Split | Commit p99 | Busiest loop |
+|---|---|---|---|---|---|---|
+| 2, before partitions (268b1873, another VM) | 1 | 88 | 71; 97 | 481 | 4,967 | 90% |
+| 2 | 2 | 90 | 43; 55 | 551 | 3,464 | 90% |
+| 4 | 4 | 127, catching up | 22; 57 | 37 | 223 | 69% |
+| 8, with disk writes of 6.8 ms | 7 | 142, catching up | 12; 23 | 308 | 1,098 | 48% |
+
+So a local cluster now has up to 8 workers for each server instead of 2. The model was too optimistic for this CPU: it gave 0.51 of a loop for two partitions.
 
 ## What failed
 
 - The first version kept the partitions' timers for a hot shard across a split between them. Each child was therefore hot at once, and split again before
   it could divide: a load of 2.6 on servers of 4 workers ended with four shards instead of two. A split for load now waits until no division is possible.
+  The shorter division delay brought that back: the left child found its sibling's former workers busy, by outdated reports. Children now wait 3 s.
 - I expected to need a notice for clients, so that they leave a demoted worker before it is removed. They already poll the route after each change of the map.

@@ -52,7 +52,7 @@ class UpCommand final : public LocalClusterCommand {
                          "Default 2, or 1 below 16 cores");
     arguments.add_option("--etcd-members", "N", options_.etcd_member_count, "1 or 3 (default 1)");
     arguments.add_option("--workers", "N", options_.worker_count,
-                         "Threads of each shard server (default 2, or 1 below 16 cores)");
+                         "Threads of each shard server (default 2 to 8, or 1 below 16 cores)");
     arguments.add_option("--log-workers", "N", options_.log_worker_count,
                          "Threads of each log server (default 1)");
     arguments.add_option("--memory-mib", "N", options_.shard_server_memory_mib,

@@ -334,8 +334,10 @@ Task<Result<EmptyResponse>> ActiveController::handle_request(RenameDatabaseReque
 
 Task<Result<SplitShardRequest::Response>> ActiveController::handle_request(
     SplitShardRequest request) {
-  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
-  co_return co_await splits_.split_shard(std::move(request));
+  auto response = co_await splits_.split_shard(std::move(request));
+  // A superseded controller must not refuse a split because of its outdated catalog.
+  if (!response) CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return response;
 }
 
 Task<Result<MergeShardsRequest::Response>> ActiveController::handle_request(

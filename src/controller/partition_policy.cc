@@ -17,7 +17,10 @@ constexpr double kMaxPartitionLoad = 0.2;
 // The size of a partition with less load is no reason to use the memory of another worker.
 constexpr double kMinLargePartitionLoad = 0.01;
 constexpr uint64_t kPartitionsPerLargestShard = 8;
-constexpr double kMaxRejoinedDemand = 0.5;
+// A saturated worker reports less than its offered load, so a division goes well below the limit.
+constexpr double kMaxDividedDemand = 0.625;
+constexpr int kHotTimeFactor = 3;  // Shortens the division delay from kHotShardLoad on.
+constexpr double kMaxRejoinedDemand = 0.4;
 // Sealed partitions stay in the map for the retention window.
 constexpr size_t kMaxMapPartitionCount = 768;
 constexpr int64_t kChangesPerDelayDoubling = 2;
@@ -37,7 +40,10 @@ void PartitionPolicy::on_database_change(const DatabaseRecord& current) {
   for (const ShardInfo& partition : current.map.shards) {
     const ShardId id = partition.get_logical_id();
     if (partition.state == ShardState::kActive && !logical_ids.insert(id).second) {
-      shards_.try_emplace({current.id, id});
+      // After a split, the workers of the other child are busy until that has left them.
+      const Duration delay = context_.options.replica_removal_delay + kReportDelay;
+      shards_.try_emplace({current.id, id},
+                          ShardHistory{.settle_time = context_.runtime.get_time() + delay});
     }
   }
 }
@@ -102,8 +108,9 @@ bool PartitionPolicy::examine_shard(ShardKey key, ShardHistory& history) {
   const auto get_demand = std::bind_front(&PartitionPolicy::compute_demand, this);
   const Partition busiest = std::ranges::max(partitions, {}, get_demand);
   const bool can_divide = is_below_limits && get_demand(busiest) >= 1;
+  const int time_factor = busiest.load.get_total() >= kHotShardLoad ? kHotTimeFactor : 1;
   history.division_timer.add_sample(can_divide ? busiest.load : Load{}, kMinLargePartitionLoad,
-                                    kPolicyInterval, options.division_delay,
+                                    time_factor * kPolicyInterval, options.division_delay,
                                     options.get_bulk_division_delay());
   if (history.division_timer.has_lasted(options.division_delay)) {
     history = {.settle_time = now + kReportDelay};
@@ -253,7 +260,7 @@ Task<Status> PartitionPolicy::divide_partitions(ShardKey key, std::vector<Partit
     const auto busiest = std::ranges::max_element(partitions, {}, get_demand);
     const Partition parent = *busiest;
     partitions.erase(busiest);
-    if (get_demand(parent) < 1) break;
+    if (get_demand(parent) < kMaxDividedDemand) break;
     const Result<ShardId> left_id = co_await divide_partition(key, parent);
     if (!left_id) {
       shards_[key].is_divisible = false;
@@ -276,7 +283,7 @@ Task<Result<ShardId>> PartitionPolicy::divide_partition(ShardKey key, Partition 
   const DatabaseRecord& database = *context_.catalog.find_database(key.first);
   const HashRange range = database.map.get_shard(partition.id).range;
   const WorkerId primary = database.find_shard(partition.id)->replicas.front();
-  const bool is_for_load = partition.load.get_total() >= kMaxPartitionLoad;
+  const bool is_for_load = partition.load.get_total() >= kMaxDividedDemand * kMaxPartitionLoad;
   const std::optional<WorkerId> target =
       find_free_worker(database, partition.id, primary.node_name);
   if (!target || context_.monitor.get_load(*target) + partition.load.get_total() / 2 >
@@ -290,6 +297,10 @@ Task<Result<ShardId>> PartitionPolicy::divide_partition(ShardKey key, Partition 
     co_return make_refusal("has its load on one stripe");
   }
   const StripeHash cut_hash = is_for_load ? *status.median_hash : get_middle_cut(range);
+  log_info("division_started", {{"database_id", key.first},
+                                {"shard_id", partition.id},
+                                {"load", partition.load.get_total()},
+                                {"cut_hash", fmt::format("{:08x}", cut_hash)}});
   kOperations.get_counter({{"kind", "division"}}).Increment();
   co_return co_await splits_.divide_partition({key.first, partition.id}, cut_hash);
 }

@@ -11,7 +11,7 @@ namespace pagestore {
 // Divides busy and large shards into partitions, gives each partition its own worker, and rejoins
 // cold partitions. It only records these operations; the coordinators and WorkerMover run them.
 //
-// It does not oscillate: two partitions rejoin at half of the load or size that divides one, and
+// It does not oscillate: two partitions rejoin at 40% of the load or size that divides one, and
 // the delay of a rejoin grows with the number of earlier changes of the hash range.
 class PartitionPolicy {
  public:

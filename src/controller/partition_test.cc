@@ -97,6 +97,7 @@ TEST_F(PartitionTest, ShardSplitsOnlyWhenItsPartitionsAreHot) {
 TEST_F(PartitionTest, SplitAtBoundaryHasOneCutoverLsnAndChangesNoPartition) {
   start_loaded_shard(0.7);
   wait_for_partitions(kShardId, 4);
+  run_for(2s);  // The default cut needs the reports of the new workers.
   const Lsn cutover_lsn = append_log();
   const auto split = simulator_.run_task(start_split(1)).value();
   EXPECT_EQ(split.cutover_lsn, cutover_lsn);

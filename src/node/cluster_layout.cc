@@ -13,6 +13,7 @@
 #include "base/machine.h"
 #include "metadata/node_registration.h"
 #include "node/descriptor.h"
+#include "node/resource_budget.h"
 #include "object_store/store_location.h"
 #include "security/local_registry.h"
 
@@ -29,6 +30,11 @@ namespace fs = std::filesystem;
 constexpr int kLayoutVersion = 2;
 constexpr uint32_t kMaxNodeCount = 2000;
 constexpr uint64_t kMaxDefaultMemoryMib = 8192;
+
+uint64_t compute_default_memory_mib(size_t shard_server_count) {
+  return std::min<uint64_t>(get_memory_bytes() / kMiB / 3 / std::max<size_t>(shard_server_count, 1),
+                            kMaxDefaultMemoryMib);
+}
 
 struct NodeGroup {
   std::string role;
@@ -225,6 +231,12 @@ Status ClusterLayout::apply_options(const LocalClusterOptions& options) {
   }
   const bool is_large = get_core_count() >= 16;
   const std::string shard_role = to_string(NodeRole::kShardServer);
+  const uint32_t default_server_count = get_core_count() >= 8 ? 4 : 2;
+  const uint64_t memory_mib = options.shard_server_memory_mib.value_or(
+      compute_default_memory_mib(options.shard_server_count.value_or(default_server_count)));
+  // A busy shard uses up to 8 workers of one server, and an idle worker uses no core.
+  const auto large_worker_count = static_cast<uint32_t>(std::clamp<uint64_t>(
+      std::min<uint64_t>(get_core_count() / 4, memory_mib / kMinDefaultWorkerMemoryMib), 2, 8));
   for (const NodeGroup& group : std::vector<NodeGroup>{
            {kEtcdRole, "etcd", "--etcd-members", options.etcd_member_count},
            {to_string(NodeRole::kController), "controller", "--controllers",
@@ -232,12 +244,11 @@ Status ClusterLayout::apply_options(const LocalClusterOptions& options) {
            {to_string(NodeRole::kLogServer), "log", "--log-servers", options.log_server_count, 3, 3,
             options.log_worker_count},
            {shard_role, "shard", "--shard-servers", options.shard_server_count, 1,
-            get_core_count() >= 8 ? 4U : 2U, options.worker_count, is_large ? 2U : 1U}}) {
+            default_server_count, options.worker_count, is_large ? large_worker_count : 1U}}) {
     RETURN_IF_ERROR(add_nodes(nodes, group));
   }
   if (shard_server_memory_mib == 0) {
-    const uint64_t share_mib = get_memory_bytes() / kMiB / 3 / list_addresses(shard_role).size();
-    shard_server_memory_mib = std::min(share_mib, kMaxDefaultMemoryMib);
+    shard_server_memory_mib = compute_default_memory_mib(list_addresses(shard_role).size());
   }
   shard_server_memory_mib = options.shard_server_memory_mib.value_or(shard_server_memory_mib);
   for (const auto& [role, arguments] : options.arguments_by_role)

@@ -23,7 +23,6 @@
 namespace pagestore {
 namespace {
 
-constexpr uint64_t kMinDefaultWorkerMemoryMib = 512;
 // Huge pages and the allocator's caches in pool threads take tens of megabytes at any budget.
 constexpr size_t kMinFastAllocatorBytes = 512 * kMiB;
 

@@ -7,6 +7,7 @@
 namespace pagestore {
 
 constexpr uint64_t kMinWorkerMemoryMib = 128;
+constexpr uint64_t kMinDefaultWorkerMemoryMib = 512;
 constexpr uint64_t kMaxBudgetMib = uint64_t{1} << 30;
 
 // One worker's part of a server's resources.

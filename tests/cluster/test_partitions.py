@@ -71,6 +71,8 @@ def test_divided_shard_migrates_and_fails_over_as_one_shard(cluster):
     bench = start_bench(cluster)
     shard = wait_for_divided_shard(cluster)
     assert (shard["id"], shard["state"], shard["hash_range"]) == (1, "active", "00000000-7fffffff")
+    cluster.run("database", "branch", "copy", "--from=db")
+    assert [entry["id"] for entry in cluster.show_database("copy")["shards"]] == [1, 2]
     target = next(name for name in ("shard-1", "shard-2") if name != shard["server"])
     moved = cluster.run_json("shard", "migrate", "db", "--shard=1", f"--to={target}")
     assert {entry["server"] for entry in moved["partitions"]} == {target}
