@@ -33,5 +33,9 @@ Neither starts for inherited layers now. The price is that an idle branch keeps 
 
 - Parent, branch and a branch of that equal stock recovery of their own timelines at several LSNs, with splits, and after the deletion of both ancestors and of all caches.
 - The storage model continues as a branch at random points, and a fifth of the simulator's seeds create and delete branches and parents under faults.
-  Each has a planted defect that it must find: no limit, and no references.
+  Each has a planted defect that it must find: no limit, and no references. Of 266 further seeds with branches, one failed in the harness:
+  a creation whose client had been cancelled finished after the final listing, and rightly kept its deleted parent's record.
 - The first runs found no defect in the product. One model seed failed because a branch with only control entries does not publish, which is intended.
+- 10 of 25 model seeds with lost objects then stopped: they had lost the barrier file of an inherited layer, which no log reproduces once the parent is gone.
+  That is the existing rule for released log, so the model now keeps the ancestors' logs, and spares the barrier files that no log reproduces. It does show a cost: a compaction that merges a branch's own
+  layers with an inherited one ends their repair from the log. Replaying the ancestors' logs by LSN would restore that while they exist, and is not built.

@@ -44,7 +44,7 @@ std::vector<PageKey> make_all_keys() {
 // that must all be repaired, and kObjectLoss damage after which reads may be refused.
 enum class FaultLevel : uint8_t { kNone, kFaults, kOutages, kObjectDamage, kObjectLoss };
 
-StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
+StorageOptions make_random_options(uint64_t seed, FaultLevel level, bool has_defect) {
   RandomSource random(~seed);
   StorageOptions options = make_tiny_options();
   options.page_cache_bytes = random.draw_between(0, 3) * 200 * kKiB;
@@ -65,14 +65,14 @@ StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
   options.newest_cache = {.min_excess_read_count = seed % 4 == 0 ? 20U : 0U,
                           .idle_timeout = random.draw_duration(500ms, 10s),
                           .max_open_file_count = random.draw_between(1, 40),
-                          .compares_answers = true};
+                          .compares_answers = !has_defect};  // A difference aborts.
   return options;
 }
 
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, FaultLevel level)
-      : cluster_(seed, make_random_options(seed, level)),
+  RandomRun(uint64_t seed, FaultLevel level, bool has_defect = false)
+      : cluster_(seed, make_random_options(seed, level, has_defect)),
         random_(cluster_.simulator.get_random_source()),
         level_(level),
         has_faults_(level != FaultLevel::kNone),
@@ -174,7 +174,7 @@ class RandomRun {
     if (choice < 8) change_roles();
     if (choice == 8) split_shard();
     if (choice == 9) merge_shards();
-    // No log reproduces the layers of a deleted parent, so their damage is a loss.
+    // No log reproduces a layer that has been merged with an inherited one.
     if (choice == 45 && level_ != FaultLevel::kObjectDamage) continue_as_branch();
     if (choice >= 10 && choice < 20) advance_retention();
     if (choice >= 20 && choice < 30) tasks_.spawn(collect_objects());
@@ -402,7 +402,8 @@ class RandomRun {
       children.emplace_back(last_shard_number_, shard.primary->identity.range, *pointer);
     }
     for (const auto& [shard_id, shard] : parents) remove_shard(shard_id);
-    cluster_.log = cluster_.log.create_branch(lsn);
+    cluster_.ancestor_logs[cluster_.database_id] =
+        std::exchange(cluster_.log, cluster_.log.create_branch(lsn));
     cluster_.log.append_entry({}, 1);
     parent_id_ = std::exchange(cluster_.database_id, branch_id);
     cluster_.first_log_index = std::max(cluster_.first_log_index, kInheritedLogIndex + 1);
@@ -605,7 +606,8 @@ TEST(StorageModelTest, LostObjectsGiveNoWrongValue) { run_seeds(FaultLevel::kObj
 TEST(StorageModelTest, DetectsRepairWithoutImages) {
   const ScopedTestHook hook("defect.storage.repair_without_images");
   uint64_t seed = 1;
-  while (seed <= 20 && RandomRun(seed, FaultLevel::kObjectDamage).run()) ++seed;
+  while (seed <= 20 && RandomRun(seed, FaultLevel::kObjectDamage, /*has_defect=*/true).run())
+    ++seed;
   EXPECT_LE(seed, 20);
 }
 
@@ -622,7 +624,7 @@ class StorageDefectTest : public ::testing::TestWithParam<const char*> {};
 TEST_P(StorageDefectTest, ModelDetectsDefect) {
   const ScopedTestHook hook(fmt::format("defect.storage.{}", GetParam()));
   uint64_t seed = 1;
-  while (seed <= 20 && RandomRun(seed, FaultLevel::kNone).run()) ++seed;
+  while (seed <= 20 && RandomRun(seed, FaultLevel::kNone, /*has_defect=*/true).run()) ++seed;
   EXPECT_LE(seed, 20);
 }
 

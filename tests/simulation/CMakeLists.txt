@@ -19,7 +19,7 @@ endforeach()
 # Each test ends at the first seed that exposes its planted defect.
 foreach(defect
     controller.decide_split_outside_log controller.write_without_term
-    controller.ignore_branch_references storage.branch_without_limit
+    controller.ignore_branch_references
     metadata.accept_any_history
     log.acknowledge_before_sync log.ignore_writer_fencing log.skip_previous_entry_check
     log.vote_while_recovering router.drop_fsm_candidates router.drop_vm_clears

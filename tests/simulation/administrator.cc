@@ -92,6 +92,8 @@ Task<Status> Administrator::delete_all_databases(TimePoint deadline) {
                              database.name, find_remaining_name(database.database_id));
       }
       co_await sleep_for(runtime_, kPollInterval);
+      // An abandoned creation of a branch can have finished since the listing. It keeps its parent.
+      CO_RETURN_IF_ERROR(co_await delete_all_databases(deadline));
     }
   }
   co_return Status();

@@ -68,6 +68,8 @@ class TestReplica final : public ShardStoreHost {
                           PieceConsumer consume) override;
   Task<Result<SavedManifest>> load_saved_manifest() override;
   [[nodiscard]] bool is_branch() const override;
+  Task<Status> replay_ancestor_log(DatabaseId ancestor_id, uint64_t first_index,
+                                   uint64_t last_index, PieceConsumer consume) override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
 
   SimulatedNode& node;
@@ -77,6 +79,8 @@ class TestReplica final : public ShardStoreHost {
   size_t dependent_piece_count = 0;  // Passed to apply_dependent_pieces.
 
  private:
+  [[nodiscard]] Buffer route_pieces(const LogModel::Entry& entry) const;
+
   TestCluster& cluster_;
 };
 
@@ -206,6 +210,7 @@ class TestCluster {
   const StorageOptions options;
   SimulatedNode& control_node;
   LogModel log;
+  std::map<DatabaseId, LogModel> ancestor_logs;
   std::map<ShardId, ShardRecord> shards;
   std::vector<ShardId> removed_shard_ids;
   uint64_t revision = 0;
@@ -261,9 +266,24 @@ inline void TestReplica::start() {
 
 inline bool TestReplica::is_branch() const { return cluster_.database_id != kDatabaseId; }
 
+inline Task<Status> TestReplica::replay_ancestor_log(DatabaseId ancestor_id, uint64_t first_index,
+                                                     uint64_t last_index, PieceConsumer consume) {
+  if (ancestor_id != kDatabaseId && first_index == 1)
+    co_return make_error(ErrorCode::kLsnTooOld, "index=1 is released");
+  for (uint64_t index = first_index; index <= last_index; ++index) {
+    const LogModel::Entry& entry = cluster_.ancestor_logs.at(ancestor_id).get_entry(index);
+    CO_RETURN_IF_ERROR(co_await consume(entry.position, route_pieces(entry)));
+  }
+  co_return {};
+}
+
 inline Buffer TestReplica::route_entry(uint64_t index) const {
+  return route_pieces(cluster_.log.get_entry(index));
+}
+
+inline Buffer TestReplica::route_pieces(const LogModel::Entry& entry) const {
   PieceWriter writer;
-  for (const OwnedPiece& piece : cluster_.log.get_entry(index).pieces) {
+  for (const OwnedPiece& piece : entry.pieces) {
     if (is_barrier(piece.kind) ||
         identity.range.contains(compute_stripe_hash(piece.key, kStripeSizePages))) {
       writer.append(piece.get_piece());
