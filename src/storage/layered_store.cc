@@ -12,7 +12,8 @@
 namespace pagestore::storage {
 namespace {
 
-constexpr size_t kInsertPrefetchDistance = 12;
+constexpr size_t kInsertPrefetchDistance = 16;
+constexpr size_t kIndexPrefetchDistance = 8;
 constexpr size_t kReadsPerMergeCheck = 256;
 
 }  // namespace
@@ -74,6 +75,10 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& 
   for (size_t index = 0; index < parsed.size(); ++index) {
     if (index + kInsertPrefetchDistance < parsed.size()) {
       layer.prefetch_key(parsed[index + kInsertPrefetchDistance].key_hash);
+    }
+    if (index + kIndexPrefetchDistance < parsed.size()) {
+      const ParsedPiece& next = parsed[index + kIndexPrefetchDistance];
+      layer.prefetch_index(next.piece.key, next.key_hash);
     }
     const auto& [piece, key_hash] = parsed[index];
     ++piece_counts_[static_cast<size_t>(piece.kind)];

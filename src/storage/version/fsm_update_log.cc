@@ -36,8 +36,9 @@ FsmUpdateLog::Group& FsmUpdateLog::find_or_add_group(const PageKey& group) {
   return entry->second;
 }
 
-FsmUpdateLog::Record FsmUpdateLog::make_record(const PageKey& group, BlockNumber heap_block,
-                                               Lsn lsn) {
+[[gnu::always_inline]] inline FsmUpdateLog::Record FsmUpdateLog::make_record(const PageKey& group,
+                                                                             BlockNumber heap_block,
+                                                                             Lsn lsn) {
   if (free_cells_.empty()) [[unlikely]] {
     free_cells_ = {cell_chunks_.emplace_back(std::make_unique<OutcomeCell[]>(kCellsPerChunk)).get(),
                    kCellsPerChunk};
@@ -49,7 +50,12 @@ FsmUpdateLog::Record FsmUpdateLog::make_record(const PageKey& group, BlockNumber
 }
 
 OutcomeCell& FsmUpdateLog::add_entry(const PageKey& group, BlockNumber heap_block, Lsn lsn) {
-  return *find_or_add_group(group).records.emplace_back(make_record(group, heap_block, lsn)).cell;
+  std::vector<Record>& records = find_or_add_group(group).records;
+  const Record record = make_record(group, heap_block, lsn);
+  records.push_back(record);
+  // The CPU's own prefetcher does not follow so many arrays.
+  __builtin_prefetch(records.data() + std::min(records.size() + 4, records.capacity()), 1);
+  return *record.cell;
 }
 
 void FsmUpdateLog::add_late_entry(const PageKey& group, const FsmEntry& entry) {

@@ -127,8 +127,10 @@ uint8_t* MemoryLayer::allocate_bytes(size_t byte_count) {
     byte_count_ += chunk_bytes;
   }
   free_bytes_ -= byte_count;
-  for (size_t offset = kPrefetchBytes; offset < std::min(free_bytes_, kPrefetchBytes + 192);
-       offset += 64) {
+  // A store that misses the cache would delay all later stores.
+  const size_t end_offset = std::min(free_bytes_, kPrefetchBytes) + byte_count;
+  for (size_t offset = std::max(kPrefetchBytes, byte_count); offset < end_offset;
+       offset += kCacheLineBytes) {
     __builtin_prefetch(free_address_ + offset, 1);
   }
   return std::exchange(free_address_, free_address_ + byte_count);
