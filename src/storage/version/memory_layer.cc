@@ -12,6 +12,7 @@ constexpr size_t kMaxChunkBytes = 120 * kKiB;
 constexpr size_t kPrefetchBytes = 1 * kKiB;  // Ahead of the next entry.
 constexpr size_t kBarrierBytes = 192;        // With its share of the index.
 constexpr size_t kCacheLineBytes = 64;
+constexpr size_t kMaxLineTag = 7;  // Fits in the alignment of allocate_bytes.
 constexpr size_t kMinBlockLength = 4;
 // Entries are in the order of the log, so each is a cache miss. This many are loaded concurrently.
 constexpr size_t kPrefetchedPieceCount = 24;
@@ -53,12 +54,16 @@ uint64_t compute_payload_crc(ByteSpan payload) {
 }  // namespace
 
 void MemoryLayer::Reference::prefetch_entry() const {
-  for (size_t offset = 0; offset < 3 * kCacheLineBytes; offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const uint8_t*>(entry) + offset);
+  const size_t tag = reinterpret_cast<uintptr_t>(tagged_address) & kMaxLineTag;
+  // Repeating the last line costs less than a mispredicted branch.
+  for (size_t index = 0; index < 4 || index <= tag; ++index) {
+    __builtin_prefetch(tagged_address + std::min(index, tag) * kCacheLineBytes);
   }
 }
 
 [[gnu::always_inline]] inline Piece MemoryLayer::Reference::get_piece(const PageKey& key) const {
+  const auto* const entry = reinterpret_cast<const Entry*>(
+      tagged_address - (reinterpret_cast<uintptr_t>(tagged_address) & kMaxLineTag));
   const Piece piece{entry->kind,
                     key,
                     lsn,
@@ -175,11 +180,14 @@ uint32_t MemoryLayer::add_piece(const Piece& piece, uint64_t key_hash) {
   const size_t length = slot.last_block_length;
   if (length % kMinBlockLength == 0 && (length & (length - 1)) == 0) grow_index(slot);
   uint8_t* const address = allocate_bytes(sizeof(Entry) + piece.payload.size());
-  const Entry* const entry = new (address)
+  new (address)
       Entry{piece.digests.value_or(PageDigests{}), static_cast<uint32_t>(piece.payload.size()),
             piece.kind, piece.digests.has_value(), compute_checksum(piece, key_hash)};
   std::copy_n(piece.payload.data(), piece.payload.size(), address + sizeof(Entry));
-  new (slot.last_block + slot.last_block_length++) Reference{piece.lsn, entry};
+  const size_t last_offset = reinterpret_cast<uintptr_t>(address) % kCacheLineBytes +
+                             sizeof(Entry) + piece.payload.size() - 1;
+  new (slot.last_block + slot.last_block_length++)
+      Reference{piece.lsn, address + std::min(last_offset / kCacheLineBytes, kMaxLineTag)};
   include_lsn(piece.lsn);
   slot.delta_count = is_base(piece.kind) ? 0 : slot.delta_count + 1;
   return slot.delta_count;

@@ -92,7 +92,8 @@ class MemoryLayer {
   };
   struct Reference {
     Lsn lsn;
-    const Entry* entry;
+    // The address of the entry, plus the number of its further cache lines up to kMaxLineTag.
+    const uint8_t* tagged_address;
 
     void prefetch_entry() const;
     // Ends the process if the piece is damaged. The next one ingests it again from the log.
