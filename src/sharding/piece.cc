@@ -71,7 +71,7 @@ Buffer PieceWriter::take_bytes() {
   return std::exchange(bytes_, {});
 }
 
-Status PieceReader::read(Piece& piece) {
+[[gnu::flatten]] Status PieceReader::read(Piece& piece) {
   const auto header = reader_.read_fixed<uint8_t>();
   if ((header & kHasDirectory) != 0) {
     previous_directory_.tablespace_oid = reader_.read_varint();

@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kMaxInlineBarrierCount = 131072;
 constexpr size_t kMaxInlineBytes = 128 * kMiB;
 
-Status check_piece(const ShardIdentity& identity, const Piece& piece, Lsn previous_lsn) {
+[[gnu::always_inline]] inline Status check_piece(const ShardIdentity& identity, const Piece& piece,
+                                                 Lsn previous_lsn) {
   if (piece.lsn < previous_lsn || piece.kind == PieceKind::kImage) [[unlikely]] {
     return make_error(ErrorCode::kCorruption,
                       "piece is out of order or an image: kind={} key={} lsn={} min_lsn={}",

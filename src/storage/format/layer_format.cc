@@ -187,7 +187,7 @@ Result<Buffer> decompress_blocks(const Buffer& blocks) {
   return decode_frames(blocks);
 }
 
-bool DataBlockReader::read(KeyedPiece& item) {
+[[gnu::flatten]] bool DataBlockReader::read(KeyedPiece& item) {
   if (reader_.is_at_end()) return false;
   auto& [key, piece] = item;
   const auto header = reader_.read_fixed<uint8_t>();
