@@ -175,11 +175,6 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
   ++context_.page_use_count;
   CachedValue* const cached = find_cached_base(layers, cache_key, lsn);
   if (cached == nullptr) return nullptr;
-  if (!check_and_prefetch(*cached->value, std::exchange(context_.next_value_address, nullptr)))
-      [[unlikely]] {
-    evict_corrupt_value(key);
-    return nullptr;
-  }
   if (lsn > cached->last_lsn) {
     if (layers.quarantine && !layers.quarantine->lost_ranges.empty() &&
         !layers.quarantine->check_pieces(make_layer_key(key, stripe_size_pages_), cached->last_lsn,
@@ -194,6 +189,11 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
       if (entry.layer->has_newer_piece(key, key_hash, cached->last_lsn)) return nullptr;
     }
     cached->last_lsn = lsn;
+  }
+  if (!check_and_prefetch(*cached->value, std::exchange(context_.next_value_address, nullptr)))
+      [[unlikely]] {
+    evict_corrupt_value(key);
+    return nullptr;
   }
   context_.metrics.cache_hits.Increment();
   return cached->value;
