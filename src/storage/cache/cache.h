@@ -17,6 +17,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "runtime/scheduler.h"
 
 namespace pagestore::storage {
@@ -210,10 +211,22 @@ class Cache {
     return *largest_partition_;
   }
 
+  // Loads what the next two evictions from queue access. Each would be a dependent cache miss.
+  void prefetch_victims(const Queue& queue) const {
+    if (queue.size() < 3) return;
+    const auto next = std::next(queue.rbegin());
+    prefetch_bucket(next->key);
+    __builtin_prefetch(&evicted_fingerprints_[get_index(next->key)], 1);
+    if constexpr (requires { next->item.prefetch_release(); }) next->item.prefetch_release();
+    prefetch_bytes({reinterpret_cast<const uint8_t*>(&*std::next(next)), sizeof(Node)});
+  }
+
   // Evicts the oldest entry of one queue, or moves it to the front of the main queue.
   void advance_eviction(Partition& partition) {
     const bool uses_small_queue = partition.small_bytes > partition.byte_count / kSmallQueueDivisor;
-    Node& node = (uses_small_queue ? partition.small_queue : partition.main_queue).back();
+    Queue& queue = uses_small_queue ? partition.small_queue : partition.main_queue;
+    prefetch_victims(queue);
+    Node& node = queue.back();
     if (node.use_count == 0) {
       if (uses_small_queue) evicted_fingerprints_[get_index(node.key)] = get_fingerprint(node.key);
       erase(Key(node.key));

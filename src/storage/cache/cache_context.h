@@ -38,6 +38,11 @@ struct CachedValue {
   Lsn first_lsn;
   Lsn last_lsn;
   std::shared_ptr<const Bytes> blocks;  // Instead of the other fields, as they are stored.
+
+  // make_shared has put the reference counts just before the value.
+  void prefetch_release() const {
+    if (value) __builtin_prefetch(reinterpret_cast<const char*>(value.get()) - 16, 1);
+  }
 };
 
 using IndexBlockPtr = std::shared_ptr<const IndexBlock>;

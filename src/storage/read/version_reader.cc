@@ -158,9 +158,8 @@ void VersionReader::prefetch_value(const LayerSet& layers, const PageKey& key, s
   } else if (distance == 2) {
     context_.page_cache.prefetch_entry(cache_key);
   } else if (const CachedValue* const cached = context_.page_cache.peek(cache_key)) {
-    // make_shared has put the reference counts just before the value.
     const auto* const start = reinterpret_cast<const char*>(cached->value.get());
-    __builtin_prefetch(start - 16, 1);
+    cached->prefetch_release();
     __builtin_prefetch(start + kPageSize);
     __builtin_prefetch(start + sizeof(Value) - 1);
     context_.next_value_address = start;
