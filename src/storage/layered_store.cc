@@ -12,8 +12,8 @@
 namespace pagestore::storage {
 namespace {
 
-// A prefetch does not retire before its walk of the page tables, so only adjacent ones overlap.
-constexpr size_t kPrefetchGroupSize = 32;
+constexpr size_t kInsertPrefetchDistance = 16;
+constexpr size_t kIndexPrefetchDistance = 8;
 constexpr size_t kReadsPerMergeCheck = 256;
 
 }  // namespace
@@ -69,18 +69,16 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& 
   const auto image_delta_count = static_cast<uint32_t>(state_.context.options.image_delta_count);
   const std::span<const ParsedPiece> parsed = parsed_pieces_;
   Verifier& verifier = state_.get_verifier();
-  const auto get_group = [&](size_t index) {
-    index = std::min(index, parsed.size());
-    return parsed.subspan(index, std::min(kPrefetchGroupSize, parsed.size() - index));
-  };
-  for (const ParsedPiece& item : get_group(0)) layer.prefetch_key(item.key_hash);
+  for (const ParsedPiece& item : parsed.first(std::min(kInsertPrefetchDistance, parsed.size()))) {
+    layer.prefetch_key(item.key_hash);
+  }
   for (size_t index = 0; index < parsed.size(); ++index) {
-    if (index % kPrefetchGroupSize == 0) {
-      for (const ParsedPiece& item : get_group(index + kPrefetchGroupSize)) {
-        layer.prefetch_key(item.key_hash);
-      }
-      for (const auto& [piece, key_hash] : get_group(index))
-        layer.prefetch_index(piece.key, key_hash);
+    if (index + kInsertPrefetchDistance < parsed.size()) {
+      layer.prefetch_key(parsed[index + kInsertPrefetchDistance].key_hash);
+    }
+    if (index + kIndexPrefetchDistance < parsed.size()) {
+      const ParsedPiece& next = parsed[index + kIndexPrefetchDistance];
+      layer.prefetch_index(next.piece.key, next.key_hash);
     }
     const auto& [piece, key_hash] = parsed[index];
     ++piece_counts_[static_cast<size_t>(piece.kind)];

@@ -9,12 +9,8 @@ namespace {
 
 constexpr size_t kMinChunkBytes = 1 * kKiB;
 constexpr size_t kMaxChunkBytes = 120 * kKiB;
-constexpr size_t kGroupCount = 256;
-constexpr size_t kGroupChunkBytes = 8 * kKiB;
-constexpr size_t kMaxGroupedEntryBytes = kGroupChunkBytes / 16;
-constexpr size_t kMinGroupedLayerBytes = 4 * kGroupCount * kGroupChunkBytes;
-constexpr size_t kPrefetchBytes = 256;  // Ahead of the next entry.
-constexpr size_t kBarrierBytes = 192;   // With its share of the index.
+constexpr size_t kPrefetchBytes = 1 * kKiB;  // Ahead of the next entry.
+constexpr size_t kBarrierBytes = 192;        // With its share of the index.
 constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kMaxLineTag = 7;  // Fits in the alignment of allocate_bytes.
 constexpr size_t kMinBlockLength = 4;
@@ -125,40 +121,30 @@ MemoryLayer::History& MemoryLayer::get_history(Slot& slot) {
   return histories_[slot.history_number - 1];
 }
 
-uint8_t* MemoryLayer::allocate_bytes(MutableByteSpan& arena, size_t chunk_bytes,
-                                     size_t byte_count) {
+uint8_t* MemoryLayer::allocate_bytes(size_t byte_count) {
   byte_count = (byte_count + alignof(Reference) - 1) & ~(alignof(Reference) - 1);
-  if (byte_count > arena.size()) [[unlikely]] {
-    chunk_bytes = std::max(chunk_bytes, byte_count);
-    arena = {chunks_.emplace_back(std::make_unique_for_overwrite<uint8_t[]>(chunk_bytes)).get(),
-             chunk_bytes};
+  if (byte_count > free_bytes_) [[unlikely]] {
+    const size_t chunk_bytes =
+        std::max(byte_count, std::clamp(byte_count_ / 16, kMinChunkBytes, kMaxChunkBytes));
+    free_address_ =
+        chunks_.emplace_back(std::make_unique_for_overwrite<uint8_t[]>(chunk_bytes)).get();
+    free_bytes_ = chunk_bytes;
     byte_count_ += chunk_bytes;
   }
-  uint8_t* const address = std::exchange(arena, arena.subspan(byte_count)).data();
+  free_bytes_ -= byte_count;
   // A store that misses the cache would delay all later stores.
-  for (size_t offset = kCacheLineBytes; offset <= kPrefetchBytes; offset += kCacheLineBytes) {
-    __builtin_prefetch(arena.data() + std::min(offset, arena.size()), 1);
+  const size_t end_offset = std::min(free_bytes_, kPrefetchBytes) + byte_count;
+  for (size_t offset = std::max(kPrefetchBytes, byte_count); offset < end_offset;
+       offset += kCacheLineBytes) {
+    __builtin_prefetch(free_address_ + offset, 1);
   }
-  return address;
-}
-
-uint8_t* MemoryLayer::allocate_shared_bytes(size_t byte_count) {
-  return allocate_bytes(shared_arena_, std::clamp(byte_count_ / 16, kMinChunkBytes, kMaxChunkBytes),
-                        byte_count);
-}
-
-uint8_t* MemoryLayer::allocate_entry(uint64_t key_hash, size_t byte_count) {
-  if (byte_count_ < kMinGroupedLayerBytes || byte_count > kMaxGroupedEntryBytes) {
-    return allocate_shared_bytes(byte_count);
-  }
-  if (group_arenas_.empty()) group_arenas_.resize(kGroupCount);
-  return allocate_bytes(group_arenas_[key_hash % kGroupCount], kGroupChunkBytes, byte_count);
+  return std::exchange(free_address_, free_address_ + byte_count);
 }
 
 MemoryLayer::Reference* MemoryLayer::allocate_block(size_t length) {
   void*& first = free_blocks_[std::countr_zero(length)];
   if (first == nullptr)
-    return reinterpret_cast<Reference*>(allocate_shared_bytes(length * sizeof(Reference)));
+    return reinterpret_cast<Reference*>(allocate_bytes(length * sizeof(Reference)));
   void* const block = std::exchange(first, load<void*>(static_cast<uint8_t*>(first)));
   if (first != nullptr) __builtin_prefetch(first, 1);
   return static_cast<Reference*>(block);
@@ -193,7 +179,7 @@ uint32_t MemoryLayer::add_piece(const Piece& piece, uint64_t key_hash) {
   Slot& slot = find_or_add_slot(piece.key, key_hash);
   const size_t length = slot.last_block_length;
   if (length % kMinBlockLength == 0 && (length & (length - 1)) == 0) grow_index(slot);
-  uint8_t* const address = allocate_entry(key_hash, sizeof(Entry) + piece.payload.size());
+  uint8_t* const address = allocate_bytes(sizeof(Entry) + piece.payload.size());
   new (address)
       Entry{piece.digests.value_or(PageDigests{}), static_cast<uint32_t>(piece.payload.size()),
             piece.kind, piece.digests.has_value(), compute_checksum(piece, key_hash)};

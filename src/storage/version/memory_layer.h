@@ -160,10 +160,7 @@ class MemoryLayer {
   // Makes room in slot.last_block, which is full or null.
   void grow_index(Slot& slot);
   Reference* allocate_block(size_t length);
-  // Takes the bytes from `arena`, which gets a new chunk of chunk_bytes if it is too short.
-  uint8_t* allocate_bytes(MutableByteSpan& arena, size_t chunk_bytes, size_t byte_count);
-  uint8_t* allocate_shared_bytes(size_t byte_count);
-  uint8_t* allocate_entry(uint64_t key_hash, size_t byte_count);
+  uint8_t* allocate_bytes(size_t byte_count);
   void include_lsn(Lsn lsn) {
     min_lsn_ = std::min(min_lsn_, lsn);
     max_lsn_ = std::max(max_lsn_, lsn);
@@ -175,10 +172,8 @@ class MemoryLayer {
   Lsn max_lsn_;
   bool is_frozen_ = false;
   size_t byte_count_ = sizeof(MemoryLayer);
-  // The free bytes of the last chunks. A large layer has one arena for each group of keys, so that
-  // the entries of a key lie in fewer pages of memory.
-  MutableByteSpan shared_arena_;
-  std::vector<MutableByteSpan> group_arenas_;
+  uint8_t* free_address_ = nullptr;
+  size_t free_bytes_ = 0;
   std::vector<std::unique_ptr<uint8_t[]>> chunks_;
   // Lists of the arrays that keys have outgrown, by the logarithm of their length. Each starts with
   // the address of the next.
