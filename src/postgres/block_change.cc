@@ -92,7 +92,7 @@ uint16_t read_major_version(ByteReader& reader, uint8_t flags) {
                                          : kImplicitMajorVersion;
 }
 
-void read_change(ByteReader& reader, BlockChange& change) {
+[[gnu::flatten]] void read_change(ByteReader& reader, BlockChange& change) {
   const auto flags = reader.read_fixed<uint8_t>();
   const auto type = reader.read_fixed<uint16_t>();
   change.has_hint_logging = (flags & kHasHintLogging) != 0;
