@@ -121,30 +121,29 @@ MemoryLayer::History& MemoryLayer::get_history(Slot& slot) {
   return histories_[slot.history_number - 1];
 }
 
-uint8_t* MemoryLayer::allocate_bytes(size_t byte_count) {
+uint8_t* MemoryLayer::allocate_bytes(MutableByteSpan& arena, size_t byte_count) {
   byte_count = (byte_count + alignof(Reference) - 1) & ~(alignof(Reference) - 1);
-  if (byte_count > free_bytes_) [[unlikely]] {
+  if (byte_count > arena.size()) [[unlikely]] {
     const size_t chunk_bytes =
         std::max(byte_count, std::clamp(byte_count_ / 16, kMinChunkBytes, kMaxChunkBytes));
-    free_address_ =
-        chunks_.emplace_back(std::make_unique_for_overwrite<uint8_t[]>(chunk_bytes)).get();
-    free_bytes_ = chunk_bytes;
+    arena = {chunks_.emplace_back(std::make_unique_for_overwrite<uint8_t[]>(chunk_bytes)).get(),
+             chunk_bytes};
     byte_count_ += chunk_bytes;
   }
-  free_bytes_ -= byte_count;
+  uint8_t* const address = std::exchange(arena, arena.subspan(byte_count)).data();
   // A store that misses the cache would delay all later stores.
-  const size_t end_offset = std::min(free_bytes_, kPrefetchBytes) + byte_count;
+  const size_t end_offset = std::min(arena.size(), kPrefetchBytes) + byte_count;
   for (size_t offset = std::max(kPrefetchBytes, byte_count); offset < end_offset;
        offset += kCacheLineBytes) {
-    __builtin_prefetch(free_address_ + offset, 1);
+    __builtin_prefetch(address + offset, 1);
   }
-  return std::exchange(free_address_, free_address_ + byte_count);
+  return address;
 }
 
 MemoryLayer::Reference* MemoryLayer::allocate_block(size_t length) {
   void*& first = free_blocks_[std::countr_zero(length)];
   if (first == nullptr)
-    return reinterpret_cast<Reference*>(allocate_bytes(length * sizeof(Reference)));
+    return reinterpret_cast<Reference*>(allocate_bytes(index_arena_, length * sizeof(Reference)));
   void* const block = std::exchange(first, load<void*>(static_cast<uint8_t*>(first)));
   if (first != nullptr) __builtin_prefetch(first, 1);
   return static_cast<Reference*>(block);
@@ -179,7 +178,7 @@ uint32_t MemoryLayer::add_piece(const Piece& piece, uint64_t key_hash) {
   Slot& slot = find_or_add_slot(piece.key, key_hash);
   const size_t length = slot.last_block_length;
   if (length % kMinBlockLength == 0 && (length & (length - 1)) == 0) grow_index(slot);
-  uint8_t* const address = allocate_bytes(sizeof(Entry) + piece.payload.size());
+  uint8_t* const address = allocate_bytes(entry_arena_, sizeof(Entry) + piece.payload.size());
   new (address)
       Entry{piece.digests.value_or(PageDigests{}), static_cast<uint32_t>(piece.payload.size()),
             piece.kind, piece.digests.has_value(), compute_checksum(piece, key_hash)};

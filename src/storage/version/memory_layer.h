@@ -160,7 +160,7 @@ class MemoryLayer {
   // Makes room in slot.last_block, which is full or null.
   void grow_index(Slot& slot);
   Reference* allocate_block(size_t length);
-  uint8_t* allocate_bytes(size_t byte_count);
+  uint8_t* allocate_bytes(MutableByteSpan& arena, size_t byte_count);
   void include_lsn(Lsn lsn) {
     min_lsn_ = std::min(min_lsn_, lsn);
     max_lsn_ = std::max(max_lsn_, lsn);
@@ -172,8 +172,9 @@ class MemoryLayer {
   Lsn max_lsn_;
   bool is_frozen_ = false;
   size_t byte_count_ = sizeof(MemoryLayer);
-  uint8_t* free_address_ = nullptr;
-  size_t free_bytes_ = 0;
+  // The free bytes of the last chunks. Separate chunks keep the indexes in few pages of memory.
+  MutableByteSpan entry_arena_;
+  MutableByteSpan index_arena_;
   std::vector<std::unique_ptr<uint8_t[]>> chunks_;
   // Lists of the arrays that keys have outgrown, by the logarithm of their length. Each starts with
   // the address of the next.
