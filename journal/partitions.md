@@ -67,4 +67,6 @@ So a local cluster now has up to 8 workers for each server instead of 2. The mod
 - The first version kept the partitions' timers for a hot shard across a split between them. Each child was therefore hot at once, and split again before
   it could divide: a load of 2.6 on servers of 4 workers ended with four shards instead of two. A split for load now waits until no division is possible.
   The shorter division delay brought that back: the left child found its sibling's former workers busy, by outdated reports. Children now wait 3 s.
+- A load without reads first divided at 0.2 too, after 6 s. The preload of `main.toml` then divided all eight shards: 26 loops used 4.7 cores instead of 2.9,
+  and the write amplification rose from 0.9 to 1.9. Such a load now needs 0.5.
 - I expected to need a notice for clients, so that they leave a demoted worker before it is removed. They already poll the route after each change of the map.

@@ -1,11 +1,6 @@
 #include "controller/load_tracker.h"
 
 namespace pagestore {
-namespace {
-
-constexpr double kMaxBulkReadLoad = 0.01;
-
-}  // namespace
 
 void OverloadTimer::add_sample(const Load& load, double threshold, Duration interval,
                                Duration max_duration, Duration bulk_duration) {

@@ -6,6 +6,7 @@ namespace pagestore {
 
 // Loads are fractions of what one worker can do (ControllerOptions::compute_load).
 constexpr double kHotShardLoad = 0.5;
+constexpr double kMaxBulkReadLoad = 0.01;
 constexpr double kOverloadedWorkerLoad = 0.8;
 // Longer than the age of a worker's report: its measurement interval plus the ping period.
 constexpr Duration kReportDelay = 2s;

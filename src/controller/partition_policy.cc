@@ -107,7 +107,11 @@ bool PartitionPolicy::examine_shard(ShardKey key, ShardHistory& history) {
 
   const auto get_demand = std::bind_front(&PartitionPolicy::compute_demand, this);
   const Partition busiest = std::ranges::max(partitions, {}, get_demand);
-  const bool can_divide = is_below_limits && get_demand(busiest) >= 1;
+  // A bulk load delays no reader, so only its throughput or size is a reason to divide.
+  const bool is_light_bulk_load =
+      busiest.load.reads < kMaxBulkReadLoad && busiest.load.get_total() < kHotShardLoad &&
+      busiest.stored_bytes * kPartitionsPerLargestShard < options.max_shard_bytes;
+  const bool can_divide = is_below_limits && get_demand(busiest) >= 1 && !is_light_bulk_load;
   const int time_factor = busiest.load.get_total() >= kHotShardLoad ? kHotTimeFactor : 1;
   history.division_timer.add_sample(can_divide ? busiest.load : Load{}, kMinLargePartitionLoad,
                                     time_factor * kPolicyInterval, options.division_delay,
@@ -204,7 +208,7 @@ Duration PartitionPolicy::compute_rejoin_delay(const ShardMap& map, ShardId part
 std::optional<WorkerId> PartitionPolicy::find_free_worker(const DatabaseRecord& database,
                                                           ShardId partition_id,
                                                           const std::string& node_name) const {
-  const WorkerId worker = context_.placer.choose_shard_worker_on(
+  WorkerId worker = context_.placer.choose_shard_worker_on(
       database, *context_.catalog.find_server(node_name), partition_id);
   for (const ShardId id : list_sibling_ids(database.map, partition_id)) {
     if (std::ranges::count(database.find_shard(id)->list_workers(), worker) != 0) return {};
