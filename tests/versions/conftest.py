@@ -1,5 +1,5 @@
 import functools
-import shutil
+import subprocess
 from contextlib import ExitStack
 
 import pytest
@@ -26,7 +26,7 @@ __all__ = [
 
 @pytest.fixture(scope="session")
 def find_bin_directory():
-    """Returns a function that copies an installation if the server's user cannot reach it."""
+    """Returns a function that installs a version again if the server's user cannot reach .tools."""
     with ExitStack() as stack:
 
         @functools.cache
@@ -34,10 +34,17 @@ def find_bin_directory():
             directory = postgres.BIN_DIRECTORIES[major_version].resolve()
             if not (directory / "postgres").exists():
                 pytest.skip(f"PostgreSQL {major_version} is not installed in {directory}")
-            if all(path.stat().st_mode & 0o001 for path in directory.parents):
+            if not postgres.SERVER_USER or all(
+                path.stat().st_mode & 0o001 for path in directory.parents
+            ):
                 return directory
             prefix = stack.enter_context(postgres.create_scratch_directory()) / "prefix"
-            return shutil.copytree(directory.parent, prefix, symlinks=True) / "bin"
+            # A copy would still read the files of its original prefix.
+            command = ["micromamba", "create", "--yes", "--quiet", "--channel=conda-forge"]
+            subprocess.run(
+                [*command, f"--prefix={prefix}", f"postgresql={major_version}"], check=True
+            )
+            return prefix / "bin"
 
         yield find
 

@@ -31,7 +31,7 @@ test_restores_across_wraparound_of_all_counters = (
 
 def test_random_workload(start_server, promote_standby, create_database, major_version):
     test_recovery.test_random_workload_matches_stock_recovery(
-        start_server, promote_standby, create_database, seed=major_version
+        start_server, promote_standby, create_database, seed=major_version - 15
     )
 
 
