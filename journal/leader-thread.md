@@ -100,3 +100,5 @@ saturation; presumably replies and completed writes had waited behind the valida
 
 The writer's limits are checked once for each batch. At first that let a throttled writer send 1 MiB at a time, and a simulated shard that can ingest 4 MB/s got 3.1.
 A writer that was throttled in the last second now gets no batches.
+
+The target of 360 MB/s is missed: one run of `whole_log_360.toml` reached 209 MB/s. The threads that validate, route and send waited for CPUs; there is no profile of it.
