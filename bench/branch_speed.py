@@ -83,17 +83,21 @@ def measure_idle_cost(directory: Path, count: int, is_branch: bool) -> dict[str,
     with Cluster(directory) as cluster, ThreadPoolExecutor(4) as executor:
         cluster.start()
         cluster.run("database", "create", "parent", "--shards=8", "--initdb")
-        initial_kib = read_resident_kib(cluster)
         action, option = ("branch", "--from=parent") if is_branch else ("create", "--shards=8")
 
         def create(index: int) -> float:
             return measure_command(cluster, "database", action, f"idle-{index}", option)
 
-        durations = list(executor.map(create, range(count)))
-        time.sleep(IDLE_SECONDS)
+        # The first half absorbs what the servers allocate or release once after their start.
+        durations: list[float] = []
+        resident_kibs = []
+        for indexes in (range(count // 2), range(count // 2, count)):
+            durations += executor.map(create, indexes)
+            time.sleep(IDLE_SECONDS)
+            resident_kibs.append(read_resident_kib(cluster))
         return {
             "median_creation_seconds": statistics.median(durations),
-            "resident_kib_each": round((read_resident_kib(cluster) - initial_kib) / count),
+            "resident_kib_each": round((resident_kibs[1] - resident_kibs[0]) / len(indexes)),
         }
 
 

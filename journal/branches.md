@@ -39,3 +39,18 @@ Neither starts for inherited layers now. The price is that an idle branch keeps 
 - 10 of 25 model seeds with lost objects then stopped: they had lost the barrier file of an inherited layer, which no log reproduces once the parent is gone.
   That is the existing rule for released log, so the model now keeps the ancestors' logs, and spares the barrier files that no log reproduces. It does show a cost: a compaction that merges a branch's own
   layers with an inherited one ends their repair from the log. Replaying the ancestors' logs by LSN would restore that while they exist, and is not built.
+
+## Measurements
+
+Single runs of `bench.branch_speed` on 4 cores of a machine with a load of about 100 on 32, so the times are upper bounds and no headline figures.
+The parent ran the main job at `--scale 0.05`: 6 MB/s and about 200 MiB.
+
+| Case | Result |
+|---|---|
+| Creation under that load, with the flush of all shards | 1.56, 0.65 and 0.68 s |
+| Creation without a flush, at depths 2 to 20 | 0.20 to 0.38 s |
+| The parent's read p99 in those three seconds, and in the other twelve | 4.5 to 7.7 ms, and 4.2 to 12.0 ms |
+| Export of the parent, and of an unwritten branch at depth 20, alternately | 0.89, 0.51, 0.63 s, and 0.98, 0.69, 0.58 s |
+| Anonymous memory of all nodes for each idle branch of 8 shards, and for each empty database, from the 150th to the 300th | 45 KiB, and 45 KiB |
+
+The first version of the last measurement gave -874 KiB, because it began directly after the servers' start, when they still hold memory that they release later.
