@@ -2,11 +2,13 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <list>
 
 #include "base/metrics.h"
 #include "client/client.h"
 #include "postgres/page_mask.h"
+#include "storage/storage_metrics.h"
 #include "tests/simulation/simulated_server.h"
 #include "tools/bench/report.h"
 #include "tools/generator/compute.h"
@@ -57,6 +59,11 @@ class ShardLoad {
     return seconds * kAppendsPerSecond * append_bytes;
   }
 
+  // Repeats a sample of the reads of the last half of the retention window, at their LSNs.
+  void read_history() {
+    for (const auto& [probe, lsn] : sampled_reads_) simulator_.run_task(check_page(probe, lsn));
+  }
+
  private:
   void run_interval(size_t byte_count, const generator::ProbeCounts& counts) {
     tasks_.spawn(append_and_read(compute_.generate_nonempty_append(byte_count, counts)));
@@ -68,6 +75,11 @@ class ShardLoad {
     CHECK(lsn, "{}", lsn.error());
     for (const std::vector<generator::Probe>& probes : append.probes.by_kind) {
       for (const generator::Probe& probe : probes) tasks_.spawn(check_page(probe, append.end_lsn));
+    }
+    const auto& skewed_probes = append.probes.by_kind[size_t(ProbeKind::kSkewedPage)];
+    if (!skewed_probes.empty()) sampled_reads_.emplace_back(skewed_probes.front(), append.end_lsn);
+    if (2.0 * sampled_reads_.size() > kAppendsPerSecond * spec_.retention_seconds) {
+      sampled_reads_.pop_front();
     }
   }
 
@@ -88,6 +100,7 @@ class ShardLoad {
   std::optional<Client> client_;
   std::unique_ptr<Database> database_;
   std::unique_ptr<Writer> writer_;
+  std::deque<std::pair<generator::Probe, Lsn>> sampled_reads_;  // One for each append.
   TaskGroup tasks_;
 };
 
@@ -103,7 +116,17 @@ void print_counts(bench::Workload workload, const ServerOptions& options, int pe
     monitor.add_sample({{0, format_metrics()}});
     const double log_bytes = load.run_for(workload.duration_seconds);
     monitor.add_sample({{0, format_metrics()}});
-    fmt::print("{}\n", bench::describe_storage(monitor.get_increases(), log_bytes).dump());
+    auto counts = bench::describe_storage(monitor.get_increases(), log_bytes);
+    bench::StorageMonitor history_monitor;
+    history_monitor.add_sample({{0, format_metrics()}});
+    load.read_history();
+    history_monitor.add_sample({{0, format_metrics()}});
+    counts["history_blocks_per_read"] =
+        bench::describe_storage(history_monitor.get_increases(), log_bytes)["blocks_per_read"];
+    const storage::StorageMetrics metrics;
+    counts["layer_count"] = metrics.layers.Value();
+    counts["stored_mb"] = std::round(metrics.stored_bytes.Value() / 1e6);
+    fmt::print("{}\n", counts.dump());
     (void)std::fflush(stdout);
   }
 }
