@@ -11,6 +11,8 @@ constexpr size_t kMaxRequestedLsnCount = 1024;
 constexpr size_t kMaxConcurrentKeyCount = 256;
 // Waking a thread costs as much as preparing many jobs, so each round has one offloaded call.
 constexpr Duration kRoundInterval = 2ms;
+// A round waits for up to this many intervals while no page has received two images' deltas.
+constexpr int kMaxIntervalCount = 10;
 
 }  // namespace
 
@@ -27,7 +29,14 @@ void ImageBuilder::request_image(const PageKey& key, Lsn lsn) {
 Task<> ImageBuilder::run_rounds() {
   Runtime& runtime = state_.context.runtime;
   while (!requested_lsns_.empty() || !keys_in_progress_.empty()) {
-    co_await sleep_for(runtime, kRoundInterval);
+    for (int interval_count = 0; interval_count < kMaxIntervalCount; ++interval_count) {
+      co_await sleep_for(runtime, kRoundInterval);
+      if (!prepared_jobs_.empty() || std::ranges::any_of(requested_lsns_, [](const auto& entry) {
+            return entry.second.size() > 1;
+          })) {
+        break;
+      }
+    }
     for (auto& [key, lsns] : std::exchange(requested_lsns_, {})) {
       if (keys_in_progress_.size() >= kMaxConcurrentKeyCount ||
           !keys_in_progress_.insert(key).second) {
