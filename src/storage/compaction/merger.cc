@@ -95,7 +95,9 @@ void Merger::add_piece(const Piece& piece) {
   }
   pieces_.push_back(piece);
   const size_t length_factor = is_expired ? kExpiredSegmentLengthFactor : kSegmentLengthFactor;
-  if (get_open_pieces().size() < length_factor * image_delta_count_) return;
+  const std::span<const Piece> open_pieces = get_open_pieces();
+  const size_t delta_count = open_pieces.size() - (is_base(open_pieces.front().kind) ? 1 : 0);
+  if (delta_count < length_factor * image_delta_count_) return;
   statistics_.lacks_images |= !rules_.creates_images && !is_dependent(piece.key);
   close_segment(true);
 }

@@ -393,6 +393,13 @@ bool MemoryLayer::Cursor::read(KeyedPiece& output, std::vector<Buffer>& buffers)
   if (reference != nullptr && (images.empty() || reference->lsn <= images.front().lsn)) {
     ++piece_index_;
     prefetch_next_piece();
+    if (images.size() > 1 && reference->lsn == images.front().lsn &&
+        !is_dependent(key.get_page_key())) {
+      // Only reads at old LSNs use the images before the last, so every second one is enough.
+      const size_t image_count =
+          layer_.get_versions(*slots_[next_slot_index_ - 1].second).images.size();
+      if ((image_count - images.size()) % 2 == 1) images = images.subspan(1);
+    }
     if (images.empty() || reference->lsn < images.front().lsn) {
       output.piece = reference->get_piece(key.get_page_key());
       return true;

@@ -17,6 +17,25 @@ std::vector<uint64_t> list_lsns(const std::vector<Piece>& pieces) {
   return lsns;
 }
 
+TEST(MemoryLayerTest, CursorOmitsEverySecondImageOfAPageExceptTheLast) {
+  for (const Fork fork : {Fork::kMain, Fork::kFsm}) {
+    const PageKey key{.fork = fork};
+    MemoryLayer layer({});
+    for (uint64_t lsn = 1; lsn <= 6; ++lsn) {
+      layer.add_piece({.key = key, .lsn = Lsn{lsn}}, compute_key_hash(key));
+      layer.add_image(key, Lsn{lsn}, std::make_shared<Value>());
+    }
+    layer.freeze();
+    MemoryLayer::Cursor cursor(layer, 1);
+    std::vector<Buffer> buffers;
+    std::string kinds;
+    for (KeyedPiece item; cursor.read(item, buffers);) {
+      kinds += item.piece.kind == PieceKind::kImage ? 'I' : 'D';
+    }
+    EXPECT_EQ(kinds, is_dependent(key) ? "IIIIII" : "IDIDII");
+  }
+}
+
 // The keys grow at different rates, so each reuses the arrays that the others have outgrown.
 TEST(MemoryLayerTest, EveryRangeOfAKeyIsFoundWhileItsIndexGrows) {
   const std::vector<uint8_t> payload(600, 7);
