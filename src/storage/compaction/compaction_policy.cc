@@ -32,6 +32,14 @@ std::optional<MergeWindow> choose_retention_window(std::span<const LayerSummary>
   return window;
 }
 
+// Returns the length of the prefix that ends with the last layer of which over half has expired.
+size_t count_layers_through_last_expired(std::span<const LayerSummary> layers) {
+  const auto last = std::find_if(layers.rbegin(), layers.rend(), [](const LayerSummary& layer) {
+    return 2 * layer.expired_bytes > layer.get_byte_count();
+  });
+  return layers.rend() - last;
+}
+
 bool is_final(double byte_count, const MergeLimits& limits) {
   return byte_count > kFinalLayerShare * limits.max_merge_bytes;
 }
@@ -170,7 +178,12 @@ std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> laye
 std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,
                                                const MergeLimits& limits) {
   if (const auto window = choose_retention_window(layers)) return window;
-  if (const auto window = choose_tier_window(layers, limits)) return window;
+  // Retention is about to drop the expired layers, so only reads would gain from their merge.
+  const size_t first_index =
+      limits.merges_for_reads ? 0 : count_layers_through_last_expired(layers);
+  if (const auto window = choose_tier_window(layers.subspan(first_index), limits)) {
+    return MergeWindow{first_index + window->begin_index, first_index + window->end_index};
+  }
   for (size_t end_index = layers.size(); end_index > 0; --end_index) {
     const LayerSummary& layer = layers[end_index - 1];
     if (layer.is_available && (layer.needs_fsm_entries || layer.lacks_images)) {

@@ -43,6 +43,16 @@ TEST(CompactionPolicyTest, MergesOldestLayersOnceHalfHasExpired) {
   EXPECT_EQ(choose_merge_window(layers, kLimits), std::nullopt);
 }
 
+TEST(CompactionPolicyTest, ExpiredLayersAwaitRetentionIfReadsDoNotNeedTheirMerge) {
+  const MergeLimits limits = choose_merge_limits(kOptions, /*has_newest_cache=*/true);
+  std::vector<LayerSummary> layers{{.live_bytes = 100 * kFlushBytes}};
+  layers.resize(1 + limits.fanout, {.history_bytes = kFlushBytes, .expired_bytes = kFlushBytes});
+  EXPECT_EQ(choose_merge_window(layers, kLimits), (MergeWindow{1, layers.size()}));
+  EXPECT_EQ(choose_merge_window(layers, limits), std::nullopt);
+  layers.resize(1 + 2 * limits.fanout, {.history_bytes = kFlushBytes});
+  EXPECT_EQ(choose_merge_window(layers, limits), (MergeWindow{1 + limits.fanout, layers.size()}));
+}
+
 TEST(CompactionPolicyTest, CutoffStopsAtCopyThatIsNotMaterialized) {
   LayerSet layers{.memory_layers = {{std::make_shared<MemoryLayer>(LogPosition{})}}};
   for (const uint64_t lsn : {100, 200}) {
