@@ -107,7 +107,7 @@ MergeLimits choose_merge_limits(const StorageOptions& options, bool has_newest_c
           .max_layer_count = factor * options.max_layer_count,
           .max_merge_bytes = static_cast<double>(options.max_merge_bytes),
           .small_layer_bytes = kSmallLayerShare * options.flush_threshold_bytes,
-          .merges_for_reads = !has_newest_cache};
+          .merges_expired_tiers = !has_newest_cache};
 }
 
 Lsn compute_cutoff_lsn(const LayerSet& layers, Lsn retention_lsn) {
@@ -180,7 +180,7 @@ std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> lay
   if (const auto window = choose_retention_window(layers)) return window;
   // Retention is about to drop the expired layers, so only reads would gain from their merge.
   const size_t first_index =
-      limits.merges_for_reads ? 0 : count_layers_through_last_expired(layers);
+      limits.merges_expired_tiers ? 0 : count_layers_through_last_expired(layers);
   if (const auto window = choose_tier_window(layers.subspan(first_index), limits)) {
     return MergeWindow{first_index + window->begin_index, first_index + window->end_index};
   }

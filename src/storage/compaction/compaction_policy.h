@@ -37,11 +37,11 @@ struct MergeLimits {
   size_t max_layer_count = 0;
   double max_merge_bytes = 0;
   double small_layer_bytes = 0;  // Smaller layers count as equal in size.
-  bool merges_for_reads = true;  // See MergePlanner.
+  bool merges_expired_tiers = true;
 };
 
-// With the cache of newest versions, few reads use the layers, so they are merged less often. See
-// journal/merge-policy.md.
+// With the cache of newest versions, few reads use the layers, so they are merged less often. Reads
+// that the cache does not serve yet still pay for merges. See journal/merge-policy.md.
 [[nodiscard]] MergeLimits choose_merge_limits(const StorageOptions& options, bool has_newest_cache);
 
 // Returns the highest LSN up to retention_lsn below which history can be dropped, because no read

@@ -85,7 +85,8 @@ TEST(MergePlannerTest, MergesTheLongestWindowThatReadsHavePaidFor) {
   EXPECT_EQ(MergePlanner().take_window(layers, kLimits), (MergeWindow{2, 4}));
   layers[1].merge_savings_bytes = 4e8;
   EXPECT_EQ(MergePlanner().take_window(layers, kLimits), (MergeWindow{1, 4}));
-  EXPECT_EQ(MergePlanner().take_window(layers, choose_merge_limits(kOptions, true)), std::nullopt);
+  EXPECT_EQ(MergePlanner().take_window(layers, choose_merge_limits(kOptions, true)),
+            (MergeWindow{1, 4}));
 }
 
 TEST(MergePlannerTest, UnlimitedReadsCauseLimitedRewrites) {

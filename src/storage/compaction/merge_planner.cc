@@ -40,7 +40,7 @@ std::optional<MergeWindow> MergePlanner::take_window(std::span<const LayerSummar
   }
   credit_bytes_ = std::min(credit_bytes_, total_bytes);
   std::optional<MergeWindow> window = choose_merge_window(layers, limits);
-  if (!window && limits.merges_for_reads && credit_bytes_ > 0) window = choose_read_window(layers);
+  if (!window && credit_bytes_ > 0) window = choose_read_window(layers);
   if (!window) return std::nullopt;
   for (size_t index = window->begin_index; index < window->end_index; ++index) {
     credit_bytes_ -= layers[index].get_byte_count();
