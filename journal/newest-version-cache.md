@@ -36,7 +36,13 @@ Only the last was built. These choices within it were reasoned, not measured aga
 `count_storage_work --workload bench/workloads/larger_than_memory.toml --period-count 3`: one shard of 1 GiB on a simulated
 worker of 128 MiB, in periods of 30 s after 10 s of warm-up.
 
-COUNTS
+| Period | Blocks for a miss | Local writes for each byte of log | All writes, with flushes and merges |
+|---|---|---|---|
+| 1 | 1.71 | 2.40 | 4.20 |
+| 2 | 1.73 | 2.40 | 6.48 |
+| 3 | 1.70 | 2.45 | 4.23 |
+
+These are the counts of the cache by itself, with the merge policy of a store that has none.
 
 The prototype had 1.82 blocks and local writes of 2.1 with this budget. The index takes 12 bytes for each block, so at most
 3.2 GB for the base runs of 268 million pages (computed, not run). Eight workers of 8 GiB admit stripes up to 12 GB.
