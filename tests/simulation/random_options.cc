@@ -1,5 +1,7 @@
 #include "tests/simulation/random_options.h"
 
+#include "base/test_hook.h"
+
 namespace pagestore::simulation {
 
 namespace {
@@ -60,10 +62,11 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.barrier_reclaim_interval = draw_scaled<Duration>(random, 1s, 16s);
   options.idle_timeout = draw_scaled<Duration>(random, 1s, 64s);
   // Three quarters of the seeds cache every stripe that they read.
-  options.newest_cache = {.min_excess_read_count = options.compaction_fanout == 2 ? 1000U : 0U,
-                          .idle_timeout = 2 * options.idle_timeout,
-                          .max_open_file_count = options.max_open_file_count,
-                          .compares_answers = true};
+  options.newest_cache = {
+      .min_excess_read_count = options.compaction_fanout == 2 ? 1000U : 0U,
+      .idle_timeout = 2 * options.idle_timeout,
+      .max_open_file_count = options.max_open_file_count,
+      .compares_answers = !is_test_hook_active("skip.simulation.cache_comparison")};
   return options;
 }
 

@@ -16,7 +16,7 @@ constexpr double kMaxAdmissionShare = 0.75;
 // Of the memory that the indexes leave. The rest absorbs flushes while stripes are being written.
 constexpr double kWriteThresholdShare = 0.75;
 constexpr size_t kConcurrentWriterCount = 3;
-constexpr size_t kConcurrentUpdateCount = 2;
+constexpr size_t kConcurrentUpdateCount = 3;
 constexpr size_t kConcurrentLoadCount = 8;
 constexpr size_t kStripesBetweenYields = 128;
 constexpr size_t kReservationStepBytes = 1 * kMiB;

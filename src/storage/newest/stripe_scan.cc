@@ -1,9 +1,12 @@
 #include "storage/newest/stripe_scan.h"
 
+#include "runtime/concurrency.h"
 #include "storage/compaction/merge_input.h"
 
 namespace pagestore::storage {
 namespace {
+
+constexpr size_t kMaxConcurrentIoCount = 16;
 
 // The part of scan_stripe that runs on the thread pool.
 struct StripeMerger {
@@ -80,18 +83,27 @@ Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t 
                                     std::min(header.end_lsn, entry.layer->info.max_lsn));
   }
   const size_t step_bytes = context.options.merge_step_bytes;
-  for (bool is_finished = false; !is_finished;) {
-    for (size_t index = 0; index < scanners.size(); ++index) {
-      while (merger->input.needs_blocks(index, step_bytes)) {
-        CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners[index].read_next_blocks());
-        merger->input.add_blocks(index, std::move(blocks));
-      }
+  const auto fill_source = [&](size_t index) -> Task<Status> {
+    while (merger->input.needs_blocks(index, step_bytes)) {
+      CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners[index].read_next_blocks());
+      merger->input.add_blocks(index, std::move(blocks));
     }
+    co_return {};
+  };
+  // Each wait costs an iteration of the loop, which is slow while its stripes are not yet cached.
+  for (bool is_finished = false; !is_finished;) {
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(finish_step());
+    for (size_t index = 0; index < scanners.size(); ++index) {
+      if (merger->input.needs_blocks(index, step_bytes)) tasks.push_back(fill_source(index));
+    }
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(context.runtime, tasks.size(), kMaxConcurrentIoCount,
+                                  [&](size_t index) { return std::move(tasks[index]); }));
     auto run_step = [merger, step_bytes] { return merger->run_step(step_bytes); };
     CO_ASSIGN_OR_RETURN(is_finished, co_await run_offloaded(context.runtime, std::move(run_step)));
-    CO_RETURN_IF_ERROR(co_await finish_step());
   }
-  co_return {};
+  co_return co_await finish_step();
 }
 
 Status LayerDivider::fill_extension(StripeExtension& extension) {

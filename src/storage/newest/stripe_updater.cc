@@ -7,6 +7,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kStripesPerStep = 32;
+constexpr size_t kMaxUpdateTaskCount = 3;
 constexpr size_t kMaxQueuedUpdateCount = 256;
 // Layers can be flushed during each round, but the rounds get shorter.
 constexpr int kMaxUpdateRoundCount = 4;
@@ -108,18 +109,21 @@ Task<> StripeUpdater::absorb_layer(FlushedLayer flushed) {
 void StripeUpdater::request_update(const StripeId& id) {
   if (update_queue_.size() == kMaxQueuedUpdateCount || !queued_ids_.insert(id).second) return;
   update_queue_.push_back(id);
-  if (update_queue_.size() == 1) tasks_.spawn(update_stripes());
+  if (update_task_count_ == kMaxUpdateTaskCount) return;
+  ++update_task_count_;
+  tasks_.spawn(update_stripes());
 }
 
 Task<> StripeUpdater::update_stripes() {
-  for (; !update_queue_.empty(); update_queue_.pop_front()) {
+  while (!update_queue_.empty()) {
+    const StripeId id = update_queue_.front();
+    update_queue_.pop_front();
     co_await yield_to_io(context_.runtime);
     // Reads and the scrub report the damage of a layer.
-    if (!co_await update_stripe(update_queue_.front())) {
-      co_await sleep_for(context_.runtime, kFailurePause);
-    }
-    queued_ids_.erase(update_queue_.front());
+    if (!co_await update_stripe(id)) co_await sleep_for(context_.runtime, kFailurePause);
+    queued_ids_.erase(id);
   }
+  --update_task_count_;
 }
 
 Task<Status> StripeUpdater::update_stripe(StripeId id) {

@@ -24,7 +24,7 @@ class StripeUpdater {
   [[nodiscard]] bool is_behind(const CachedStripe& stripe) const;
   // Builds the stripe from the stored layers, or catches it up.
   void request_update(const StripeId& id);
-  [[nodiscard]] bool has_queued_updates() const { return !update_queue_.empty(); }
+  [[nodiscard]] bool has_queued_updates() const { return !queued_ids_.empty(); }
 
  private:
   struct FlushedLayer {
@@ -45,8 +45,9 @@ class StripeUpdater {
   const ShardIdentity& identity_;
   const ShardVersionSet& versions_;
   std::deque<FlushedLayer> flushed_layers_;  // The first is being absorbed.
-  std::deque<StripeId> update_queue_;        // The first is being updated.
-  absl::btree_set<StripeId> queued_ids_;
+  std::deque<StripeId> update_queue_;
+  absl::btree_set<StripeId> queued_ids_;  // Includes those that are being updated.
+  size_t update_task_count_ = 0;
   TaskGroup tasks_;
 };
 
