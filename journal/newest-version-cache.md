@@ -47,6 +47,14 @@ These are the counts of the cache by itself, with the merge policy of a store th
 The prototype had 1.82 blocks and local writes of 2.1 with this budget. The index takes 12 bytes for each block, so at most
 3.2 GB for the base runs of 268 million pages (computed, not run). Eight workers of 8 GiB admit stripes up to 12 GB.
 
+## Timing
+
+The one run of `larger_than_memory.toml` on an idle machine (16 s, a slow disk) **missed the target**: 27 of 120 MB/s, 100,965 failed
+reads, 3.9 blocks for a miss, local writes of 4.5, and the hot loop 96% busy. It preceded two changes: the budget that no longer follows the
+trimmer (below), and builds that overlap their reads and writes, three at a time. A likely cause is that the builds had not ended:
+each of their waits costs an iteration of the loop that they are to relieve, and 8 GiB take over a minute at the 120 MB/s that the cache wrote.
+Neither the cause nor the effect of those changes has been measured.
+
 ## Failures and wrong guesses
 
 - **The flushed position is not the end of the stored layers.** A split child that inherits from a lagging secondary has a
