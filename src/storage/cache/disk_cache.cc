@@ -200,6 +200,7 @@ Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
     bytes = get_available_slice(bytes, extents[index].offset - ranges[index].offset,
                                 extents[index].byte_count);
   }
+  if (options_.uses_direct_io) contents.device_read_count = extents.size();
   co_return contents;
 }
 
