@@ -12,6 +12,8 @@ namespace {
 // Reading this many unneeded bytes costs less than a second device read.
 constexpr size_t kMaxGapBytes = 8 * kKiB;
 constexpr size_t kMaxRunsPerBackgroundRead = 32;
+// Fewer reads cost the event loop less than waking a thread for them.
+constexpr size_t kMinRunsPerBackgroundRead = 4;
 constexpr size_t kMaxConcurrentBackgroundReadCount = 4;
 constexpr size_t kMaxExtentBytes = 240 * kKiB;
 constexpr size_t kMaxConcurrentReadCount = 64;
@@ -124,6 +126,18 @@ Task<Status> BlockRuns::read_runs_in_background(std::span<Run* const> runs,
   std::vector<BlockExtent> extents;
   for (const Run* const run : runs) extents.push_back(get_block_extent(run->blocks));
   const Semaphore::Permit permit = co_await context_.batch_read_permits.acquire();
+  if (runs.size() < kMinRunsPerBackgroundRead) {
+    for (Run* const run : runs) {
+      co_await context_.background_slicer.wait_for_turn();
+      const TimePoint start_time = context_.runtime.get_time();
+      if (!co_await read_run(*run)) break;
+      if (context_.options.uses_direct_io ||
+          context_.runtime.get_time() - start_time >= kMinDeviceReadDuration) {
+        ++device_read_count;
+      }
+    }
+    co_return {};
+  }
   context_.metrics.block_reads.Increment(static_cast<double>(runs.size()));
   Result<RangeContents> contents =
       co_await context_.disk_cache.read_unverified(*runs.front()->file, std::move(extents));

@@ -12,8 +12,8 @@ constexpr size_t kRoundSize = 64;
 // Of a worker. More samples would raise its rate, delay suspects and keep idle stores open.
 constexpr size_t kMaxQueuedSampleCount = 24;
 constexpr size_t kConcurrentLoadCount = 8;
-// Fewer versions, as those of one read, do not pay for two further calls of the thread pool.
-constexpr size_t kMinBatchSize = 8;
+// The versions of one read, or samples alone, do not pay for further wakeups of other threads.
+constexpr size_t kMinBatchSize = kMaxQueuedSampleCount + 1;
 // The next store repeats fewer reads in less time than a manifest is worth.
 constexpr size_t kMinReadCountForNewManifest = 256;
 constexpr Duration kRetryDelay = 1s;
