@@ -121,10 +121,10 @@ AccessRules create_rules() {
       rules, {kClusterAdmin});
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,
             ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
-            FetchLogRequest, FetchPayloadRequest, SubscribeRequest, Unsubscribe, StreamFrame,
-            StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
-            ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
-      rules, {kNode});
+            FetchLogRequest, FetchPayloadRequest, SubscribeRequest, Unsubscribe, StreamDemand,
+            StreamFrame, StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress,
+            GetHotKeysRequest, ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest,
+            LongTailNotice>(rules, {kNode});
   add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest, ReadBackLayersRequest>(rules, {kNode});
   add_rules<RelayRequest, PaddedProbeRequest, ReadStoredLogRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,

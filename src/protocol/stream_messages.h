@@ -64,6 +64,16 @@ struct StreamFrame {
   std::optional<LogFinding> finding;    // Present if it is the last entry.
 };
 
+// From a replica at which a read waits for the log. For kDuration, the database's live frames on
+// this channel are not delayed for batching.
+struct StreamDemand {
+  static constexpr uint16_t kType = 209;
+  static constexpr Duration kDuration = 5s;
+  static constexpr Duration kMinInterval = 100ms;
+
+  DatabaseId database_id = DatabaseId::kNone;
+};
+
 // A slice of an encoded StreamFrame. The slices of one frame are consecutive on their channel.
 struct StreamFramePart {
   static constexpr uint16_t kType = 206;

@@ -23,6 +23,7 @@ SubscriberPtr DatabaseStreams::find_subscriber(const RpcChannel& channel, ShardI
 
 // The caller holds a reference to subscriber.
 void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
+  frame_batcher_.flush_channel(*subscriber.channel);
   if (subscriber.mode == Mode::kLive) subscriber.position = live_position_;
   if (subscriber.mode == Mode::kLive || mode == Mode::kLive) are_live_targets_current_ = false;
   subscriber.mode = mode;
@@ -72,6 +73,7 @@ void DatabaseStreams::remove_channel(const RpcChannel& channel) {
     if (subscriber->channel.get() == &channel) set_mode(*subscriber, Mode::kEnded);
   }
   update_live_targets();  // Releases the channel.
+  frame_batcher_.remove_channel(channel);
   absl::erase_if(writer_limits_,
                  [&](const auto& entry) { return entry.first.first == channel.get_id(); });
 }
@@ -90,8 +92,8 @@ void DatabaseStreams::make_live(Subscriber& subscriber) {
 }
 
 void DatabaseStreams::end_stream(Subscriber& subscriber, const Error& cause) {
-  subscriber.channel->notify(StreamEnd{context_.database_id, subscriber.shard_id, cause});
   set_mode(subscriber, Mode::kEnded);
+  subscriber.channel->notify(StreamEnd{context_.database_id, subscriber.shard_id, cause});
 }
 
 void DatabaseStreams::finish_stream(Subscriber& subscriber, const ShardMap& map) {
@@ -222,7 +224,7 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
                     .delegation = context_.source.get_delegation(context_.database_id)};
   add_control_entry(entry, frame);
   live_position_ = entry.position;
-  live_group_.send_frames(frame, batches);
+  live_group_.send_frames(frame, batches, &frame_batcher_);
   for (const SubscriberPtr& subscriber : live_group_.get_subscribers()) {
     if (frame.map && subscriber->is_ended_by(*frame.map)) {
       finish_stream(*subscriber, *frame.map);

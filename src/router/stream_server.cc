@@ -35,6 +35,12 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
                                              std::bind_front(&StreamServer::watch_logs, this));
   handlers_.handle_request<ProbeStreamRequest>(
       tasks_, std::bind_front(&StreamServer::get_commit_index, this));
+  handlers_.handle_notification<StreamDemand>(
+      [this](const StreamDemand& demand, const RpcChannelPtr& channel) {
+        if (DatabaseStreams* streams = find_streams(demand.database_id)) {
+          streams->record_demand(channel);
+        }
+      });
   handlers_.handle_notification<Unsubscribe>(
       [this](const Unsubscribe& request, const RpcChannelPtr& channel) {
         if (DatabaseStreams* streams = find_streams(request.database_id)) {

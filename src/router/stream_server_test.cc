@@ -163,6 +163,28 @@ class StreamServerTest : public testing::Test {
 };
 
 // Known bug 14: one subscriber moved the shared cursor past another's position.
+TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
+  std::ignore = subscribe(1, 0);
+  simulator.run_for(1s);
+  const auto get_index_after = [&](Duration duration) {
+    simulator.run_for(duration);
+    return streams.at(ShardId{1}).position.index;
+  };
+  commit_wal(3);
+  EXPECT_EQ(get_index_after(2ms), 1);  // The first frame after a pause is not delayed.
+  EXPECT_EQ(get_index_after(FrameBatcher::kMaxDelay), 3);
+  simulator.run_for(1s);
+  commit_wal(3);
+  channel->notify(StreamDemand{kDatabaseId});
+  EXPECT_EQ(get_index_after(2ms), 6);
+  commit_wal(3);
+  EXPECT_EQ(get_index_after(2ms), 9);
+  simulator.run_for(StreamDemand::kDuration);
+  commit_wal(3);
+  EXPECT_EQ(get_index_after(2ms), 10);
+  expect_stream(1, 0, 12);
+}
+
 TEST_F(StreamServerTest, SubscribersAtDifferentPositionsEachGetTheirOwnSuffix) {
   commit_wal(30);
   ASSERT_TRUE(simulator.run_task(subscribe(1, 30)));

@@ -23,8 +23,8 @@ SubscriberGroup::SubscriberGroup(std::vector<SubscriberPtr> subscribers)
   }
 }
 
-void SubscriberGroup::send_frames(StreamFrame frame,
-                                  const std::vector<RoutedBatch>& batches) const {
+void SubscriberGroup::send_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
+                                  FrameBatcher* batcher) const {
   for (size_t index = 0; index < subscribers_.size(); ++index) {
     const Subscriber& subscriber = *subscribers_[index];
     if (subscriber.mode != Subscriber::Mode::kEnded) {
@@ -38,7 +38,11 @@ void SubscriberGroup::send_frames(StreamFrame frame,
     const bool is_last_of_channel =
         index + 1 == subscribers_.size() || subscribers_[index + 1]->channel != subscriber.channel;
     if (!is_last_of_channel || (frame.batches.empty() && frame.idle_shard_ids.empty())) continue;
-    send_frame(*subscriber.channel, frame);
+    if (batcher != nullptr) {
+      batcher->add_frame(subscriber.channel, frame);
+    } else {
+      send_frame(*subscriber.channel, frame);
+    }
     frame.batches.clear();
     frame.idle_shard_ids.clear();
   }

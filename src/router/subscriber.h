@@ -5,6 +5,7 @@
 
 #include "protocol/stream_messages.h"
 #include "router/batch_builder.h"
+#include "router/frame_batcher.h"
 
 namespace pagestore {
 
@@ -37,8 +38,9 @@ class SubscriberGroup {
   [[nodiscard]] const std::vector<HashRange>& get_ranges() const { return ranges_; }
 
   // Completes frame for each channel and sends it. batches has one element for each range. Omits
-  // the subscribers that have ended.
-  void send_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches) const;
+  // the subscribers that have ended. Sends through batcher, unless that is null.
+  void send_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
+                   FrameBatcher* batcher = nullptr) const;
 
  private:
   std::vector<SubscriberPtr> subscribers_;  // Grouped by channel.

@@ -177,6 +177,7 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
     ++waiting_read_count_;
     const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
     sources_.record_waiting_read();
+    demand_frames();
     const bool is_notified =
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
@@ -189,6 +190,13 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
     }
   }
   co_return {};
+}
+
+void ShardReplica::demand_frames() {
+  const TimePoint now = context_.worker.runtime.get_time();
+  if (!channel_ || now < next_demand_time_) return;
+  next_demand_time_ = now + StreamDemand::kMinInterval;
+  channel_->notify(StreamDemand{database_->get_id()});
 }
 
 std::string ShardReplica::describe_stream_failure() const {
@@ -381,6 +389,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                                        : frame.delegation.secondary_source);
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {
     sources_.record_live_stream();
+    next_demand_time_ = {};  // The last demand can have gone to another log replica.
     if (!is_primary_) start_warm_up();
   }
   if (is_live_) {

@@ -155,6 +155,7 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
   void send_progress(StreamProgress report);
   void restart_stream();
   // Returns a suffix for the error of a read that has waited for the log, or an empty string.
+  void demand_frames();
   [[nodiscard]] std::string describe_stream_failure() const;
   void wake_readers();
   Task<> follow_log();
@@ -197,6 +198,7 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
   Address source_address_;
   RpcChannelPtr channel_;  // To source_address_.
   size_t waiting_read_count_ = 0;
+  TimePoint next_demand_time_;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
   uint64_t last_live_bytes_ = 0;  // ingested_bytes_ after the last live frame.

@@ -1,0 +1,62 @@
+#include "router/frame_batcher.h"
+
+#include "router/frame_transfer.h"
+
+namespace pagestore {
+namespace {
+
+// The fixed cost of a send is a small part of the cost of a larger frame.
+constexpr size_t kMaxDelayedFrameBytes = 64 * kKiB;
+
+bool can_delay(const StreamFrame& frame) {
+  size_t byte_count = 0;
+  for (const StreamFrame::Batch& batch : frame.batches) byte_count += batch.pieces.size();
+  return byte_count <= kMaxDelayedFrameBytes && !frame.map && !frame.finding;
+}
+
+}  // namespace
+
+FrameBatcher::Queue& FrameBatcher::get_queue(const RpcChannelPtr& channel) {
+  return queues_.try_emplace(channel->get_id(), scheduler_, channel).first->second;
+}
+
+void FrameBatcher::add_frame(const RpcChannelPtr& channel, const StreamFrame& frame) {
+  Queue& queue = get_queue(channel);
+  const TimePoint now = scheduler_.get_time();
+  if (now < queue.demand_expiry_time || now >= queue.next_send_time || !can_delay(frame)) {
+    flush_queue(queue);
+    return send_frame(*channel, frame);
+  }
+  if (queue.frames.empty()) {
+    queue.timer.start(queue.next_send_time - now, [this, &queue] { flush_queue(queue); });
+  } else if (StreamFrame& last = queue.frames.back();
+             last.batches.empty() && frame.batches.empty()) {
+    CHECK(last.to == frame.from && last.idle_shard_ids == frame.idle_shard_ids);
+    last.to = frame.to;
+    last.delegation = frame.delegation;
+    return;
+  }
+  queue.frames.push_back(frame);
+}
+
+void FrameBatcher::record_demand(const RpcChannelPtr& channel) {
+  Queue& queue = get_queue(channel);
+  queue.demand_expiry_time = scheduler_.get_time() + StreamDemand::kDuration;
+  flush_queue(queue);
+}
+
+void FrameBatcher::flush_channel(const RpcChannel& channel) {
+  const auto entry = queues_.find(channel.get_id());
+  if (entry != queues_.end() && !entry->second.frames.empty()) flush_queue(entry->second);
+}
+
+void FrameBatcher::flush_queue(Queue& queue) {
+  queue.timer.cancel();
+  for (const StreamFrame& frame : std::exchange(queue.frames, {})) {
+    send_frame(*queue.channel, frame);
+  }
+  // Different intervals keep the sends of all channels from delaying one commit together.
+  queue.next_send_time = scheduler_.get_time() + kMaxDelay - queue.channel->get_id() % 32 * 125us;
+}
+
+}  // namespace pagestore

@@ -1,0 +1,46 @@
+// A send costs the same for one small frame as for ten, and a busy log has dozens of channels. So
+// only a channel on which reads wait gets each live frame at once. See journal/stream-fan-out.md.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/stream_messages.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore {
+
+class FrameBatcher {
+ public:
+  static constexpr Duration kMaxDelay = 12ms;
+
+  explicit FrameBatcher(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Sends the frames of each channel in order, and within kMaxDelay.
+  void add_frame(const RpcChannelPtr& channel, const StreamFrame& frame);
+  // Applies a StreamDemand.
+  void record_demand(const RpcChannelPtr& channel);
+  // Must precede any other message about a live stream of channel.
+  void flush_channel(const RpcChannel& channel);
+  void remove_channel(const RpcChannel& channel) { queues_.erase(channel.get_id()); }
+
+ private:
+  struct Queue {
+    Queue(Scheduler& scheduler, RpcChannelPtr channel)
+        : channel(std::move(channel)), timer(scheduler) {}
+
+    RpcChannelPtr channel;
+    Timer timer;  // Runs while frames is not empty.
+    std::vector<StreamFrame> frames;
+    TimePoint next_send_time;
+    TimePoint demand_expiry_time;
+  };
+
+  Queue& get_queue(const RpcChannelPtr& channel);
+  void flush_queue(Queue& queue);
+
+  Scheduler& scheduler_;
+  std::map<uint64_t, Queue> queues_;  // By channel ID.
+};
+
+}  // namespace pagestore
