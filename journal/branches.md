@@ -37,8 +37,8 @@ Neither starts for inherited layers now. The price is that an idle branch keeps 
   a creation whose client had been cancelled finished after the final listing, and rightly kept its deleted parent's record.
 - The first runs found no defect in the product. One model seed failed because a branch with only control entries does not publish, which is intended.
 - 10 of 25 model seeds with lost objects then stopped: they had lost the barrier file of an inherited layer, which no log reproduces once the parent is gone.
-  That is the existing rule for released log, so the model now keeps the ancestors' logs, and spares the barrier files that no log reproduces. It does show a cost: a compaction that merges a branch's own
-  layers with an inherited one ends their repair from the log. Replaying the ancestors' logs by LSN would restore that while they exist, and is not built.
+  That is the existing rule for released log, so the model now keeps the ancestors' logs, and spares the barrier files that no log reproduces. It did show a cost: a compaction that merged a branch's own
+  layers with an inherited one ended their repair from the log. The independent test has the fix.
 
 ## Measurements
 
@@ -54,3 +54,30 @@ The parent ran the main job at `--scale 0.05`: 6 MB/s and about 200 MiB.
 | Anonymous memory of all nodes for each idle branch of 8 shards, and for each empty database, from the 150th to the 300th | 45 KiB, and 45 KiB |
 
 The first version of the last measurement gave -874 KiB, because it began directly after the servers' start, when they still hold memory that they release later.
+
+## Independent test
+
+By a model that did not write the code, on real processes. Two things broke, both in repair.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| One flipped bit lost a page that was written after the branch point, although the retained log had it | A layer that is merged with an inherited one starts at the released entry 1, so the repair used no log. The first compaction of a branch can produce one | The repair searches the ancestors' logs by LSN, and continues with the branch's own. If the start is gone, it replays the rest after the repair timeout, and quarantines only the earlier versions |
+| The repair of an inherited layer brought back the pages of a dropped database | The replay ended at the layer's `max_lsn`. A compaction had removed the drop's barrier, which lay above that, together with the pages | It ends at `folded_lsn` if that is higher |
+
+Never merging across the branch point would have been less code, but a shard merge and a rejoin of partitions always write one layer. A list of origins in each layer would
+have needed a format change, and grows with each merge. The second finding came from reading, and its first two tests passed without the fix: a barrier expires only strictly below
+the retention LSN, so the test needs a later record that reaches no shard.
+
+A token does not work with its database's new name, as the manual had implied. The manual now says so.
+
+These held:
+
+- Branch points within a record: before a commit, a truncation and a database copy, and after that copy. Each equals stock recovery with its FSM, at the branch point and after its own WAL,
+  through the parent's merge, a window of 0, log release and deletion, and with erased caches. Also on PostgreSQL 17 with the cache of newest versions forced on.
+- All six orders of deleting a parent, its branch and a branch of that, with a restart of the controller after each step. No object remains.
+- Branches during splits and merges, and of a shard with three partitions under load. The loss of etcd and of all processes directly after a creation.
+- `--time` on a branch, below its branch point and at a time that only its parent has.
+- Tokens across a rename, and a finding that reaches a grandchild whose parent is deleted.
+- 100 flipped bits in each of two merged layers of real WAL whose parent is deleted: of 6,949 pages, 645 were refused and none was wrong.
+
+Not tried: the new repair in the storage model, whose host does not search by LSN; a finding that starts in a branch; S3.

@@ -1,5 +1,7 @@
 #include "shard/repair_sources.h"
 
+#include <numeric>
+
 #include "metadata/backup.h"
 #include "metadata/worker_catalog.h"
 #include "router/router.h"
@@ -17,6 +19,50 @@ Result<Buffer> route_entries(Router& router, const std::vector<LogEntry>& entrie
   return router.take_batches().front().pieces;
 }
 
+// Returns at least one entry.
+Task<Result<std::vector<LogEntry>>> read_entries(HostedDatabase& database, uint64_t first_index,
+                                                 size_t max_bytes) {
+  CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
+                      co_await database.get_client().read_log(first_index, max_bytes));
+  if (!entries.empty() && entries.front().position.index == first_index) co_return entries;
+  co_return make_error(ErrorCode::kUnavailable, "the log's leader did not return index={}",
+                       first_index);
+}
+
+// Returns the first retained entry that ends at or above lsn, or else the last one.
+Task<Result<LogEntry>> find_entry(HostedDatabase& database, const LogStatus& log, Lsn lsn) {
+  uint64_t high_index = log.commit_position.index;
+  for (uint64_t low_index = log.first_index; low_index < high_index;) {
+    const uint64_t index = std::midpoint(low_index, high_index);
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await read_entries(database, index, 1));
+    if (entries.front().position.lsn >= lsn) {
+      high_index = index;
+    } else {
+      low_index = index + 1;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(auto entries, co_await read_entries(database, high_index, 1));
+  co_return std::move(entries.front());
+}
+
+// Returns the retained part of (start_lsn, last_lsn], or kLsnTooOld if there is none.
+Task<Result<LogSection>> find_section(const WorkerContext& worker, DatabaseRoute route,
+                                      Lsn start_lsn, Lsn last_lsn) {
+  HostedDatabase database(worker, std::move(route));
+  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_client().get_log_status());
+  CO_ASSIGN_OR_RETURN(const LogEntry last, co_await find_entry(database, log, last_lsn));
+  LogSection section{database.get_id(), 0, last.position.index, start_lsn, last_lsn};
+  if (start_lsn == Lsn{} && log.first_index <= 1) co_return section;
+  CO_ASSIGN_OR_RETURN(const LogEntry first, co_await find_entry(database, log, start_lsn + 1));
+  // An entry without a start LSN can end an import, whose other entries have the same LSN.
+  const Lsn cursor_lsn = first.start_cursor.end_lsn;
+  section.start_index = first.position.index - 1;
+  section.start_lsn = std::max(start_lsn, cursor_lsn == Lsn{} ? first.position.lsn : cursor_lsn);
+  if (section.start_lsn < last_lsn) co_return section;
+  co_return make_error(ErrorCode::kLsnTooOld, "the log of database_id={} has released last_lsn={}",
+                       database.get_id(), last_lsn);
+}
+
 }  // namespace
 
 Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, HashRange range,
@@ -26,11 +72,7 @@ Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, Hash
   router->set_targets({&range, 1});
   while (first_index <= last_index) {
     CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
-                        co_await database.get_client().read_log(first_index, kReplayStepBytes));
-    if (entries.empty() || entries.front().position.index != first_index) {
-      co_return make_error(ErrorCode::kUnavailable, "the log's leader did not return index={}",
-                           first_index);
-    }
+                        co_await read_entries(database, first_index, kReplayStepBytes));
     entries.resize(std::min<uint64_t>(entries.size(), last_index - first_index + 1));
     const LogPosition position = entries.back().position;
     CO_ASSIGN_OR_RETURN(Buffer pieces,
@@ -55,6 +97,26 @@ Task<Status> replay_other_log(const WorkerContext& worker, DatabaseId database_i
   HostedDatabase database(worker, std::move(*route));
   co_return co_await replay_raw_log(worker.runtime, database, range, first_index, last_index,
                                     std::move(consume));
+}
+
+Task<Result<InheritedLog>> search_ancestor_logs(const WorkerContext& worker, DatabaseId parent_id,
+                                                Lsn start_lsn, Lsn last_lsn) {
+  InheritedLog log{.start_lsn = last_lsn};
+  while (parent_id != DatabaseId::kNone && log.start_lsn > start_lsn) {
+    const Result<DatabaseRoute> route = co_await load_route(worker.metadata_store, parent_id);
+    if (!route && route.error().code == ErrorCode::kNotFound) break;
+    CO_RETURN_IF_ERROR(route);
+    parent_id = route->parent_id;
+    const Lsn section_lsn = std::max(start_lsn, route->branch_lsn);
+    if (section_lsn >= log.start_lsn) continue;
+    const auto section = co_await find_section(worker, *route, section_lsn, log.start_lsn);
+    if (!section && section.error().code == ErrorCode::kLsnTooOld) break;
+    CO_RETURN_IF_ERROR(section);
+    log.sections.insert(log.sections.begin(), *section);
+    log.start_lsn = section->start_lsn;
+    if (log.start_lsn > section_lsn) break;
+  }
+  co_return log;
 }
 
 Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, DatabaseRoute route,

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "shard/hosted_database.h"
-#include "storage/shard_store.h"
+#include "storage/repair/branch_host.h"
 
 namespace pagestore {
 
@@ -15,6 +15,10 @@ Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, Hash
 Task<Status> replay_other_log(const WorkerContext& worker, DatabaseId database_id, HashRange range,
                               uint64_t first_index, uint64_t last_index,
                               ShardStoreHost::PieceConsumer consume);
+
+// Implements BranchHost::find_inherited_log. last_lsn is at most the branch point.
+Task<Result<InheritedLog>> search_ancestor_logs(const WorkerContext& worker, DatabaseId parent_id,
+                                                Lsn start_lsn, Lsn last_lsn);
 
 // Implements ShardStoreHost::read_findings.
 Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, DatabaseRoute route,

@@ -535,6 +535,12 @@ Task<Status> ShardReplica::replay_ancestor_log(DatabaseId ancestor_id, uint64_t 
                           std::move(consume));
 }
 
+Task<Result<InheritedLog>> ShardReplica::find_inherited_log(Lsn start_lsn, Lsn last_lsn) {
+  const DatabaseRoute& route = database_->get_route();
+  return search_ancestor_logs(context_.worker, route.parent_id, start_lsn,
+                              std::min(last_lsn, route.branch_lsn));
+}
+
 Task<Result<storage::Quarantine>> ShardReplica::read_findings(uint64_t first_index,
                                                               uint64_t last_index) {
   return read_logged_findings(context_.worker.endpoint, database_->get_route(), get_info().range,

@@ -13,7 +13,7 @@
 #include "shard/read_lease.h"
 #include "shard/replica_phase.h"
 #include "shard/source_selector.h"
-#include "storage/shard_store.h"
+#include "storage/repair/branch_host.h"
 
 namespace pagestore {
 
@@ -35,7 +35,7 @@ struct ReplicaContext {
 //
 // A split child whose parent is open on the same worker has no stream until that has reached its
 // end. It then inherits the parent's versions and goes on from there.
-class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
+class ShardReplica : private BranchHost, private ReadLease::Holder {
  public:
   ShardReplica(const ReplicaContext& context, std::shared_ptr<HostedDatabase> database,
                ShardId shard_id, ManifestPointer pointer);
@@ -125,6 +125,7 @@ class ShardReplica : private ShardStoreHost, private ReadLease::Holder {
                           PieceConsumer consume) override;
   Task<Status> replay_ancestor_log(DatabaseId ancestor_id, uint64_t first_index,
                                    uint64_t last_index, PieceConsumer consume) override;
+  Task<Result<InheritedLog>> find_inherited_log(Lsn start_lsn, Lsn last_lsn) override;
   [[nodiscard]] bool is_branch() const override {
     return database_->get_route().parent_id != DatabaseId::kNone;
   }

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from tests.faults.test_metadata_loss import export_pages
 from tests.support.cluster import Cluster, wait_until
 
 WORKLOAD = """
@@ -71,7 +72,8 @@ def test_divided_shard_migrates_and_fails_over_as_one_shard(cluster):
     bench = start_bench(cluster)
     shard = wait_for_divided_shard(cluster)
     assert (shard["id"], shard["state"], shard["hash_range"]) == (1, "active", "00000000-7fffffff")
-    cluster.run("database", "branch", "copy", "--from=db")
+    branch_lsn = cluster.run_json("database", "branch", "copy", "--from=db")["commit_lsn"]
+    cluster.run("database", "lease", "db", f"--lsn={branch_lsn}", "--duration=900")
     assert [entry["id"] for entry in cluster.show_database("copy")["shards"]] == [1, 2]
     target = next(name for name in ("shard-1", "shard-2") if name != shard["server"])
     moved = cluster.run_json("shard", "migrate", "db", "--shard=1", f"--to={target}")
@@ -81,6 +83,9 @@ def test_divided_shard_migrates_and_fails_over_as_one_shard(cluster):
     finish_bench(bench)
     assert [entry["id"] for entry in cluster.show_database("db")["shards"]] == [1, 2]
     assert {row["id"] for row in cluster.run_json("shard", "status", "db")["replicas"]} == {1, 2}
+    expected_files = export_pages(cluster, "db", branch_lsn, "parent")
+    cluster.run("shard", "split", "copy", "--shard=1")
+    assert expected_files and export_pages(cluster, "copy", branch_lsn, "branch") == expected_files
 
 
 def test_divided_shard_splits_merges_and_rejoins_across_a_restart(cluster):

@@ -425,3 +425,28 @@ def test_healthy_pages_are_served_among_many_failed_ones(create_database, source
     # A few rows are not altered, because a WAL page header divides them.
     assert sum(not is_served([block]) for block in range(0, page_count, 2)) > 2 * 4096
     check_promise(is_served(range(1, page_count, 2)), "a page that has not failed is refused")
+
+
+def test_finding_reaches_the_branches_that_have_its_version(create_database):
+    def is_quarantined(name):
+        options = [f"--relation={database.relation}", "--block=0"]
+        return b"evidence=" in cluster.run("page", "get", name, *options, check=False).stderr
+
+    database = create_database()
+    cluster = database.cluster
+    database.append_wal()
+    cluster.run("database", "branch", "earlier", "--from=db")
+    lsn = database.append_altered_record()
+    cluster.run("database", "branch", "child", "--from=db")
+    cluster.run("database", "branch", "grandchild", "--from=child")
+    assert not is_quarantined("grandchild")  # This also caches the page.
+    cluster.run("database", "delete", "child", "--force")
+    database.append_evidence()
+    database.wait_for_quarantine(lsn)
+    assert is_quarantined("grandchild")
+    cluster.run("database", "branch", "later", "--from=db", f"--lsn={lsn}")
+    cluster.run("database", "delete", "db", "--force")
+    cluster.erase_disk("shard-1")
+    cluster.start_node("shard-1")
+    assert is_quarantined("grandchild") and is_quarantined("later")
+    cluster.run("page", "get", "earlier", f"--relation={database.relation}", "--block=0")

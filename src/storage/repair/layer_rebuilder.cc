@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hook.h"
+#include "protocol/branch_point.h"
 #include "storage/repair/layer_salvager.h"
 #include "storage/repair/required_images.h"
 
@@ -70,8 +71,12 @@ Failure refuse_loss(StorageContext& context, const RebuiltLayer& rebuilt) {
 
 }  // namespace
 
-LayerRebuilder::~LayerRebuilder() {
+LayerRebuilder::~LayerRebuilder() { discard_replayed_layers(); }
+
+void LayerRebuilder::discard_replayed_layers() {
+  memory_layer_ = nullptr;
   for (const LayerPtr& layer : replayed_layers_) discard_layer(state_.context, layer);
+  replayed_layers_.clear();
 }
 
 MergeJob LayerRebuilder::make_job() {
@@ -80,20 +85,67 @@ MergeJob LayerRebuilder::make_job() {
           .creates_images = false};
 }
 
-Task<Status> LayerRebuilder::replay_log(LayerInfo info) {
+Task<Status> LayerRebuilder::replay_log(LayerInfo info, const BarrierSet* stored_barriers) {
   const LayerOrigin origin =
       info.origin->value_or(LayerOrigin{DatabaseId::kNone, info.start_index, info.end_index});
-  replay_position_ = {.index = origin.start_index, .lsn = info.start_lsn};
-  if (origin.start_index >= origin.end_index) co_return {};
-  // The entries of an ancestor can continue after the branch point.
-  auto consume = std::bind_front(&LayerRebuilder::add_pieces, this, info.start_lsn,
-                                 *info.origin ? info.max_lsn : kMaxLsn);
-  ShardStoreHost& host = state_.host;
-  Task<Status> replay = *info.origin
-                            ? host.replay_ancestor_log(origin.database_id, origin.start_index + 1,
-                                                       origin.end_index, consume)
-                            : host.replay_log(origin.start_index + 1, origin.end_index, consume);
-  CO_RETURN_IF_ERROR(co_await replay);
+  // The entries of an ancestor can continue after the branch point. Up to folded_lsn, they can have
+  // barriers that a compaction has dropped with the pieces that they hide.
+  const Lsn last_lsn = *info.origin ? std::max(info.max_lsn, info.folded_lsn) : kMaxLsn;
+  const Status status = co_await replay_section(
+      {origin.database_id, origin.start_index, origin.end_index, info.start_lsn, last_lsn});
+  auto* const host = dynamic_cast<BranchHost*>(&state_.host);
+  if (status || status.error().code != ErrorCode::kLsnTooOld || host == nullptr ||
+      !host->is_branch() || info.start_index >= kInheritedLogIndex) {
+    co_return status;
+  }
+  discard_replayed_layers();
+  co_return co_await replay_inherited_log(*host, std::move(info), stored_barriers);
+}
+
+Task<Status> LayerRebuilder::replay_inherited_log(BranchHost& host, LayerInfo info,
+                                                  const BarrierSet* stored_barriers) {
+  const bool has_own_entries = info.end_index > kInheritedLogIndex;
+  if (!has_own_entries && info.folded_lsn > info.max_lsn) {
+    co_return make_error(ErrorCode::kLsnTooOld,
+                         "layer={} ends at an unknown LSN up to folded_lsn={}", info.get_name(),
+                         info.folded_lsn);
+  }
+  const Lsn last_lsn = has_own_entries ? kMaxLsn : info.max_lsn;
+  CO_ASSIGN_OR_RETURN(InheritedLog log, co_await host.find_inherited_log(info.start_lsn, last_lsn));
+  Lsn start_lsn = info.start_lsn;
+  if (log.start_lsn > start_lsn) {
+    start_lsn = std::max(log.start_lsn, info.folded_lsn);
+    if (stored_barriers == nullptr || start_lsn >= info.max_lsn) {
+      co_return make_error(ErrorCode::kLsnTooOld, "no ancestor's log has the history up to lsn={}",
+                           log.start_lsn);
+    }
+    unreplayed_lsn_ = start_lsn;
+    memory_layer_ = std::make_shared<MemoryLayer>(LogPosition{.lsn = info.start_lsn});
+    BarrierSet::Reader reader({stored_barriers}, start_lsn);
+    while (const Barrier* const barrier = reader.read_barrier())
+      memory_layer_->add_barrier(*barrier);
+  }
+  log.sections.push_back({.start_index = kInheritedLogIndex, .end_index = info.end_index});
+  for (LogSection& section : log.sections) {
+    section.start_lsn = std::max(section.start_lsn, start_lsn);
+    CO_RETURN_IF_ERROR(co_await replay_section(section));
+    start_lsn = std::max(start_lsn, section.last_lsn);
+  }
+  co_return {};
+}
+
+Task<Status> LayerRebuilder::replay_section(LogSection section) {
+  replay_position_ = {.index = section.start_index, .lsn = section.start_lsn};
+  if (const uint64_t first_index = section.start_index + 1; first_index <= section.end_index) {
+    auto consume =
+        std::bind_front(&LayerRebuilder::add_pieces, this, section.start_lsn, section.last_lsn);
+    ShardStoreHost& host = state_.host;
+    Task<Status> replay = section.ancestor_id == DatabaseId::kNone
+                              ? host.replay_log(first_index, section.end_index, consume)
+                              : host.replay_ancestor_log(section.ancestor_id, first_index,
+                                                         section.end_index, consume);
+    CO_RETURN_IF_ERROR(co_await replay);
+  }
   co_return co_await flush_pieces();
 }
 
@@ -215,6 +267,11 @@ Task<Result<RebuiltLayer>> LayerRebuilder::merge_layer(LayerPtr layer, bool uses
                                   : ranges;
   const Status status =
       co_await find_lost_images(layer, ranges, std::move(unduplicated_ranges), rebuilt);
+  for (LostRange range : ranges) {
+    if (!unreplayed_lsn_ || range.first_lsn > *unreplayed_lsn_) continue;
+    range.last_lsn = *unreplayed_lsn_;
+    rebuilt.lost_ranges.push_back(std::move(range));
+  }
   if (status) co_return rebuilt;
   discard_layer(state_.context, rebuilt.layer);
   co_return Failure(status.error());
@@ -224,7 +281,8 @@ Task<Result<RebuiltLayer>> LayerRebuilder::repair_layer(LayerPtr layer, bool acc
   CO_ASSIGN_OR_RETURN(const bool needs_log, co_await has_lost_block(state_, layer));
   bool uses_log = false;
   if (needs_log) {
-    const Status status = co_await replay_log(layer->info);
+    const Status status =
+        co_await replay_log(layer->info, accepts_loss ? layer->barriers.get() : nullptr);
     const bool is_log_lost = !status && (status.error().code == ErrorCode::kLsnTooOld ||
                                          status.error().code == ErrorCode::kCorruption);
     if (!status && (!accepts_loss || !is_log_lost)) {
@@ -275,9 +333,7 @@ Task<Result<RebuiltLayer>> LayerRebuilder::replace_keys(LayerPtr layer,
 Task<Result<std::vector<LayerPtr>>> LayerRebuilder::build_from_log(LogPosition start,
                                                                    uint64_t end_index) {
   uploads_replayed_layers_ = true;
-  memory_layer_ = nullptr;  // These two can remain of a failed call.
-  for (const LayerPtr& layer : std::exchange(replayed_layers_, {}))
-    discard_layer(state_.context, layer);
+  discard_replayed_layers();  // They can remain of a failed call.
   CO_RETURN_IF_ERROR(co_await replay_log(
       {.start_lsn = start.lsn, .start_index = start.index, .end_index = end_index}));
   co_return std::exchange(replayed_layers_, {});

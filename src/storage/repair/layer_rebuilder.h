@@ -3,6 +3,7 @@
 
 #include "storage/compaction/layer_builder.h"
 #include "storage/publication/publisher.h"
+#include "storage/repair/branch_host.h"
 
 namespace pagestore::storage {
 
@@ -37,8 +38,15 @@ class LayerRebuilder {
 
  private:
   [[nodiscard]] MergeJob make_job();
-  // Fills replayed_layers_ with the pieces of the entries that info covers.
-  Task<Status> replay_log(LayerInfo info);
+  // Fills replayed_layers_ with the pieces of the entries that info covers. With the layer's
+  // stored_barriers, it accepts that no log has the start of a branch's inherited history, and sets
+  // unreplayed_lsn_.
+  Task<Status> replay_log(LayerInfo info, const BarrierSet* stored_barriers = nullptr);
+  // The same for a layer that starts in inherited history at an unknown index.
+  Task<Status> replay_inherited_log(BranchHost& host, LayerInfo info,
+                                    const BarrierSet* stored_barriers);
+  Task<Status> replay_section(LogSection section);
+  void discard_replayed_layers();
   Task<Status> add_pieces(Lsn start_lsn, Lsn last_lsn, LogPosition position, Buffer pieces);
   Task<Status> flush_pieces();
   // Includes the replayed barriers, which a compaction can have dropped.
@@ -59,6 +67,7 @@ class LayerRebuilder {
   const uint64_t writer_term_ = state_.versions.get_writer_term();
   bool uploads_replayed_layers_ = false;
   LogPosition replay_position_;
+  std::optional<Lsn> unreplayed_lsn_;  // Up to here, replayed_layers_ have only the barriers.
   std::shared_ptr<MemoryLayer> memory_layer_;
   std::vector<LayerPtr> replayed_layers_;
 };
