@@ -47,7 +47,9 @@ def list_forward_includes(components):
 
 
 def get_storage_level(path, levels):
-    return next((index for index, level in enumerate(levels) if path.startswith(level)), len(levels))
+    return next(
+        (index for index, level in enumerate(levels) if path.startswith(level)), len(levels)
+    )
 
 
 def list_upward_storage_includes(levels):

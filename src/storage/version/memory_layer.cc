@@ -141,10 +141,10 @@ uint8_t* MemoryLayer::allocate_bytes(MutableByteSpan& arena, size_t byte_count) 
 }
 
 MemoryLayer::Reference* MemoryLayer::allocate_block(size_t length) {
-  void*& first = free_blocks_[std::countr_zero(length)];
+  FreeBlock*& first = free_blocks_[std::countr_zero(length)];
   if (first == nullptr)
     return reinterpret_cast<Reference*>(allocate_bytes(index_arena_, length * sizeof(Reference)));
-  void* const block = std::exchange(first, load<void*>(static_cast<uint8_t*>(first)));
+  void* const block = std::exchange(first, first->next);
   if (first != nullptr) __builtin_prefetch(first, 1);
   return static_cast<Reference*>(block);
 }
@@ -158,8 +158,8 @@ void MemoryLayer::grow_index(Slot& slot) {
     slot.last_block_length = 0;
   } else if (length > 0) {
     std::uninitialized_copy_n(previous, length, slot.last_block);
-    void*& first = free_blocks_[std::countr_zero(length)];
-    store(reinterpret_cast<uint8_t*>(previous), std::exchange(first, previous));
+    FreeBlock*& first = free_blocks_[std::countr_zero(length)];
+    first = new (previous) FreeBlock{first};
   }
 }
 

@@ -99,6 +99,9 @@ class MemoryLayer {
     // Ends the process if the piece is damaged. The next one ingests it again from the log.
     [[nodiscard]] Piece get_piece(const PageKey& key) const;
   };
+  struct FreeBlock {
+    FreeBlock* next;
+  };
   struct Image {
     Lsn lsn;
     ValuePtr value;
@@ -176,9 +179,8 @@ class MemoryLayer {
   MutableByteSpan entry_arena_;
   MutableByteSpan index_arena_;
   std::vector<std::unique_ptr<uint8_t[]>> chunks_;
-  // Lists of the arrays that keys have outgrown, by the logarithm of their length. Each starts with
-  // the address of the next.
-  std::array<void*, std::bit_width(kBlockLength)> free_blocks_{};
+  // Lists of the arrays that keys have outgrown, by the logarithm of their length.
+  std::array<FreeBlock*, std::bit_width(kBlockLength)> free_blocks_{};
   std::vector<History> histories_;
   std::vector<PageKey> size_keys_;
   BarrierSet barriers_;
