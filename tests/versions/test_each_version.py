@@ -12,7 +12,7 @@ from tests.restore import test_restore
 from tests.restore.restoring import compare_with_recovery, restore_to_lsn
 from tests.support import postgres
 
-for_incremental_versions = pytest.mark.parametrize("major_version", [17, 18], indirect=True)
+since_version_17 = pytest.mark.parametrize("major_version", [17, 18], indirect=True)
 
 
 @pytest.fixture(autouse=True, params=[16, 17, 18])
@@ -110,7 +110,25 @@ def test_streamed_import_keeps_tablespaces_settings_and_included_rules(
         assert restored.run_sql("TABLE t; SHOW createrole_self_grant") == "7\nset, inherit"
 
 
-@for_incremental_versions
+@since_version_17
+def test_logical_decoding_of_a_restore_does_not_wait_for_the_slots_of_its_source(
+    start_server, create_database, scratch_directory
+):
+    server = start_server({"wal_level": "logical", "synchronized_standby_slots": "standby"})
+    server.run_sql("SELECT pg_create_physical_replication_slot('standby')")
+    database = create_database(Recording.start(server), 2, 8)
+    lsn = server.mark_lsn()
+    database.append()
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        restored.start()
+        assert "content:expected" in restored.run_sql(
+            """SELECT pg_create_logical_replication_slot('s', 'test_decoding', failover => true);
+            SELECT pg_logical_emit_message(true, '', 'expected'); SET statement_timeout = '1min';
+            SELECT data FROM pg_logical_slot_get_changes('s', NULL, NULL)"""
+        )
+
+
+@since_version_17
 def test_incremental_backup_is_refused_until_it_is_combined(
     start_server, cluster, create_database, scratch_directory
 ):

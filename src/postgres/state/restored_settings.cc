@@ -101,6 +101,10 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
     RETURN_IF_ERROR(append_automatic_settings(writer, "max_logical_replication_workers = 0\n"));
   }
   ASSIGN_OR_RETURN(const SettingValues values, detach_configuration(writer));
+  // Versions before 17 do not know this setting.
+  if (values.contains("synchronized_standby_slots")) {
+    RETURN_IF_ERROR(append_automatic_settings(writer, "synchronized_standby_slots = ''\n"));
+  }
   return append_automatic_settings(
       writer, format_missing_settings(values, required, writer.get_major_version()));
 }
