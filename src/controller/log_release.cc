@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kCallTimeout = ReadBackLayersRequest::kMaxWait + 2s;
 // Delays that last less than this, such as those of a migration, repeat no read. The tolerance
-// doubles with each repetition, so that a backup that is always slow does not prevent the release.
+// doubles with each repetition, so only delays that always exceed the maximum prevent the release.
 constexpr Duration kMinStallTolerance = 1s;
 constexpr Duration kMaxStallTolerance = 1min;
 // A read that times out looks like progress until it fails, for at most this long.
@@ -87,6 +87,10 @@ Task<Status> read_back_and_release(const TermContext& context, BackupWriter& bac
     CO_RETURN_IF_ERROR(co_await backups.save_database(request.database_id));
     co_await context.hold_at_hook("hold.retention.backup");
     if (context.runtime.get_time() - start_time <= 2 * read_duration + tolerance) break;
+    if (tolerance < kMaxStallTolerance) continue;
+    log_warning("log_release_delayed",
+                {{"database_id", request.database_id},
+                 {"error", "the read-back has expired before the metadata backup was saved"}});
   }
   // This is the release. No call to the object store lies between it and the check above.
   const SetFirstLogIndexRequest commit{request.database_id, request.first_index};
