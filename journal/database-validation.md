@@ -95,3 +95,20 @@ A lost or shortened relation file leaves no evidence without a manifest, for sto
 **The cut tar archive is refused too.** libarchive accepts an end without the two zero blocks, and with `read_concatenated_archives` it skips zeros before a header. The reader now compares the bytes that each header
 or the end has consumed with the format's sizes (`test_truncated_tar_archive.py`: cut, zeroed to the end, and one member zeroed, each also with gzip). Counting zeros in the decompressed stream would be more direct,
 but the first pass could then no longer seek over 8 TB of relation data. A repacked archive with a blocking factor above 20 is refused as well, while a zeroed last member of at most one page passes if the archive's size is a multiple of 10,240 by chance.
+
+### Review of the last two changes
+
+By a model. Tar backups of versions 15 to 18 are still accepted: with `-R`, with fetched or streamed WAL, without a manifest, and with gzip, LZ4 or Zstandard on the client or the server
+(the build of 16 has only gzip). `pg_basebackup` itself fails on `-R` with gzip on the server.
+
+**Complete relation files as an assumption: the conclusion holds, but the premise is too strong.** The argument was that, without a manifest, a file that has lost its last pages or segments equals
+a valid backup of a smaller table unless indexes are checked against heaps. That is true for heap pages that no `VACUUM` has marked and no retained WAL changes, so no check can be complete,
+and the fault model must assume it. Three parts do leave evidence. This is by reasoning, and none of these checks is built:
+
+| Loss | Evidence | Cost and certainty |
+|---|---|---|
+| The end of a vacuumed heap | A VM bit beyond the heap's size at the consistency point; a truncation clears those bits | Cheap and certain: the last VM pages of each table. It covers old data, whose loss is otherwise silent |
+| A relation's first file | A live row of `pg_class` without a fork | A scan of `pg_class` with transaction statuses. The server already fails on access |
+| A file's end from the middle of a page on | A partial page whose `pd_lsn` precedes the backup | Nearly free, but a crash on a full disk can leave such an orphaned file, so it justifies only a warning |
+
+The FSM and `relpages` are no evidence, since both can exceed a valid heap after a crash. A gap before a later segment is already refused.

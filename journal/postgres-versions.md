@@ -69,3 +69,30 @@ all four stable branches fixed after their last release. The seeds of `tests/ver
 
 `tests/versions` takes 630 CPU-seconds on a loaded machine. If the server's user cannot reach the checkout, it installs PostgreSQL again
 in a temporary directory. A copy of the installation was tried first, and still read its original prefix.
+
+## Independent test
+
+By a model, on real processes. It found no wrong page, lost row or wrong refusal. Heap prune, freeze, visible and inplace redo agree with the source
+of the first release and of the stable branch of each version, and the VM clears with the branches of 17 and 18.
+
+| Input | Versions |
+|---|---|
+| A standby's backup, then `wal follow` as a synchronous standby through a promotion and a crash, under inserts | 16, 17, 18 |
+| Epoch 5 with prepared transactions, multixacts, origins, commit timestamps, both strategies of `CREATE DATABASE` and `--time`. All forks were compared after two kills of the cluster and a split | 16, 17, 18 |
+| A compute with 2 MiB of cache, killed three times under pgbench, `COPY` and `VACUUM` | 16, 17, 18 (`io_method` of `worker` and `io_uring`) |
+| Tar and `--source` imports with a linked and an in-place tablespace | 16, 17, 18 |
+| Nested and repeated includes in `pg_hba.conf` and `pg_ident.conf`, with regular expressions | 16, 18 |
+| Updates that reference two VM pages, with 4 shards and a stripe size of 1 | 18 |
+| `redo_fuzz` (about 0.9 million inputs each) and `wal_fuzz` (at least 150,000), with sanitizers | 16, 17, 18 |
+| The existing tests of branches, multixact ranges, standbys' SLRUs and the allowlist; on 18 also those of restores, `wal follow` and streamed imports | 16, 17, 18 |
+
+The first, second and fourth rows had `wal_level = logical`, and `summarize_wal` where it exists.
+
+**One defect, fixed.** A restore kept `synchronized_standby_slots` but has no slots, so logical decoding from a failover slot waited indefinitely. It now clears the setting.
+Three tests and the fuzzers' seeds assumed version 15, and no longer do.
+
+Both failures of the stock server occur without pagestore. The `tablespace` test expects `LOCATION ''` to be refused, and passes with `allow_in_place_tablespaces = off`.
+The segmentation fault recurred for seed 18035 but not for the other two, whose sessions are concurrent. On all three versions, this sequence causes one with
+`full_page_writes = off`: a checkpoint, insertions into a BRIN index, `DROP INDEX`, a crash.
+
+Not tried: other minor versions, `file_copy_method = clone` (the build lacks it), and faults of the store under a compute.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.postgres import PostgresServer, create_scratch_directory
+from tests.support.postgres import PostgresServer, choose_wal_compression, create_scratch_directory
 
 TESTS_DIRECTORY = Path(__file__).parent.parent
 BUILD_DIRECTORY = Path(os.environ.get("PAGESTORE_BUILD_DIRECTORY", "build")).resolve()
@@ -48,7 +48,10 @@ def seed_directory():
             server.start()
             server.run_sql("SELECT pg_switch_wal()")
             for script in scripts:
-                server.run_sql(script.read_text())
+                text = script.read_text()
+                for method in ("lz4", "zstd"):
+                    text = text.replace(method, choose_wal_compression(method))
+                server.run_sql(text)
             server.stop()
         # The first segment is that of initdb, which does not log all of its changes.
         segments = sorted(server.wal_directory.glob("0*"))[1:]

@@ -12,7 +12,7 @@ from tests.support import postgres
 from tests.support.admin_api import create_token
 from tests.support.cluster import wait_until
 from tests.support.follower import FollowerService
-from tests.support.postgres import PostgresServer
+from tests.support.postgres import PostgresServer, get_major_version
 
 SYNCHRONOUS = "ALTER SYSTEM SET synchronous_standby_names = 'pagestore'; SELECT pg_reload_conf()"
 INSERTION = "INSERT INTO items SELECT generate_series(1, 20000);"
@@ -206,7 +206,8 @@ def test_wrong_sources_do_not_fence_the_follower(
         expect_running_follower()
         expect_refusal("No such file or directory", f"host={scratch_directory}")
         expect_refusal("another cluster", start_server().conninfo)
-        expect_refusal("replication role", f"{server.conninfo} user=application")
+        role_cause = "replication role" if get_major_version() == 15 else "REPLICATION attribute"
+        expect_refusal(role_cause, f"{server.conninfo} user=application")
         expect_refusal("is active for PID", server.conninfo)
 
         copy.start()

@@ -4,6 +4,7 @@ import pytest
 
 from tests.oracle.recording import Recording
 from tests.restore.restoring import restore_to_lsn
+from tests.support import postgres
 
 
 @pytest.fixture
@@ -68,7 +69,9 @@ def test_other_files_of_the_source_are_not_used(start_server, restore_after):
 def test_generated_configuration_starts(
     start_server, restore_after, scratch_directory, segment_size_mib, origin_count
 ):
-    server = start_server({"max_replication_slots": 20}, [f"--wal-segsize={segment_size_mib}"])
+    has_origin_setting = postgres.get_major_version() >= 18
+    limit_name = "max_active_replication_origins" if has_origin_setting else "max_replication_slots"
+    server = start_server({limit_name: 20}, [f"--wal-segsize={segment_size_mib}"])
     server.stop()
     (server.data_directory / "postgresql.conf").rename(scratch_directory / "external.conf")
     server.start(f"--config_file={scratch_directory}/external.conf")

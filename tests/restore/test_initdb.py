@@ -37,8 +37,10 @@ def test_new_cluster_is_verifiable_and_restorable(cluster, temporary_directory, 
     cluster.verify_database("db")
     with restore_database(cluster, scratch_directory / "restored") as server:
         server.start("--listen_addresses=")
-        script = "SHOW server_encoding; SHOW lc_ctype; SHOW data_checksums; SHOW fsync;"
-        assert server.run_sql(script).split() == ["UTF8", "C.UTF-8", "off", "on"]
+        script = """SHOW server_encoding; SELECT DISTINCT datctype FROM pg_database;
+            SHOW data_checksums; SHOW fsync"""
+        checksum_setting = "on" if postgres.get_major_version() >= 18 else "off"
+        assert server.run_sql(script).split() == ["UTF8", "C.UTF-8", checksum_setting, "on"]
         assert server.run_sql("SELECT rolname FROM pg_roles WHERE rolsuper") == "postgres"
         check_integrity(server)
 
