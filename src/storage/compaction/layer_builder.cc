@@ -48,6 +48,12 @@ class LayerBuilder {
     describe_layer();
     const MergeRules rules = make_rules();
     if (rules.includes_oldest_layer) layer_.info.folded_lsn = rules.cutoff_lsn;
+    // Only the log restores the history, barriers and duplicates that an input has dropped.
+    if (!job_.replayed_layers) {
+      for (const StoredLayerEntry& entry : job_.stored_inputs) {
+        layer_.info.folded_lsn = std::max(layer_.info.folded_lsn, entry.layer->info.folded_lsn);
+      }
+    }
     MergeInput input(state.identity.range, state.identity.stripe_size_pages);
     for (const StoredLayerEntry& entry : job_.stored_inputs) {
       input.add_stored_source(entry.covered_lsn, job_.omitted_keys);

@@ -3,6 +3,7 @@
 
 #include "storage/format/manifest.h"
 #include "storage/testing/store_fixture.h"
+#include "tests/hooks/hooks.h"
 
 namespace pagestore::storage::testing {
 namespace {
@@ -102,6 +103,33 @@ TEST_F(ImageRepairTest, LostImagesFailOnlyTheirKeysAlsoAfterCompaction) {
   }
   append({make_base(kCopiedKey, 1)});
   expect_value(kCopiedKey);
+}
+
+TEST_F(ImageRepairTest, SecondRepairKnowsThatImagesOfAnExpiredCopyHaveNoDuplicate) {
+  append({make_copy(kDirectory, kCopyDirectory)});
+  prepare_last_lsn();
+  // The compacted layer keeps this barrier, and so its barrier file.
+  append({{PieceKind::kDropDirectory, {{{1663, 7}}}}}, /*trailing_step_count=*/0);
+  const Lsn retention_lsn = flush(primary).position.lsn;
+  advance_retention(retention_lsn);
+  run_for(2 * cluster.options.barrier_reclaim_interval);
+  ASSERT_EQ(get_manifest().layers.size(), 1);
+  const LayerInfo compacted_layer = get_manifest().layers.front();
+  ASSERT_EQ(compacted_layer.folded_lsn, retention_lsn);
+
+  const ScopedTestHook hook("hold.storage.compaction");
+  get_objects().erase(compacted_layer.get_name());
+  scrub_primary();  // Repairs it from the local copy.
+  run_for(5s);
+  const LayerInfo repaired_layer = get_manifest().layers.front();
+  ASSERT_NE(repaired_layer.get_name(), compacted_layer.get_name());
+
+  // The log then restores the expired barrier too.
+  ASSERT_EQ(get_objects().erase(repaired_layer.barrier_file.value().name), 1);
+  remove_newest_files(".layer");
+  run_for(2 * cluster.options.repair_timeout);
+  expect_refusal(kCopiedKey);
+  expect_value(make_key(1));
 }
 
 TEST_F(ImageRepairTest, ImagesAboveThePreparedLsnNeedNoDuplicate) {
