@@ -356,6 +356,9 @@ class RandomRun {
     }
     pointer->revision = ++cluster_.revision;
     cluster_.shards[plan.shard_id].pointer = *pointer;
+    // The controller saves a backup before a merged shard becomes active. Only a branch needs it
+    // here: any other database must be able to rebuild the manifest from its whole log.
+    if (parent_id_) CHECK(cluster_.save_manifest(cluster_.shards[plan.shard_id]));
     const HashRange range{parents[0].range.first, parents[1].range.last};
     cluster_.add_primary(last_shard_number_, range, &left.node);
     cluster_.add_replica(last_shard_number_, range);

@@ -159,13 +159,19 @@ class TestCluster {
   bool save_backup() {
     std::map<ShardId, ShardRecord> saved_shards = shards;
     for (auto& [shard_id, shard] : saved_shards) {
-      shard.saved_manifest = {shard.pointer.position, {}, shard.pointer.prepared_lsn};
-      if (shard.pointer.object_name.empty()) continue;
-      const Buffer* content = find_intact_manifest(shard.pointer);
-      if (content == nullptr) return false;
-      shard.saved_manifest->content = *content;
+      if (!save_manifest(shard)) return false;
     }
     for (auto& [shard_id, shard] : shards) shard = saved_shards.at(shard_id);
+    return true;
+  }
+  bool save_manifest(ShardRecord& shard) {
+    ShardStoreHost::SavedManifest saved{shard.pointer.position, {}, shard.pointer.prepared_lsn};
+    if (!shard.pointer.object_name.empty()) {
+      const Buffer* content = find_intact_manifest(shard.pointer);
+      if (content == nullptr) return false;
+      saved.content = *content;
+    }
+    shard.saved_manifest = std::move(saved);
     return true;
   }
 
