@@ -92,6 +92,20 @@ TEST_F(RepairTest, ScrubOfIntactStoreFindsNothing) {
   EXPECT_EQ(get_pointer().object_name, manifest_name);
 }
 
+TEST_F(RepairTest, ScrubReplacesSharedLayerThatAnotherShardHasRestored) {
+  const std::string name = write_layer();
+  TestReplica& left = cluster.add_child(ShardId{1}, 2, kLeftRange, &primary.node);
+  TestReplica& right = cluster.add_child(ShardId{1}, 3, kRightRange, &primary.node);
+  for (TestReplica* child : {&left, &right}) scrub(*child);
+  const Buffer original = get_objects().at(name);
+  flip_bit(name, 100);
+  scrub(left);
+  ASSERT_TRUE(get_objects().at(name) == original);
+  scrub(right);
+  const Buffer manifest = get_objects().at(cluster.shards[ShardId{3}].pointer.object_name);
+  EXPECT_NE(decode_manifest(manifest)->layers.at(0).get_name(), name);
+}
+
 TEST_F(RepairTest, ScrubRewritesMissingLayerFromLocalCopyUnderNewName) {
   const std::string name = write_layer();
   get_objects().erase(name);

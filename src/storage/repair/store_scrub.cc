@@ -149,6 +149,8 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
       CO_RETURN_IF_ERROR(co_await scrub_layer(state, std::move(layer), pacer));
     }
   }
+  // Another shard of the worker can have marked a shared file, and then restored its object.
+  state.check_damage();
   co_await wait_for_repairs(state);
   const Status evidence_status = co_await verify_evidence(state);
   const bool is_repair_pending =
