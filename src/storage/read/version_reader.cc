@@ -43,6 +43,10 @@ Status check_lost_ranges(const LayerSet& layers, const LayerKey& key, Lsn lsn, c
     RETURN_IF_ERROR(quarantine.check_images(key, chain.barrier->lsn, lsn, /*is_copied=*/true));
   }
   if (!is_dependent(key.get_page_key())) return {};
+  // A copy that is not materialized keeps its source's pieces, but not what they derive from.
+  if (chain.barrier && chain.barrier->is_copy()) {
+    return quarantine.check_images(key, chain.barrier->lsn, lsn, /*is_copied=*/false);
+  }
   const auto piece = std::ranges::find_if(
       chain.pieces, [](const Piece& candidate) { return candidate.kind != PieceKind::kImage; });
   if (piece == chain.pieces.end()) return {};

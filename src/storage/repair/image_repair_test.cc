@@ -132,6 +132,25 @@ TEST_F(ImageRepairTest, SecondRepairKnowsThatImagesOfAnExpiredCopyHaveNoDuplicat
   expect_value(make_key(1));
 }
 
+TEST_F(ImageRepairTest, LostImageOfUnmaterializedCopyQuarantinesItsDependentKey) {
+  // A lost range prevents the materialization of later copies.
+  write_deltas(make_key(0), 1);
+  flush(primary);
+  cluster.first_log_index = cluster.log.get_position().index + 1;
+  remove_newest_files("");
+  run_for(2 * cluster.options.repair_timeout);
+  append({make_candidate(kFsmKey, 1, 0)});
+  append({make_copy(kDirectory, kCopyDirectory)});
+  append({{PieceKind::kDropRelation, {kFsmKey.relation}}});
+  prepare_last_lsn();
+  expire_prepared_history();
+  const PageKey copied_fsm_key{kCopiedKey.relation, Fork::kFsm, kFsmKey.block};
+  expect_value(copied_fsm_key);
+  remove_newest_files("");
+  run_for(2 * cluster.options.repair_timeout);
+  expect_refusal(copied_fsm_key);
+}
+
 TEST_F(ImageRepairTest, ImagesAboveThePreparedLsnNeedNoDuplicate) {
   append({make_candidate(kFsmKey, 1, 0), make_copy(kDirectory, kCopyDirectory)});
   prepare_last_lsn();

@@ -226,6 +226,10 @@ Task<Status> LayerRebuilder::find_lost_images(LayerPtr layer, std::vector<LostRa
       layers.layers, layer->info.get_name(),
       [](const StoredLayerEntry& candidate) { return candidate.layer->info.get_name(); });
   if (entry == layers.layers.end()) co_return {};
+  // The dependent keys of such a copy rely on images, and can lack pieces for the scan to find.
+  for (const Barrier& copy : layers.get_copies(std::min(prepared_lsn, layer->info.max_lsn))) {
+    if (!layers.is_materialized(copy, prepared_lsn)) co_return {};
+  }
   if (rebuilt.layer) {
     entry->layer = rebuilt.layer;
   } else {
