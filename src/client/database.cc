@@ -311,16 +311,19 @@ Task<Result<PageData>> Database::get_page_from_shard(ShardId shard_id, PageKey k
     // The partition has divided or rejoined.
     co_return co_await get_page_from_shard(shard_id, key, lsn, not_modified_since);
   }
-  CO_RETURN_IF_ERROR(results);
   // One of several partitions can outlive the shard, whose end only the log then knows.
-  if (partitions.size() > 1 && get_shard().state == ShardState::kActive) {
+  if (results && partitions.size() > 1 && get_shard().state == ShardState::kActive) {
     CO_ASSIGN_OR_RETURN(LogStatus log, co_await get_log_status());
     routes_.update_map(std::move(log.map));
   }
-  if (!map.logical_shards->empty() && !is_owner()) {
-    co_return make_error(ErrorCode::kWrongShard, "shard_id={} does not own key={} at lsn={}",
-                         shard_id, key, lsn);
+  // The server's refusal describes a partition instead of the shard.
+  if ((results || results.error().code == ErrorCode::kWrongShard) && !map.logical_shards->empty() &&
+      !is_owner()) {
+    co_return make_error(ErrorCode::kWrongShard,
+                         "shard_id={} does not own key={} at lsn={}: state={} range={}", shard_id,
+                         key, lsn, get_shard().state, to_string(get_shard().range));
   }
+  CO_RETURN_IF_ERROR(results);
   CO_ASSIGN_OR_RETURN(auto replies, unwrap_items(request, std::move(*results)));
   co_return make_page_data(std::move(replies.front()));
 }

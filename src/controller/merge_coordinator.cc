@@ -55,6 +55,15 @@ Status record_merge(DatabaseRecord& database, const MergeShardsRequest& request,
   return record_stage(database, request.request_token, std::move(stage), catalog);
 }
 
+// Returns the primary that the parent has after its running migration, if any. A merged partition
+// on the source would undo that migration.
+WorkerId choose_merged_worker(const ShardRecord& parent) {
+  const auto destination = std::ranges::find_if(parent.replicas, [&](const WorkerId& replica) {
+    return replica.node_name != parent.leaving_node_name;
+  });
+  return destination != parent.replicas.end() ? *destination : parent.replicas.front();
+}
+
 Result<MergeShardsRequest::Response> report_merge(const DatabaseRecord& database,
                                                   const FinishedMerge& merge,
                                                   const Catalog& catalog) {
@@ -237,8 +246,10 @@ Task<Status> MergeCoordinator::place_merged_shard(DatabaseId database_id, const 
   CO_ASSIGN_OR_RETURN(ManifestPointer pointer, co_await run_build_job(worker, std::move(plan)));
   co_await context_.hold_at_hook("hold.merge.built");
   co_return co_await context_.writer.update_database(
-      database_id, [id = stage.merge_id, map, worker, pointer, needs_warm_replica](auto& edit) {
-        edit.record.shards.push_back({id, {worker}, needs_warm_replica});
+      database_id,
+      [id = stage.merge_id, left_id = stage.left_id, map, pointer, needs_warm_replica](auto& edit) {
+        const WorkerId primary = choose_merged_worker(*edit.record.find_shard(left_id));
+        edit.record.shards.push_back({id, {primary}, needs_warm_replica});
         edit.extra_writes.push_back(
             {make_pointer_key(edit.record.id, id), encode_record(PointerRecord{id, pointer})});
         return adopt_map(edit, map);

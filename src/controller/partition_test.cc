@@ -45,6 +45,19 @@ class PartitionTest : public LoadFixture {
   }
   size_t count_logical_shards() { return read_database().map.get_logical_map().shards.size(); }
 
+  // Returns the request of `shard migrate` for a server other than the shard's primary.
+  MigrateShardRequest make_migration_request(ShardId shard_id) {
+    const std::string source_name = list_server_names(shard_id).front();
+    return {get_database_id(), read_database().map.list_partitions(shard_id).front()->id,
+            source_name, source_name == "s1" ? "s2" : "s1"};
+  }
+  void expect_primary_server(ShardId shard_id, const std::string& expected_name) {
+    const DatabaseRecord database = read_database();
+    for (const ShardInfo* partition : database.map.list_partitions(shard_id)) {
+      EXPECT_EQ(database.find_shard(partition->id)->replicas.front().node_name, expected_name);
+    }
+  }
+
   Lsn first_lsn_;
 };
 
@@ -111,6 +124,9 @@ TEST_F(PartitionTest, SplitAtBoundaryHasOneCutoverLsnAndChangesNoPartition) {
         const bool is_owner = map.find_owner(key, lsn) == &shard;
         EXPECT_EQ(get_error_code(page),
                   is_owner ? std::nullopt : std::optional(ErrorCode::kWrongShard));
+        if (page) continue;
+        EXPECT_TRUE(page.error().message.starts_with(fmt::format("shard_id={} ", shard.id)))
+            << page.error().message;
       }
     }
   }
@@ -150,6 +166,50 @@ TEST_F(PartitionTest, MigrationAndFailoverMoveAllPartitions) {
   run_for(1s);
   EXPECT_EQ(list_server_names(kShardId).front(), successor_name);
   EXPECT_EQ(count_settled_partitions(kShardId), 4);
+  verify_pages();
+}
+
+TEST_F(PartitionTest, MigrationWithRouteFromBeforeDivisionMovesShard) {
+  start_loaded_shard(0.7);
+  const MigrateShardRequest request = make_migration_request(kShardId);
+  wait_for_partitions(kShardId, 4);
+  EXPECT_SUCCESS(call_controller(request));
+  expect_primary_server(kShardId, request.target_node_name);
+}
+
+TEST_F(PartitionTest, RejoinDoesNotUndoConcurrentMigration) {
+  options_.controller.max_partition_count = 2;
+  start_loaded_shard(0.4);
+  wait_for_partitions(kShardId, 2);
+  std::optional<ScopedTestHook> rejoin_hold("hold.merge.built");
+  std::optional<ScopedTestHook> migration_hold("hold.migration.ready");
+  readers_.cancel_all();
+  run_until([&] { return read_database().merge.has_value(); });
+  run_for(1s);
+  const MigrateShardRequest request = make_migration_request(kShardId);
+  auto migration = start_task(node_.get_runtime(), tasks_,
+                              client_.call_controller(request, kMaxShardOperationTime));
+  run_for(200ms);
+  rejoin_hold.reset();
+  run_until([&] { return !read_database().merge; });
+  migration_hold.reset();
+  EXPECT_SUCCESS(simulator_.run_task(std::move(migration)));
+  expect_primary_server(kShardId, request.target_node_name);
+  wait_for_partitions(kShardId, 1);
+  expect_primary_server(kShardId, request.target_node_name);
+  verify_pages();
+}
+
+TEST_F(PartitionTest, MigrationAfterMergeWaitsForArrivingPartitions) {
+  start_loaded_shard(0.7);
+  run_for(15s);
+  const auto split = simulator_.run_task(start_split(1)).value();
+  wait_for_partitions(split.right_id, 2);
+  const ShardId merged_id =
+      call_controller(MergeShardsRequest{1, kName, split.left_id, split.right_id}).value().shard.id;
+  const MigrateShardRequest request = make_migration_request(merged_id);
+  EXPECT_SUCCESS(call_controller(request));
+  expect_primary_server(merged_id, request.target_node_name);
   verify_pages();
 }
 

@@ -52,6 +52,32 @@ std::vector<ShardId> list_migrated_ids(const DatabaseRecord& database, ShardId p
   return ids;
 }
 
+// Returns the first active partition of the logical shard, if partition_id has divided or rejoined.
+ShardId find_current_partition_id(const ShardMap& map, ShardId partition_id) {
+  const ShardInfo* partition = map.find_shard(partition_id);
+  if (partition == nullptr || partition->state != ShardState::kSealed) return partition_id;
+  const std::vector<const ShardInfo*> partitions = map.list_partitions(partition->get_logical_id());
+  return partitions.empty() ? partition_id : partitions.front()->id;
+}
+
+// Returns true while a sibling of the partition migrates to its server, as after a merge.
+bool has_arriving_sibling(const TermContext& context, const MigrateShardRequest& request) {
+  const DatabaseRecord* database = context.catalog.find_database(request.database_id);
+  if (database == nullptr) return false;
+  const std::string& source_name = request.source_node_name;
+  const ShardRecord* partition =
+      database->find_shard(find_current_partition_id(database->map, request.shard_id));
+  if (partition == nullptr || !partition->leaving_node_name.empty() ||
+      partition->replicas.front().node_name != source_name ||
+      !context.placer.can_serve_log(source_name, database->log)) {
+    return false;
+  }
+  return std::ranges::any_of(list_sibling_ids(database->map, partition->shard_id), [&](ShardId id) {
+    const ShardRecord& sibling = *database->find_shard(id);
+    return sibling.replicas.front().node_name != source_name || !sibling.leaving_node_name.empty();
+  });
+}
+
 // Otherwise a degraded server is no worse than the others.
 Task<bool> are_dependencies_available(const TermContext& context, std::string prober_name) {
   if (!co_await context.object_store.list_unconfirmed(kIdentityPrefix)) co_return false;
@@ -174,24 +200,39 @@ Result<const ShardRecord*> ShardMigrator::find_shard(DatabaseId database_id,
 }
 
 Task<Result<DatabaseRoute>> ShardMigrator::migrate_shard(MigrateShardRequest request) {
-  return migrate_until(std::move(request), context_.runtime.get_time() + kMaxHandlerWait);
+  const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
+  while (has_arriving_sibling(context_, request)) {
+    if (co_await context_.writer.wait_for_change(deadline)) continue;
+    co_return make_error(ErrorCode::kTimeout, "partitions of the shard are still migrating to {}",
+                         request.source_node_name);
+  }
+  co_return co_await migrate_until(std::move(request), deadline, /*follows_shard=*/true);
 }
 
 Task<Status> ShardMigrator::run_migration(MigrateShardRequest request) {
   CO_RETURN_IF_ERROR(co_await migrate_until(std::move(request),
-                                            context_.runtime.get_time() + kMaxShardOperationTime));
+                                            context_.runtime.get_time() + kMaxShardOperationTime,
+                                            /*follows_shard=*/false));
   co_return {};
 }
 
 Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest request,
-                                                         TimePoint deadline) {
+                                                         TimePoint deadline, bool follows_shard) {
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
-      request.database_id,
-      [this, request](auto& edit) { return record_migration(edit.record, request); }));
+      request.database_id, [this, request, follows_shard](auto& edit) {
+        MigrateShardRequest current = request;
+        if (follows_shard) {
+          current.shard_id = find_current_partition_id(edit.record.map, request.shard_id);
+        }
+        return record_migration(edit.record, current);
+      }));
+  ShardId logical_id = ShardId::kNone;
   do {
-    CO_ASSIGN_OR_RETURN(const ShardRecord* shard,
-                        find_shard(request.database_id, request.shard_id));
+    CO_RETURN_IF_ERROR(find_shard(request.database_id, request.shard_id));
     const DatabaseRecord& database = *context_.catalog.find_database(request.database_id);
+    if (follows_shard) request.shard_id = find_current_partition_id(database.map, request.shard_id);
+    const ShardRecord* shard = database.find_shard(request.shard_id);
+    logical_id = database.map.get_shard(request.shard_id).get_logical_id();
     if (std::ranges::any_of(list_migrated_ids(database, request.shard_id), [&](ShardId id) {
           const ShardRecord& partition = *database.find_shard(id);
           return partition.leaving_node_name == request.source_node_name &&
@@ -204,7 +245,7 @@ Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest req
       if (!request.target_node_name.empty() &&
           shard->find_replica(request.target_node_name) == nullptr) {
         co_return make_error(ErrorCode::kConflict, "shard_id={} has moved to {} instead of {}",
-                             request.shard_id, shard->replicas.front().node_name,
+                             logical_id, shard->replicas.front().node_name,
                              request.target_node_name);
       }
       co_return context_.catalog.get_route(request.database_id);
@@ -212,7 +253,7 @@ Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest req
     if (shard->leaving_node_name != request.source_node_name) {
       co_return make_error(ErrorCode::kConflict,
                            "shard_id={} stays on {}, because no new replica became ready",
-                           request.shard_id, request.source_node_name);
+                           logical_id, request.source_node_name);
     }
   } while (co_await context_.writer.wait_for_change(deadline));
   // Unlike kTimeout, this does not extend the client's wait.
@@ -223,11 +264,11 @@ Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest req
       co_return make_error(ErrorCode::kUnavailable,
                            "the migration of shard_id={} continues when {} can use etcd, the "
                            "object store and its disk",
-                           request.shard_id, replica.node_name);
+                           logical_id, replica.node_name);
     }
   }
   co_return make_error(ErrorCode::kTimeout, "the migration of shard_id={} is still running",
-                       request.shard_id);
+                       logical_id);
 }
 
 Status ShardMigrator::record_migration(DatabaseRecord& database,
@@ -251,7 +292,8 @@ Status ShardMigrator::record_partition_migration(DatabaseRecord& database, Shard
   }
   if (!shard.leaving_node_name.empty()) {
     return make_error(ErrorCode::kConflict, "shard_id={} is already migrating from {}",
-                      shard.shard_id, shard.leaving_node_name);
+                      database.map.get_shard(shard.shard_id).get_logical_id(),
+                      shard.leaving_node_name);
   }
   std::optional<WorkerId> target;
   if (target_name.empty()) {

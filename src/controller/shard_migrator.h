@@ -29,7 +29,9 @@ class ShardMigrator {
 
  private:
   Result<const ShardRecord*> find_shard(DatabaseId database_id, ShardId shard_id) const;
-  Task<Result<DatabaseRoute>> migrate_until(MigrateShardRequest request, TimePoint deadline);
+  // With follows_shard, a partition that has divided or rejoined stands for its logical shard.
+  Task<Result<DatabaseRoute>> migrate_until(MigrateShardRequest request, TimePoint deadline,
+                                            bool follows_shard);
   Status record_migration(DatabaseRecord& database, const MigrateShardRequest& request) const;
   Status record_partition_migration(DatabaseRecord& database, ShardRecord& shard,
                                     const MigrateShardRequest& request) const;
