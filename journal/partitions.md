@@ -70,3 +70,28 @@ So a local cluster now has up to 8 workers for each server instead of 2. The mod
 - A load without reads first divided at 0.2 too, after 6 s. The preload of `main.toml` then divided all eight shards: 26 loops used 4.7 cores instead of 2.9,
   and the write amplification rose from 0.9 to 1.9. Such a load now needs 0.5.
 - I expected to need a notice for clients, so that they leave a demoted worker before it is removed. They already poll the route after each change of the map.
+
+## Independent test
+
+A model that had not written the code ran real processes with 8 workers for each shard server, on 4 cores of a loaded machine.
+A low `--worker-reads` made light loads divide.
+
+| Test | Result |
+|---|---|
+| Random splits, merges, migrations and drains under 78,000 checked reads, then `verify`, `scrub` and `audit` | No wrong or failed read. Two migrations were refused |
+| The same load with kills of controllers and log servers; then `metadata recover`, and a restart with empty disks and 2 workers | No wrong or failed read; `verify` passes |
+| pgbench followed through 15 divisions and a split | `verify` passes, and the rows of `restore` equal stock recovery. For 32 pairs of key and LSN exactly one shard answered `page get --shard`, and `page explain` named it |
+| `whole_log_killed.toml` at a scale of 0.05, with 8 partitions | No wrong or failed read; reads stalled for 0.5 s after the kill |
+| The [promise check](promise-check.md) with 4 workers: 19 overlapping faults, 22 divisions, 19 splits, 17 merges, no rejoin | No violation in 253,287 answers |
+
+These defects were fixed. The first three have a test in `partition_test.cc` that failed before.
+
+- `shard migrate` names the shard's first partition. If that had divided since the client fetched its route, only the sealed partition moved, and the command reported success.
+  The controller now resolves it to the shard's current partitions.
+- A rejoin chose its worker before it rewrote the layers. If a migration started meanwhile, the new partition stayed on the source, and undid the migration.
+  The worker is now chosen in the transaction that places the partition.
+- After a merge, `shard migrate` was refused while the right shard's partitions were arriving. It now waits for them.
+- The errors of `shard migrate` and `page get --shard` named a partition, such as `shard_id=24` for `--shard 3`.
+
+Unchanged: a migration of a split's right child to a third server is refused while the child's own move runs, as without partitions.
+Not tried: a map near its limit of partitions, and the full rate of `whole_log.toml`.
