@@ -102,3 +102,19 @@ The writer's limits are checked once for each batch. At first that let a throttl
 A writer that was throttled in the last second now gets no batches.
 
 The target of 360 MB/s is missed: one run of `whole_log_360.toml` reached 209 MB/s. The threads that validate, route and send waited for CPUs; there is no profile of it.
+
+## Requests that carry only a commit index
+
+A busy log should announce a commit with its next entry. But `PeerLink` starts the delay of 1 ms for such an item when the *entry* is queued, so a commit of 0.5 ms leaves it only
+0.5 ms. A trial started the delay when the queue last became nonempty.
+
+| 200 simulated appends, about 1 ms apart | Requests without an entry, to each follower |
+|---|---|
+| **Delay from the entry** | 199 |
+| Delay from the commit | At most 5 |
+
+The trial halves the requests of such a log; its CPU time was not measured. It is not adopted, because two simulated tests fail with its timing:
+
+- `PausedShardServerDelaysNoCommit` has a commit of 20.3 ms, with a limit of 18.4. That is two writes of its disk, presumably at the end of a segment.
+- In seed 32 of `TenThousandFaultsGiveNoWrongPageAndAreAllRepaired`, two repairs of a split parent's damaged layer are followed by a third, later than the test allows.
+  No page is wrong. The cause was not found; the trial changes no code of the scrub.
