@@ -68,6 +68,13 @@ void DatabaseStreams::apply_progress(const RpcChannel& channel, const StreamProg
       report, appended_end_, now, context_.options.min_lag_limit_bytes);
 }
 
+// remove_channel is not called for a channel whose subscription was refused, so it gets no state.
+void DatabaseStreams::record_demand(const RpcChannelPtr& channel) {
+  if (std::ranges::count(subscribers_, channel, &Subscriber::channel) > 0) {
+    frame_batcher_.record_demand(channel);
+  }
+}
+
 void DatabaseStreams::remove_channel(const RpcChannel& channel) {
   for (const SubscriberPtr& subscriber : std::vector(subscribers_)) {
     if (subscriber->channel.get() == &channel) set_mode(*subscriber, Mode::kEnded);

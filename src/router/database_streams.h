@@ -24,7 +24,7 @@ class DatabaseStreams : private CatchUpObserver {
   void unsubscribe(const RpcChannel& channel, ShardId shard_id, bool is_temporary);
   // The sender's stream may be at another log replica.
   void apply_progress(const RpcChannel& channel, const StreamProgress& report);
-  void record_demand(const RpcChannelPtr& channel) { frame_batcher_.record_demand(channel); }
+  void record_demand(const RpcChannelPtr& channel);
   void remove_channel(const RpcChannel& channel);
   void end_all_streams(const Error& cause);
   [[nodiscard]] bool is_unused() const { return subscribers_.empty() && writer_limits_.empty(); }

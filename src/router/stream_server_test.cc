@@ -162,7 +162,6 @@ class StreamServerTest : public testing::Test {
   size_t frame_count = 0;
 };
 
-// Known bug 14: one subscriber moved the shared cursor past another's position.
 TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   std::ignore = subscribe(1, 0);
   simulator.run_for(1s);
@@ -185,6 +184,23 @@ TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   expect_stream(1, 0, 12);
 }
 
+// A replica can send a demand while its subscription is being refused or referred.
+TEST_F(StreamServerTest, DemandWithoutSubscriptionDoesNotRetainClosedChannel) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  std::weak_ptr<RpcChannel> accepted_channel;
+  log_endpoint->handle_notification<StreamEnd>(
+      [&](const StreamEnd& /*end*/, const RpcChannelPtr& sender) { accepted_channel = sender; });
+  const RpcChannelPtr other_channel = shard_endpoint->open_channel(kLogAddress);
+  other_channel->notify(StreamEnd{kDatabaseId, ShardId{2}, {ErrorCode::kUnavailable, "unused"}});
+  other_channel->notify(StreamDemand{kDatabaseId});
+  simulator.run_for(1s);
+  ASSERT_FALSE(accepted_channel.expired());
+  other_channel->close();
+  simulator.run_for(60s);
+  EXPECT_TRUE(accepted_channel.expired());
+}
+
+// Known bug 14: one subscriber moved the shared cursor past another's position.
 TEST_F(StreamServerTest, SubscribersAtDifferentPositionsEachGetTheirOwnSuffix) {
   commit_wal(30);
   ASSERT_TRUE(simulator.run_task(subscribe(1, 30)));
