@@ -66,6 +66,7 @@ StorageOptions make_random_options(uint64_t seed, FaultLevel level, bool has_def
                           .idle_timeout = random.draw_duration(500ms, 10s),
                           .max_open_file_count = random.draw_between(1, 40),
                           .compares_answers = !has_defect};  // A difference aborts.
+  options.chain_step_piece_count = random.draw_between(1, 12);
   return options;
 }
 

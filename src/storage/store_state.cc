@@ -383,8 +383,12 @@ Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn, TimePoint de
 
 Task<Result<ValuePtr>> StoreState::read_version(const LayerSet& layers, PageKey key, Lsn lsn,
                                                 bool is_entry_end, ReadOptions options) {
-  if (!is_dependent(key)) return reader.read_value(layers, key, lsn);
-  return read_dependent_value(*this, layers, key, lsn, is_entry_end, options);
+  if (is_dependent(key))
+    return read_dependent_value(*this, layers, key, lsn, is_entry_end, options);
+  if (context.options.newest_cache.compares_answers) [[unlikely]] {
+    return newest_source_->read_compared_value(layers, key, lsn);
+  }
+  return reader.read_value(layers, key, lsn);
 }
 
 void StoreState::report_event(ReadEvent event) {

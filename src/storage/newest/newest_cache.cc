@@ -167,7 +167,7 @@ bool NewestCache::add_stripe(RunPtr base_run) {
   if (!is_new) return false;
   // Stripes that are added together must not all rewrite their base runs together. The sum of the
   // delta writes grows with the square of time.
-  const double fraction = static_cast<double>(base_run->file_id >> 32) / UINT32_MAX;
+  const double fraction = static_cast<double>(runtime_.get_random() >> 32) / UINT32_MAX;
   entry->second.delta_write_bytes =
       static_cast<uint64_t>(fraction * fraction * base_run->get_block_bytes());
   replace_runs(entry->second, 0, 0, std::move(base_run));
@@ -255,8 +255,11 @@ Task<> NewestCache::load_files() {
   auto listing = co_await runtime_.get_disk().list_directory(files_.get_directory());
   const std::vector<std::string> names = listing ? std::move(*listing) : std::vector<std::string>();
   std::vector<RunPtr> delta_runs;
+  std::set<uint64_t> markers;
+  if (!names.empty()) markers = co_await files_.list_markers();
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto load_file = [&](size_t index) -> Task<Status> {
-    const Result<RunPtr> run = co_await files_.load_run(names[index]);
+    const Result<RunPtr> run = co_await files_.load_run(names[index], markers);
     if (run && (*run)->header.is_base_run()) {
       add_loaded_run(*run);
     } else if (run) {

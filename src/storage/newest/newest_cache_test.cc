@@ -58,6 +58,13 @@ class NewestCacheTest : public StoreFixture {
     write_layers(6);
     read_pages(primary);
     ASSERT_EQ(get_stripes(primary).size(), kStripeCount);
+    wait_for_markers();
+  }
+  void wait_for_markers() { run_for(6s); }
+  size_t count_markers() {
+    return std::ranges::count_if(get_objects(), [](const auto& object) {
+      return object.first.starts_with("cache-markers/");
+    });
   }
   void restart_primary() {
     restart(primary, /*wipes_disk=*/false);
@@ -146,6 +153,33 @@ TEST_F(NewestCacheTest, RestartKeepsTheFilesAndCatchesUp) {
   EXPECT_EQ(list_run_files(), paths);
 }
 
+TEST_F(NewestCacheTest, RestartKeepsOnlyTheFilesFromBeforeARevertedObjectStore) {
+  write_layers(6);
+  read(primary, make_key(0), get_last_lsn());
+  wait_for_markers();
+  const std::vector<std::string> paths = list_run_files();
+  ASSERT_EQ(paths.size(), 1);
+  const auto objects = get_objects();
+  read_pages(primary);
+  wait_for_markers();
+  ASSERT_EQ(list_run_files().size(), kStripeCount);
+  EXPECT_EQ(count_markers(), 1);
+  get_objects() = objects;
+  restart_primary();
+  EXPECT_EQ(list_run_files(), paths);
+}
+
+TEST_F(NewestCacheTest, RestartDuringAnOutageOfTheObjectStoreKeepsTheFiles) {
+  fill_cache();
+  ServiceFaults& faults = cluster.simulator.get_object_store_state().faults;
+  faults.is_unavailable = true;
+  restart_primary();
+  run_for(1min);
+  faults.is_unavailable = false;
+  run_for(1min);
+  EXPECT_EQ(get_stripes(primary).size(), kStripeCount);
+}
+
 TEST_F(NewestCacheTest, DamagedFilesGiveNoWrongAnswerAndAreReplaced) {
   fill_cache();
   SimulatedDisk& disk = primary.node.get_disk();
@@ -194,7 +228,7 @@ TEST_F(NewestCacheTest, FilesFromBeforeTheRebuildOfAKeyAreNotUsed) {
   ASSERT_TRUE(primary.store->ingest(cluster.log.get_position(), writer.take_bytes()));
   flush(primary);
   ASSERT_TRUE(try_read(primary, make_key(0), get_last_lsn()));
-  run_for(100ms);
+  wait_for_markers();
   const std::string path = list_run_files().at(0);
   const Buffer content = primary.node.get_disk().read_file(path).value();
   primary.store->quarantine_key(make_key(0), wrong_piece.lsn, wrong_piece.lsn, "planted");
@@ -281,7 +315,10 @@ TEST_F(NewestCacheTest, SecondaryFollowsThePublishedLayers) {
 
 TEST_F(NewestCacheTest, UnreadStripesAreRemoved) {
   fill_cache();
+  EXPECT_EQ(count_markers(), 1);
   run_for(2 * cluster.options.newest_cache.idle_timeout + 1s);
+  wait_for_markers();
+  EXPECT_EQ(count_markers(), 0);
   EXPECT_FALSE(get_state(primary).is_newest_cache_on());
   EXPECT_TRUE(list_run_files().empty());
 }
@@ -292,6 +329,7 @@ TEST_F(NewestCacheTest, FilesOfADeletedDatabaseAreErased) {
   primary.store.reset();
   for (const bool is_deleted : {false, true}) {
     cluster.simulator.run_task(primary.engine->erase_deleted_databases(
+        // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): the callee owns it.
         [&](DatabaseId) -> Task<bool> { co_return is_deleted; }));
     EXPECT_EQ(list_run_files().size(), is_deleted ? 0 : kStripeCount + 1);
   }

@@ -74,6 +74,14 @@ bool are_pieces_equal(const Piece& left, const Piece& right) {
          std::ranges::equal(left.payload, right.payload);
 }
 
+bool are_values_equivalent(const Value& left, const Value& right, Lsn oldest_lsn) {
+  const auto get_fields = [&](const Value& value) {
+    return std::make_tuple(std::cref(value.page), value.orphan_delta_lsn, value.is_imported,
+                           std::max(value.history_start_lsn, oldest_lsn));
+  };
+  return get_fields(left) == get_fields(right);
+}
+
 // Both chains are finished. `cached` has the pieces above its after_lsn, or a base.
 bool are_chains_equivalent(const PageKey& key, const Chain& cached, const Chain& stored,
                            Lsn oldest_lsn) {
@@ -87,11 +95,7 @@ bool are_chains_equivalent(const PageKey& key, const Chain& cached, const Chain&
   const Result<ValuePtr> actual = replay_chain(key, cached);
   const Result<ValuePtr> expected = replay_chain(key, stored);
   if (!actual || !expected) return actual.has_value() == expected.has_value();
-  const auto get_fields = [&](const Value& value) {
-    return std::make_tuple(std::cref(value.page), value.orphan_delta_lsn, value.is_imported,
-                           std::max(value.history_start_lsn, oldest_lsn));
-  };
-  return get_fields(**actual) == get_fields(**expected);
+  return are_values_equivalent(**actual, **expected, oldest_lsn);
 }
 
 std::string describe_chain(const PageKey& key, const Chain& chain) {
@@ -210,7 +214,25 @@ Task<Result<LayerVersions>> NewestSource::read_and_compare(KeyQuery query) {
   CO_ASSIGN_OR_RETURN(LayerVersions versions, co_await read_runs(query));
   const Status status = co_await compare_with_layers(query, versions);
   CHECK(status, "{}", status.error());
+  ++compared_answer_count_;
   co_return versions;
+}
+
+Task<Result<ValuePtr>> NewestSource::read_compared_value(const LayerSet& layers, PageKey key,
+                                                         Lsn lsn) {
+  const uint32_t previous_count = compared_answer_count_;
+  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await reader_.read_value(layers, key, lsn));
+  if (compared_answer_count_ == previous_count) co_return value;
+  Result<Chain> stored = co_await reader_.gather_chain(layers, key, lsn);
+  if (!stored) co_return value;
+  convert_materialized_copy_to_drop(layers, lsn, *stored);
+  if (!co_await resolve_copy(context_.runtime, reader_, layers, key, *stored)) co_return value;
+  const Result<ValuePtr> expected = replay_chain(key, *stored);
+  CHECK(!expected || are_values_equivalent(*value, **expected, layers.oldest_lsn),
+        "a read with the newest-version cache differs from the layers: key={} lsn={} "
+        "oldest_lsn={} page_crc={:08x} stored={}",
+        key, lsn, layers.oldest_lsn, value->page_crc, describe_chain(key, *stored));
+  co_return value;
 }
 
 Task<> NewestSource::scrub_stripes(ScrubPacer& pacer) {

@@ -26,6 +26,9 @@ class NewestSource final : public ChainSource {
   Task<> cache_stripes(std::vector<PageKey> keys, Duration timeout);
   void remove_stripe(const PageKey& key);
   void on_layers_replaced(const LayerSet& previous);
+  // As VersionReader::read_value, for compares_answers. If the cache has contributed, ends the
+  // process unless the layers alone give the same value.
+  Task<Result<ValuePtr>> read_compared_value(const LayerSet& layers, PageKey key, Lsn lsn);
   // Compares one random page of each stripe with the layers.
   Task<> scrub_stripes(ScrubPacer& pacer);
 
@@ -51,6 +54,7 @@ class NewestSource final : public ChainSource {
   const ShardIdentity& identity_;
   const ShardVersionSet& versions_;
   VersionReader& reader_;
+  uint32_t compared_answer_count_ = 0;
   uint32_t excess_read_count_ = 0;  // Until window_end_time_.
   TimePoint window_end_time_ = TimePoint::min();
   TimePoint build_end_time_ = TimePoint::min();

@@ -74,8 +74,9 @@ void RunFiles::keep_open(uint64_t file_id, FilePtr handle) {
 }
 
 void RunFiles::remove_file(DatabaseId database_id, uint64_t file_id) {
-  if (const auto entry = files_.extract(file_id); entry && entry.mapped().handle) {
-    open_file_ids_.erase(entry.mapped().open_entry);
+  if (const auto entry = files_.extract(file_id); entry) {
+    if (entry.mapped().handle) open_file_ids_.erase(entry.mapped().open_entry);
+    markers_.release_file_id(file_id);
   }
   // If this fails, the next process removes the file or uses it.
   std::ignore = runtime_.get_disk().remove(make_path(database_id, file_id));
@@ -110,7 +111,7 @@ Task<Result<Buffer>> RunFiles::read_blocks(const Run& run,
   co_return co_await read_extent(*handle, extent.offset, extent.byte_count);
 }
 
-Task<Result<RunPtr>> RunFiles::read_index(std::string path) {
+Task<Result<RunPtr>> RunFiles::read_index(std::string path, const std::set<uint64_t>& markers) {
   CO_ASSIGN_OR_RETURN(const FilePtr handle, co_await open_file(path));
   CO_ASSIGN_OR_RETURN(const uint64_t file_bytes, co_await handle->get_size());
   const auto read_end = [&](uint64_t byte_count) {
@@ -128,14 +129,17 @@ Task<Result<RunPtr>> RunFiles::read_index(std::string path) {
     co_return make_error(ErrorCode::kCorruption, "path={} has the run of file_id={:016x}", path,
                          run->file_id);
   }
+  if (!markers_.adopt_file_id(run->file_id, markers)) {
+    co_return make_error(ErrorCode::kNotFound, "the object store has no marker of path={}", path);
+  }
   files_.try_emplace(run->file_id);
   keep_open(run->file_id, handle);
   co_return run;
 }
 
-Task<Result<RunPtr>> RunFiles::load_run(std::string local_name) {
+Task<Result<RunPtr>> RunFiles::load_run(std::string local_name, const std::set<uint64_t>& markers) {
   const std::string path = fmt::format("{}/{}", directory_, local_name);
-  const Result<RunPtr> run = co_await read_index(path);
+  const Result<RunPtr> run = co_await read_index(path, markers);
   if (!run) std::ignore = co_await runtime_.get_disk().remove(path);
   co_return run;
 }
@@ -143,7 +147,7 @@ Task<Result<RunPtr>> RunFiles::load_run(std::string local_name) {
 RunFiles::Writer::Writer(RunFiles& files, const RunHeader& header)
     : files_(files),
       database_id_(header.stripe_id.database_id),
-      file_id_(files.runtime_.get_random() | 1),
+      file_id_(files.markers_.allocate_file_id()),
       builder_(std::make_shared<RunBuilder>(header, file_id_)) {
   CHECK(files.files_.try_emplace(file_id_).second);
 }

@@ -9,6 +9,7 @@
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
 #include "storage/newest/run.h"
+#include "storage/newest/run_markers.h"
 #include "storage/storage_options.h"
 
 namespace pagestore::storage {
@@ -17,15 +18,20 @@ class RunFiles {
  public:
   class Writer;
 
-  RunFiles(Runtime& runtime, const StorageOptions& options)
-      : runtime_(runtime), options_(options), directory_(options.cache_directory + "-newest") {}
+  RunFiles(Runtime& runtime, ObjectStore& object_store, const StorageOptions& options)
+      : runtime_(runtime),
+        options_(options),
+        directory_(options.cache_directory + "-newest"),
+        markers_(runtime, object_store) {}
 
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
   // Returns DatabaseId::kNone if local_name, an entry of the directory, is not that of a run.
   [[nodiscard]] static DatabaseId parse_local_name(std::string_view local_name);
 
-  // Returns the run in a file of an earlier process. Removes the file if it has no intact index.
-  Task<Result<RunPtr>> load_run(std::string local_name);
+  Task<std::set<uint64_t>> list_markers() { return markers_.list_markers(); }
+  // Returns the run in a file of an earlier process. Removes the file if it has no intact index, or
+  // if none of `markers` confirms it.
+  Task<Result<RunPtr>> load_run(std::string local_name, const std::set<uint64_t>& markers);
   // Returns the input of Run::decode_blocks. The caller keeps run alive.
   Task<Result<Buffer>> read_blocks(const Run& run, std::span<const RunBlock> selected_blocks);
   void remove_file(DatabaseId database_id, uint64_t file_id);
@@ -44,11 +50,12 @@ class RunFiles {
   // Has no effect if the file has been removed.
   void keep_open(uint64_t file_id, FilePtr handle);
   Task<Result<Buffer>> read_extent(File& file, uint64_t offset, size_t byte_count) const;
-  Task<Result<RunPtr>> read_index(std::string path);
+  Task<Result<RunPtr>> read_index(std::string path, const std::set<uint64_t>& markers);
 
   Runtime& runtime_;
   const StorageOptions& options_;
   std::string directory_;
+  RunMarkers markers_;
   absl::btree_map<uint64_t, Entry> files_;
   std::list<uint64_t> open_file_ids_;  // Least recently used first.
   Counter& written_bytes_ = get_counter("storage_written_bytes_total", "Bytes of new layer files.",

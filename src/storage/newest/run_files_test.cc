@@ -84,6 +84,7 @@ TEST(RunFilesTest, SkewedWritesToALargeStripeSurviveMergesRewritesAndRestarts) {
     base_file_ids.insert(runs.front()->file_id);
     if (runs.size() != 2 || runs.back()->is_pending()) continue;
     delta_file_ids.insert(runs.back()->file_id);
+    simulator.run_for(6s);  // Until the marker is stored.
     cache.emplace(context);
     simulator.run_for(1s);
     ASSERT_EQ(cache->find_stripe(id)->covered_lsn, lsn);

@@ -83,6 +83,7 @@ Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t 
                                     std::min(header.end_lsn, entry.layer->info.max_lsn));
   }
   const size_t step_bytes = context.options.merge_step_bytes;
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto fill_source = [&](size_t index) -> Task<Status> {
     while (merger->input.needs_blocks(index, step_bytes)) {
       CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners[index].read_next_blocks());

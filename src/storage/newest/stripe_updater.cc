@@ -155,6 +155,7 @@ Task<Status> StripeUpdater::update_stripe(StripeId id) {
 
 Task<Status> StripeUpdater::build_stripe(const LayerSet& layers, RunHeader header) {
   RunFiles::Writer writer(cache_.get_files(), header);
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto write_blocks = [&]() -> Task<Status> {
     const Status status = co_await writer.write_finished_blocks();
     if (!status) cache_.report_write_failure(status.error());
@@ -174,6 +175,7 @@ Task<Status> StripeUpdater::build_stripe(const LayerSet& layers, RunHeader heade
 Task<Status> StripeUpdater::catch_up_stripe(const LayerSet& layers, StripeExtension extension) {
   const auto builder = std::make_shared<RunBuilder>(extension.header, 0);
   bool is_too_large = false;
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto check_size = [&]() -> Task<Status> {
     is_too_large = builder->get_byte_count() > cache_.get_pending_budget() / 4;
     if (is_too_large) co_return make_error(ErrorCode::kOverloaded, "pending run is too large");
