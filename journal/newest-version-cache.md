@@ -78,3 +78,34 @@ Neither the cause nor the effect of those changes has been measured.
 - A move builds the files again from the layers. A copy from the source would read less.
 - A rewrite of a base run decodes and compresses its unchanged pages too.
 - Batches of adjacent pages read the layers, and batches do not turn the cache on.
+
+## Independent test
+
+By a model that did not write the cache.
+
+**A reverted cluster got pages of its abandoned history.** A stripe was identified by its database and LSN alone. After etcd,
+the object store and the logs were restored from a copy, and `metadata recover --force` had run, other WAL took the same LSNs.
+A shard server that had kept its disk used its old files. `tests/oracle/test_newest_cache.py` showed it on real processes.
+The options were reasoned, not measured:
+
+| Option | Verdict |
+|---|---|
+| Delete the files at each start | Every restart is cold |
+| Name a source layer in each run | Merges replace layers within seconds, so most restarts are cold |
+| Store the generation of the metadata | Simplest, but only a worker that has uploaded forces a recovery. If those disks are erased, a secondary keeps its files in the same generation |
+| **A marker in the object store** | Reverted with the store. Costs an active worker one upload and one removal in 5 s, and a restart the files of the last 5 s. An erased disk leaves its empty markers behind |
+
+**Why the comparison missed the wrong page of a long chain.** It compared the cache's pieces, which were right, and the
+reader used steps only above a constant 1,024 pieces, which the model never reached. The comparison now also checks a read's final value, and that
+threshold follows `chain_step_piece_count`, which the model draws from 1 to 12. With the earlier fix removed, the model now aborts in the new
+comparison. The chains that background jobs load are still compared only as answers of the cache.
+
+| Tried | Result |
+|---|---|
+| 1,000 new model seeds at each of 5 fault levels, with merges, branches, restarts, truncations and copies, before these changes | No failure |
+| On real processes: zeroed, truncated and swapped files; files from before a truncation and a database copy that retention had passed; deletion of the database | Equal to stock recovery; the files are erased |
+| A damaged control page in a layer, with the cache forced on | The cache served the bytes from before the damage, which is right |
+
+Only read, not tested: the disk and memory budgets, and the rebuild of a key followed by a merge of shards. Not run: sanitizers.
+One suspicion remains without a test: a manifest that is rebuilt from an older backup forgets the later rebuilds of keys,
+so a stripe from before such a rebuild, if it still exists, would match the repair hash again.

@@ -451,13 +451,16 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
   std::vector<Chain> parts;  // Newest first.
   size_t piece_count = 0;
   do {
-    if (!parts.empty()) {
-      lsn = parts.back().after_lsn;
-      co_await yield_to_io(context_.runtime);
-    }
+    const Lsn step_lsn = parts.empty() ? lsn : parts.back().after_lsn;
+    if (!parts.empty()) co_await yield_to_io(context_.runtime);
     Chain& part = parts.emplace_back(chain);
     part.max_piece_count = context_.options.chain_step_piece_count;
-    CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, part, nullptr));
+    if (const Status status = co_await complete_chain(layers, key, step_lsn, part, nullptr);
+        !status) {
+      if (step_lsn == lsn) co_return status;
+      co_return wrap_error(status.error(), "cannot read key={} at lsn={}: {}", key, lsn,
+                           status.error().message);
+    }
     piece_count += part.pieces.size();
     // The blocks of one step can be far larger than the pieces that it takes from them.
     detach_payloads(part);
