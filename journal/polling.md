@@ -40,6 +40,8 @@ With 45%, the main job's split read p99 was far above that of 0.1.0. Single runs
 Latency matters more than cores, and neither threshold reaches 8 cores. Polling explains only part of the regression. In the three runs with a timeline, the
 commit p99 was 95 to 156 ms in the second of the split, and at most 23 ms in the others. Its cause is unknown.
 
+The threshold later became 40%; see [fan-out.md](fan-out.md).
+
 ## Wrong guesses
 
 - I expected 7 cores, from a profile with 5.4 cores of work. A later profile, on a busy machine, had 2.7 cores in background threads alone, 0.85
