@@ -132,6 +132,8 @@ LayerFilePtr DiskCache::create_file(const std::string& name) {
 void DiskCache::unpin_file(LayerFile& file) {
   if (!std::exchange(file.is_pinned_, false)) return;
   pinned_bytes_ -= file.local_bytes_;
+  // A compaction has replaced the file during its upload, and the next manifest still names it.
+  if (file.is_obsolete_) release_file(file, /*is_obsolete=*/true);
   if (reads_in_place_) evict_file(file);
 }
 
