@@ -178,6 +178,49 @@ def test_remaining_logs_repair_their_part_of_a_merged_layer(cluster):
         cluster.run("page", "get", "grandchild", "--relation=1663/5/16000", "--block=0")
 
 
+def test_second_partial_repair_quarantines_a_folded_image(cluster):
+    cluster.run("database", "create", "parent", "--shards=1")
+    wal = WalGenerator()
+    keys = [make_key(block, OTHER_RELATION) for block in range(33)]
+    for key in keys[:-1]:
+        wal.append_page_image(key)
+    with open_client(cluster) as client:
+        client.open_database("parent").open_writer().append(wal.take_chunk())
+        wal = create_branch(cluster, "child", "parent", wal)
+        # The child changes every key, so no folded version has an LSN of the parent's log.
+        for key in keys[:-1]:
+            wal.append_page_delta(key)
+        wal.append_page_image(keys[-1])
+        client.open_database("child").open_writer().append(wal.take_chunk())
+    wal = create_branch(cluster, "grandchild", "child", wal)
+    cluster.run("database", "set-retention", "grandchild", "--retention=0")
+    wait_until(
+        lambda: cluster.show_database("grandchild")["retention_lsn"] == format_lsn(wal.end_lsn),
+        "retention has reached the branch point",
+        300,
+    )
+    cluster.run("database", "set-retention", "grandchild", "--retention=3600")
+
+    def is_history_folded():
+        append_pages(cluster, "grandchild", wal)
+        flush_database(cluster, "grandchild")
+        options = ["--relation=1663/5/16000", "--block=0"]
+        return len(cluster.run_json("page", "explain", "grandchild", *options)["versions"]) == 1
+
+    wait_until(is_history_folded, "a compaction has folded the inherited history", 300)
+    cluster.activate_hook("hold.storage.compaction")
+    cluster.activate_hook("fault.storage.expire_repair_timeout")
+    cluster.run("database", "delete", "parent", "--force")
+    actions.erase_shard_caches(cluster)
+    for block in (4, 24):
+        layer = find_layer(cluster, "grandchild", 16000, block)
+        flip_bit(layer, layer.read_bytes().index(wal.pages[keys[block]][100:132]))
+        actions.erase_shard_caches(cluster)
+        run_scrub(cluster)
+        with pytest.raises(RuntimeError, match="is quarantined"):
+            cluster.run("page", "get", "grandchild", "--relation=1663/5/16000", f"--block={block}")
+
+
 def test_repair_of_inherited_layer_keeps_an_expired_drop(cluster):
     cluster.run("database", "create", "parent", "--shards=4", "--stripe-size=1")
     wal = WalGenerator()

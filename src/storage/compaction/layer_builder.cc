@@ -49,7 +49,7 @@ class LayerBuilder {
     const MergeRules rules = make_rules();
     if (rules.includes_oldest_layer) layer_.info.folded_lsn = rules.cutoff_lsn;
     // Only the log restores the history, barriers and duplicates that an input has dropped.
-    if (!job_.replayed_layers) {
+    if (!job_.replayed_layers || job_.is_replay_partial) {
       for (const StoredLayerEntry& entry : job_.stored_inputs) {
         layer_.info.folded_lsn = std::max(layer_.info.folded_lsn, entry.layer->info.folded_lsn);
       }

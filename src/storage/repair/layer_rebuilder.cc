@@ -254,6 +254,7 @@ Task<Result<RebuiltLayer>> LayerRebuilder::merge_layer(LayerPtr layer, bool uses
   job.salvager = &salvager;
   job.omitted_keys = std::move(keys);
   if (uses_log) job.replayed_layers = replayed_layers_;
+  job.is_replay_partial = unreplayed_lsn_.has_value();
   if (uses_log && !is_test_hook_active("defect.storage.repair_without_images")) {
     job.duplicate_salvager = &duplicate_salvager;
   }
