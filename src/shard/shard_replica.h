@@ -155,8 +155,8 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   [[nodiscard]] ProgressReporter::ReplicaState get_progress_state() const;
   void send_progress(StreamProgress report);
   void restart_stream();
-  // Returns a suffix for the error of a read that has waited for the log, or an empty string.
   void demand_frames();
+  // Returns a suffix for the error of a read that has waited for the log, or an empty string.
   [[nodiscard]] std::string describe_stream_failure() const;
   void wake_readers();
   Task<> follow_log();
