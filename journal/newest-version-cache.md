@@ -99,6 +99,7 @@ The options were reasoned, not measured:
 reader used steps only above a constant 1,024 pieces, which the model never reached. The comparison now also checks a read's final value, and that
 threshold follows `chain_step_piece_count`, which the model draws from 1 to 12. With the earlier fix removed, the model now aborts in the new
 comparison. The chains that background jobs load are still compared only as answers of the cache.
+Its first alarm (seed 7035 with outages) was false: equal pages, but an earlier `history_start_lsn`, below the retention LSN, which the model accepts.
 
 | Tried | Result |
 |---|---|

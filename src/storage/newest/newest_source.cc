@@ -228,10 +228,14 @@ Task<Result<ValuePtr>> NewestSource::read_compared_value(const LayerSet& layers,
   convert_materialized_copy_to_drop(layers, lsn, *stored);
   if (!co_await resolve_copy(context_.runtime, reader_, layers, key, *stored)) co_return value;
   const Result<ValuePtr> expected = replay_chain(key, *stored);
-  CHECK(!expected || are_values_equivalent(*value, **expected, layers.oldest_lsn),
+  if (!expected) co_return value;
+  // A cached base can lack an expired barrier, if the merge that dropped it was never published.
+  const Lsn min_start_lsn = std::max(layers.oldest_lsn, (*expected)->history_start_lsn);
+  CHECK(are_values_equivalent(*value, **expected, min_start_lsn),
         "a read with the newest-version cache differs from the layers: key={} lsn={} "
-        "oldest_lsn={} page_crc={:08x} stored={}",
-        key, lsn, layers.oldest_lsn, value->page_crc, describe_chain(key, *stored));
+        "oldest_lsn={} page_crc={:08x} history_start_lsn={} orphan_delta_lsn={} stored={}",
+        key, lsn, layers.oldest_lsn, value->page_crc, value->history_start_lsn,
+        value->orphan_delta_lsn, describe_chain(key, *stored));
   co_return value;
 }
 
