@@ -1,0 +1,25 @@
+# Only a channel with waiting reads gets each frame at once
+
+## Problem
+
+Partitions raised the default of a local cluster from 2 to 8 workers for each shard server. The main job then became four times slower at the median: reads 1.0 ms and commits 5.4 ms, against 0.19 and 1.4.
+The trace showed a quorum stage of 3.7 ms beside a median write of 0.6 ms. Each append sent a frame to about 28 workers, at about 25 us each: 700 us of the 750 us between appends.
+In `whole_log.toml` only 8 of those workers answer reads. The others have warm replicas, or shards without pieces.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Delay by role: warm replicas and empty frames | Not built. A secondary answers reads when its primary is hot or paused, and a shard without pieces needs the position for a read at the acknowledged LSN |
+| One subscription for each server, forwarded to its workers | Not built. It saves the most sends, but adds a thread hop to every read's wait, and workers would share state |
+| Delay in the socket | Not built. It cannot merge empty frames |
+| **Delay unless a read has waited** | Chosen |
+
+A replica at which a read waits sends `StreamDemand`, at most every 100 ms. Its channel then gets that database's frames at once for 5 s. Other channels get them every 8 to 12 ms, with consecutive empty frames merged.
+The intervals differ, because 20 simultaneous sends would delay one commit in ten. The first frame after a pause, a frame above 64 KiB, a map and a finding are never delayed.
+
+The price is one round trip for the first waiting read in every 5 s, and a warm replica that is up to 12 ms further behind at a failover.
+
+[main-job-steps.md](main-job-steps.md) has the runs before and after this change. It was timed together with a change of the leader's send jobs, not alone.
+
+`MigratedShardFetchesItsBlocksFromPeer` failed on the commit of this change (27227f84). Its counter covers all nodes, and the former primary had fetched one layer from the store that the new primary had already merged away.
