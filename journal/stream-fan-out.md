@@ -12,7 +12,7 @@ In `whole_log.toml` only 8 of those workers answer reads. The others have warm r
 |---|---|
 | Delay by role: warm replicas and empty frames | Not built. A secondary answers reads when its primary is hot or paused, and a shard without pieces needs the position for a read at the acknowledged LSN |
 | One subscription for each server, forwarded to its workers | Not built. It saves the most sends, but adds a thread hop to every read's wait, and workers would share state |
-| Delay in the socket | Not built. It cannot merge empty frames |
+| Delay in the socket | See below. It cannot merge empty frames |
 | **Delay unless a read has waited** | Chosen |
 
 A replica at which a read waits sends `StreamDemand`, at most every 100 ms. Its channel then gets that database's frames at once for 5 s. Other channels get them every 8 to 12 ms, with consecutive empty frames merged.
@@ -20,6 +20,8 @@ The intervals differ, because 20 simultaneous sends would delay one commit in te
 
 The price is one round trip for the first waiting read in every 5 s, and a warm replica that is up to 12 ms further behind at a failover.
 
-[main-job-steps.md](main-job-steps.md) has the runs before and after this change. It was timed together with a change of the leader's send jobs, not alone.
+This change was not timed alone. A delay in the socket, built at the same time, cut the median read from 0.73 to 0.43 ms, and gained nothing further once the leader sent on several threads ([fan-out.md](fan-out.md)).
+A reader found that one hedged read at a warm replica ends that channel's batching for 5 s, so the fan-out can return under load. That is open.
 
-`MigratedShardFetchesItsBlocksFromPeer` failed on the commit of this change (27227f84). Its counter covers all nodes, and the former primary had fetched one layer from the store that the new primary had already merged away.
+The shifted timing made `MigratedShardFetchesItsBlocksFromPeer` fail. I first blamed the test, whose counter covers all nodes. But it had found a defect: a merge replaced a layer whose publication was in progress,
+and the primary deleted its copy as soon as that publication ended, which is when peers ask for it. The 500 ms for peers now start at the end of its upload.
