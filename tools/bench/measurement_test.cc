@@ -136,6 +136,7 @@ TEST_F(RecorderTest, SplitWindowEndsTwoSecondsAfterTheCutover) {
   record_read(10.1, 1ms);
   record_read(10.1, 7ms, ShardId{2});
   map.shards[0].state = ShardState::kSealed;
+  ++map.version;
   recorder.record_commit(make_times(14, 0ms), 100, 1, map);
   record_read(15.9, 2ms);
   record_read(16.1, 6ms);
@@ -148,6 +149,7 @@ TEST_F(RecorderTest, SplitWindowEndsTwoSecondsAfterTheCutover) {
 
 TEST_F(RecorderTest, FixedSplitWindowDoesNotDependOnTheCutover) {
   map.shards[0].state = ShardState::kSealed;
+  ++map.version;
   recorder.record_commit(make_times(10.1, 0ms), 100, 1, map);
   for (const double seconds : {9.9, 10.1, 19.9, 20.1}) record_read(seconds, 1ms);
   EXPECT_EQ(statistics.events[0].reads_during_split.count, 1);
