@@ -10,6 +10,8 @@ constexpr Duration kLoadAveragingDuration = 50ms;
 // Fractions of a core. They differ because the load of a sleeping thread includes its wakeups.
 constexpr double kMinLoadToStart = 0.4;
 constexpr double kMinLoadToContinue = 0.3;
+constexpr double kLowLoadStart = 0.13;
+constexpr double kLowLoadEnd = 0.17;
 // A client that waits for each reply causes little load, but pays a wakeup for each call. The load
 // also counts as high if nearly all of the time passes in gaps up to kShortGap between events.
 constexpr Duration kShortGap = 200us;
@@ -57,6 +59,7 @@ void PollPolicy::finish_window(TimePoint now) {
       window_.start_cpu_time - window.start_cpu_time - window.empty_poll_time;
   mean_load_ += (divide_durations(work_time, duration) - mean_load_) *
                 std::min(1.0, divide_durations(duration, kLoadAveragingDuration));
+  is_load_low_ = mean_load_ < (is_load_low_ ? kLowLoadEnd : kLowLoadStart);
   is_load_high_ = mean_load_ >= (is_load_high_ ? kMinLoadToContinue : kMinLoadToStart) ||
                   divide_durations(window.short_gap_time, duration) >= kMinShortGapShare;
 }

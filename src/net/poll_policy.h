@@ -28,6 +28,8 @@ class PollPolicy {
   [[nodiscard]] bool is_load_sufficient() const {
     return is_load_high_ || condition_ == PollCondition::kFrequentEvents;
   }
+  // Returns true for a server's thread that does too little to get a CPU of its own.
+  [[nodiscard]] bool is_load_low() const { return is_load_low_ && !is_load_sufficient(); }
 
   // Stops polling for a while, because the thread has no core of its own.
   void pause(TimePoint now);
@@ -56,6 +58,7 @@ class PollPolicy {
   TimePoint first_preemption_time_;
   int preemption_count_ = 0;
   bool is_load_high_ = false;
+  bool is_load_low_ = false;
   bool is_polling_ = false;
 };
 

@@ -26,8 +26,12 @@ bool Poller::should_poll(TimePoint now, bool has_handled_event) {
   if (reservation_ && reservation_->is_only_for_polling() && now - poll_time_ > kReleaseDelay) {
     release_cpu();
   }
+  // A busy loop that has found no CPU to reserve may use all of them.
+  if (!reservation_)
+    set_loop_confined(policy_.get_poll_duration() > 0s && !policy_.is_load_sufficient());
   // A thread that sleeps between frequent events also needs its own CPU, or it wakes behind others.
-  if (!polls && !(has_handled_event && policy_.has_frequent_events() && !policy_.is_paused(now))) {
+  if (!polls && !(has_handled_event && policy_.has_frequent_events() && !policy_.is_load_low() &&
+                  !policy_.is_paused(now))) {
     if (policy_.is_paused(now) || now - active_time_ > kReleaseDelay) release_cpu();
     return false;
   }

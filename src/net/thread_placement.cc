@@ -32,12 +32,14 @@ struct CpuPartition {
 const CpuPartition* cpu_partition = nullptr;
 const int process_nice_value = ::nice(0);
 thread_local ThreadRole current_role = ThreadRole::kForeground;
+thread_local bool is_loop_confined = false;
 
 void apply_role_affinity() {
   if (cpu_partition == nullptr) return;
   ::sched_setaffinity(0, sizeof(cpu_set_t),
-                      current_role == ThreadRole::kEventLoop ? &cpu_partition->all_cpus
-                                                             : &cpu_partition->shared_cpus);
+                      current_role == ThreadRole::kEventLoop && !is_loop_confined
+                          ? &cpu_partition->all_cpus
+                          : &cpu_partition->shared_cpus);
 }
 
 // Since Linux 6.12, a waking thread preempts one with a longer slice. 0 selects the default.
@@ -128,6 +130,10 @@ void set_thread_role(ThreadRole role) {
   } else if (::sched_getscheduler(0) == SCHED_OTHER) {
     set_time_slice(SCHED_OTHER, 0, kShortTimeSliceNs);
   }
+}
+
+void set_loop_confined(bool is_confined) {
+  if (std::exchange(is_loop_confined, is_confined) != is_confined) apply_role_affinity();
 }
 
 void reset_thread_role() {

@@ -26,6 +26,9 @@ void partition_cpus();
 
 // Applies to the calling thread.
 void set_thread_role(ThreadRole role);
+// Keeps the calling event loop on the shared CPUs, or ends that. A send wakes a local receiver on
+// the sender's CPU, where it would preempt a thread with a reservation. Call it without one.
+void set_loop_confined(bool is_confined);
 // Restores the time slice and the timer slack, which a program would inherit from an event loop.
 void reset_thread_role();
 
