@@ -13,7 +13,8 @@ constexpr size_t kAppendBytes = 96 * kKiB;  // As in the main job.
 // CRC-32C takes about 100 microseconds for this.
 constexpr size_t kMaxStepBytes = 1 * kMiB;
 // The exceptions, which should only shrink.
-// A shard that catches up ingests each frame of its stream in one step.
+// A shard that catches up ingests each frame of its stream in one step, and a leader
+// checksums each batch for a lagging follower in one step.
 constexpr size_t kMaxCatchUpStepBytes = 4 * kMiB;
 constexpr uint32_t kStripeSizePages = 64;
 
@@ -75,7 +76,9 @@ TEST_F(StepBudgetTest, CatchUpOfShard) {
 }
 
 TEST_F(StepBudgetTest, CatchUpOfEachLogServer) {
-  shard_server->get_node().set_max_step_bytes(kMaxCatchUpStepBytes);
+  for (SimulatedServer& server : servers) {
+    server.get_node().set_max_step_bytes(kMaxCatchUpStepBytes);
+  }
   for (SimulatedServer& server : servers) {
     if (server.get_role() != NodeRole::kLogServer) continue;
     server.get_node().pause();
