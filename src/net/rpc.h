@@ -55,9 +55,10 @@ class RpcChannel {
   virtual Future<bool> wait_until_closed() = 0;
   // Becomes ready when get_queued_bytes() is zero or the channel is closed.
   virtual Future<bool> wait_until_drained() = 0;
-  // These three are as in Connection.
+  // These four are as in Connection.
   virtual void flush() = 0;
   virtual void allow_parallel_writes() = 0;
+  virtual void set_coalescing_interval(Duration /*interval*/) {}
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
   virtual void set_reading_paused(bool is_paused) = 0;
 

@@ -214,6 +214,10 @@ void ConnectionChannel::flush() {
   if (!is_closed()) connection_->flush();
 }
 
+void ConnectionChannel::set_coalescing_interval(Duration interval) {
+  if (!is_closed()) connection_->set_coalescing_interval(interval);
+}
+
 void ConnectionChannel::allow_parallel_writes() {
   if (!is_closed()) connection_->allow_parallel_writes();
 }

@@ -66,6 +66,7 @@ class ConnectionChannel final : public RpcChannel,
   Future<bool> wait_until_drained() override;
   void flush() override;
   void allow_parallel_writes() override;
+  void set_coalescing_interval(Duration interval) override;
   [[nodiscard]] size_t get_queued_bytes() const override;
   void set_reading_paused(bool is_paused) override;
   void send_request(uint16_t type, SplitBuffer payload, Duration timeout,

@@ -174,6 +174,66 @@ TEST_P(RpcTest, CloseDuringParallelWriteDeliversItsFrames) {
   EXPECT_EQ(received_count, 3);
 }
 
+TEST_P(RpcTest, ParallelWritesToManySubscribersKeepOrderOfEach) {
+  constexpr size_t kChannelCount = 30;
+  constexpr uint32_t kRoundCount = 50;
+  std::vector<RpcChannelPtr> client_channels(kChannelCount);
+  std::vector<RpcChannelPtr> server_channels;
+  server_->handle_notification<ManyBuffersNotification>(
+      [&](const auto& /*received*/, const RpcChannelPtr& channel) {
+        server_channels.emplace_back(channel)->allow_parallel_writes();
+      });
+  std::map<uint64_t, size_t> count_by_channel;
+  size_t received_count = 0;
+  client_->handle_notification<ManyBuffersNotification>(
+      [&](const ManyBuffersNotification& received, const RpcChannelPtr& channel) {
+        EXPECT_EQ(received.trailing_number, count_by_channel[channel->get_id()]++);
+        ++received_count;
+      });
+  for (RpcChannelPtr& channel : client_channels) {
+    channel = client_->open_channel(address_);
+    channel->notify(ManyBuffersNotification{});
+  }
+  wait_until([&] { return server_channels.size() == kChannelCount; });
+  for (uint32_t round = 0; round < kRoundCount; ++round) {
+    for (const RpcChannelPtr& channel : server_channels) {
+      channel->notify(ManyBuffersNotification{{make_content(4 * kKiB)}, round});
+    }
+    run_for(0s);
+  }
+  wait_until([&] { return received_count == kChannelCount * kRoundCount; });
+}
+
+TEST_P(RpcTest, CoalescedNotificationsEndWithRequestNewIntervalOrTimer) {
+  size_t received_count = 0;
+  server_->handle_notification<ManyBuffersNotification>(
+      [&](const ManyBuffersNotification& received, const RpcChannelPtr& /*channel*/) {
+        EXPECT_EQ(received.trailing_number, received_count++);
+      });
+  const RpcChannelPtr channel = client_->open_channel(address_);
+  uint32_t sent_count = 0;
+  const auto send_notifications = [&] {
+    for (int count = 0; count < 3; ++count) {
+      channel->notify(ManyBuffersNotification{{}, sent_count++});
+      run_for(1ms);
+    }
+  };
+  const auto are_all_received = [&] { return received_count == sent_count; };
+  channel->set_coalescing_interval(50ms);
+  send_notifications();
+  wait_until(are_all_received);
+  run_for(50ms);
+
+  channel->set_coalescing_interval(1h);
+  send_notifications();
+  EXPECT_TRUE(wait_for(channel->call(EchoRequest{make_content(1)}, 60s)));
+  EXPECT_EQ(received_count, sent_count);
+
+  send_notifications();
+  channel->set_coalescing_interval(0s);
+  wait_until(are_all_received);
+}
+
 TEST_P(RpcTest, HandlerErrorReachesCaller) {
   const Error error = wait_for(client_->call(address_, EchoRequest{}, 60s)).error();
   EXPECT_EQ(error.code, ErrorCode::kWrongShard);

@@ -15,6 +15,9 @@ namespace {
 constexpr int kUserTimeoutMs = 10'000;
 constexpr int kKeepaliveIntervalSeconds = 3;
 constexpr uint32_t kMaxStallMs = 1000;
+constexpr size_t kMaxCoalescedBytes = 128 * kKiB;
+// Usually the next frame starts the write, which then shares a job with other connections.
+constexpr Duration kCoalescingTimerSlack = 2ms;
 // See compute_read_deadline.
 constexpr int kReadSliceDivisor = 4;
 constexpr Duration kMinReadSlice = 500us;
@@ -161,9 +164,34 @@ void TcpConnection::close_socket() {
 
 void TcpConnection::send(Frame frame) {
   if (is_closed_) return;
+  const bool may_wait = coalescing_interval_ > 0s && frame.request_id == 0;
   writer_.add_frame(std::move(frame));
   if (quota_ != nullptr) quota_->set_unsent_bytes(get_queued_bytes());
+  if (may_wait && get_queued_bytes() < kMaxCoalescedBytes) return schedule_coalesced_flush();
   schedule_flush();
+}
+
+void TcpConnection::set_coalescing_interval(Duration interval) {
+  coalescing_interval_ = interval;
+  schedule_flush();
+}
+
+void TcpConnection::schedule_coalesced_flush() {
+  if (is_flush_scheduled_ || writer_.get_queued_bytes() == 0) return;
+  Scheduler& scheduler = network_.scheduler_;
+  const TimePoint now = scheduler.get_time();
+  if (now >= coalescing_end_time_) {
+    // The jitter keeps the writes of many connections from coinciding.
+    const Duration jitter(scheduler.get_random() % (coalescing_interval_.count() / 2 + 1));
+    coalescing_end_time_ = now + coalescing_interval_ - jitter;
+    return schedule_flush();
+  }
+  if (std::exchange(has_coalescing_timer_, true)) return;
+  scheduler.start_timer(coalescing_end_time_ + kCoalescingTimerSlack - now,
+                        [self = shared_from_this()] {
+                          self->has_coalescing_timer_ = false;
+                          self->schedule_coalesced_flush();
+                        });
 }
 
 void TcpConnection::schedule_flush() {

@@ -62,6 +62,7 @@ class TcpConnection final : public Connection,
     return writer_.get_queued_bytes() + parallel_bytes_;
   }
   void allow_parallel_writes() override { allows_parallel_writes_ = true; }
+  void set_coalescing_interval(Duration interval) override;
   [[nodiscard]] bool is_outgoing() const { return is_outgoing_; }
   void set_reading_paused(bool is_paused) override;
   void close() override;
@@ -81,6 +82,7 @@ class TcpConnection final : public Connection,
     return quota_ == nullptr || quota_->allows_large_receive_buffers();
   }
   void schedule_flush();
+  void schedule_coalesced_flush();
   void write_frames();
   void close_socket();
   void wait_until_writable();
@@ -106,6 +108,9 @@ class TcpConnection final : public Connection,
   // While it exists, another thread owns it and tls_, and the socket must stay open.
   std::unique_ptr<FrameWriter> parallel_writer_;
   size_t parallel_bytes_ = 0;
+  Duration coalescing_interval_{};
+  TimePoint coalescing_end_time_;
+  bool has_coalescing_timer_ = false;
   bool is_outgoing_ = false;
   bool allows_parallel_writes_ = false;
   std::optional<Error> failure_;

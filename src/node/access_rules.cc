@@ -10,6 +10,7 @@
 #include "protocol/audit_messages.h"
 #include "protocol/branch_messages.h"
 #include "protocol/candidate_messages.h"
+#include "protocol/coalescing_message.h"
 #include "protocol/compressible_append.h"
 #include "protocol/controller_messages.h"
 #include "protocol/import_messages.h"
@@ -125,6 +126,7 @@ AccessRules create_rules() {
             StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
       rules, {kNode});
+  add_rules<SetStreamCoalescing>(rules, {kNode});
   add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest, ReadBackLayersRequest>(rules, {kNode});
   add_rules<RelayRequest, PaddedProbeRequest, ReadStoredLogRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,

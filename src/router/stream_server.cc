@@ -1,7 +1,11 @@
 #include "router/stream_server.h"
 
+#include "protocol/coalescing_message.h"
+
 namespace pagestore {
 namespace {
+
+constexpr Duration kCoalescingInterval = 8ms;
 
 constexpr Duration kCursorIdleInterval = 30s;
 constexpr Duration kMaxDelegateWait = 50ms;
@@ -41,6 +45,10 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
           streams->unsubscribe(*channel, request.shard_id, request.is_temporary);
           if (streams->is_unused()) databases_.erase(request.database_id);
         }
+      });
+  handlers_.handle_notification<SetStreamCoalescing>(
+      [](const SetStreamCoalescing& request, const RpcChannelPtr& channel) {
+        channel->set_coalescing_interval(request.is_enabled ? kCoalescingInterval : 0s);
       });
   handlers_.handle_notification<StreamProgress>(
       [this](const StreamProgress& report, const RpcChannelPtr& channel) {

@@ -58,6 +58,9 @@ class Connection {
   // Lets another thread checksum, encrypt and write large batches. It then also delays received
   // frames, and the order among connections no longer holds.
   virtual void allow_parallel_writes() {}
+  // Lets notifications wait until about interval has passed since the last write, unless many bytes
+  // are queued. Any other frame, and a new interval, ends the wait.
+  virtual void set_coalescing_interval(Duration /*interval*/) {}
   // Returns the bytes sent but not yet accepted by the kernel. Senders keep this bounded.
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
   // Stops or resumes on_frame, which backs up the peer's queue.

@@ -451,6 +451,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   const DurationObserver observer(read_durations, context_.runtime);
   constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
   trace_read(TraceEvent::kReadReceived, request);
+  stream_coalescing_.record_read(context_.runtime.get_time());
   CO_RETURN_IF_ERROR(check_keys(request));
   CO_ASSIGN_OR_RETURN(ReadDecision decision,
                       co_await admit(request.target, request.keys, kNeedsLease<Request>, deadline));

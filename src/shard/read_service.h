@@ -8,6 +8,7 @@
 #include "shard/read_scheduler.h"
 #include "shard/replica_table.h"
 #include "shard/reply_limiter.h"
+#include "shard/stream_coalescing.h"
 
 namespace pagestore {
 
@@ -20,6 +21,7 @@ class ReadService {
 
   // Call periodically. Returns true if the packets to a sampled reader of pages are being lost.
   [[nodiscard]] bool detect_stalled_reply();
+  [[nodiscard]] StreamCoalescing& get_stream_coalescing() { return stream_coalescing_; }
 
  private:
   struct ChannelSample {
@@ -55,6 +57,7 @@ class ReadService {
   ReadCanceller outage_canceller_{context_.runtime, FsmReadLimiter::kMaxOutageRequestCount};
   bool (*is_short_of_memory_)();
   absl::flat_hash_map<const RpcChannel*, ChannelSample> sampled_channels_;
+  StreamCoalescing stream_coalescing_;
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;
 };

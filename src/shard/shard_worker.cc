@@ -397,6 +397,7 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   void on_frame(const StreamFrame& frame, const RpcChannelPtr& channel) {
+    reads_.get_stream_coalescing().record_frame(channel, context_.runtime.get_time());
     // The map comes first: no replica may reach a position without the map of that position.
     if (HostedDatabase* database =
             frame.map ? replicas_.find_database(frame.database_id) : nullptr) {
