@@ -18,6 +18,7 @@ namespace {
 
 constexpr int kMinPartitionedCpuCount = 16;
 constexpr size_t kPollingCpuDivisor = 8;
+constexpr size_t kForegroundCpuDivisor = 3;
 constexpr int kBackgroundNiceIncrement = 10;
 constexpr uint64_t kShortTimeSliceNs = 200'000;
 
@@ -64,6 +65,36 @@ bool try_lock_cpu(int descriptor, int cpu) {
   return ::bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
+struct CandidateCpu {
+  int cpu;
+  bool is_only_for_polling;
+};
+
+// Returns the reservable CPUs that the calling thread may take, in the order of preference. The
+// first ones are for any thread, the next for those that poll, and the last for foreground threads,
+// through which every append passes.
+std::vector<CandidateCpu> list_candidate_cpus(bool is_polling) {
+  const std::vector<int>& cpus = cpu_partition->reservable_cpus;
+  const size_t foreground_index = cpus.size() - cpus.size() / kForegroundCpuDivisor;
+  const size_t polling_index = foreground_index - cpus.size() / kPollingCpuDivisor;
+  // The start is random, so that a thread does not return to a CPU that another program uses.
+  const size_t rotation = std::random_device()();
+  std::vector<CandidateCpu> candidates;
+  const auto add_range = [&](size_t start, size_t end, bool is_only_for_polling) {
+    for (size_t offset = 0; offset < end - start; ++offset) {
+      candidates.push_back(
+          {cpus[start + (rotation + offset) % (end - start)], is_only_for_polling});
+    }
+  };
+  if (current_role == ThreadRole::kForeground) add_range(foreground_index, cpus.size(), false);
+  add_range(0, polling_index, false);
+  if (is_polling) {
+    add_range(polling_index, foreground_index, true);
+    add_range(foreground_index, cpus.size(), true);
+  }
+  return candidates;
+}
+
 }  // namespace
 
 void partition_cpus() {
@@ -73,7 +104,7 @@ void partition_cpus() {
   if (cpu_count < kMinPartitionedCpuCount) return;
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (!CPU_ISSET(cpu, &partition.all_cpus)) continue;
-    if (CPU_COUNT(&partition.shared_cpus) < cpu_count * 7 / 16) {
+    if (CPU_COUNT(&partition.shared_cpus) < cpu_count * 6 / 16) {
       CPU_SET(cpu, &partition.shared_cpus);
     } else {
       partition.reservable_cpus.push_back(cpu);
@@ -108,13 +139,7 @@ void reset_thread_role() {
 std::optional<CpuReservation> CpuReservation::try_reserve(bool is_polling) {
   const int descriptor = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return std::nullopt;
-  // The start is random, so that a thread does not return to a CPU that another program uses.
-  const std::vector<int>& cpus = cpu_partition->reservable_cpus;
-  const size_t general_count = cpus.size() - cpus.size() / kPollingCpuDivisor;
-  const size_t first_index = std::random_device()() % general_count;
-  for (size_t offset = 0; offset < (is_polling ? cpus.size() : general_count); ++offset) {
-    const bool is_only_for_polling = offset >= general_count;
-    const int cpu = cpus[is_only_for_polling ? offset : (first_index + offset) % general_count];
+  for (const auto& [cpu, is_only_for_polling] : list_candidate_cpus(is_polling)) {
     if (!try_lock_cpu(descriptor, cpu)) continue;
     cpu_set_t cpu_set{};
     CPU_SET(cpu, &cpu_set);
