@@ -8,6 +8,7 @@
 #include "net/authenticator.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
+#include "net/trial_switch.h"
 
 namespace pagestore {
 
@@ -225,7 +226,7 @@ void TcpNetwork::start_job_if_large(Connections connections) {
     job->connections.push_back(connection.get());
   }
   const size_t thread_count =
-      std::min({byte_count / kBytesPerThread, connections.size(), kMaxThreadsPerJob});
+      std::min({byte_count / kBytesPerThread, connections.size(), size_t(GET_SWITCH(THREADS, long(kMaxThreadsPerJob)))});
   jobs_.run_job(
       ThreadPool::get_foreground_pool(),
       [job, thread_count] {

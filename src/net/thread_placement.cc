@@ -1,5 +1,7 @@
 #include "net/thread_placement.h"
 
+#include "net/trial_switch.h"
+
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -36,7 +38,7 @@ thread_local ThreadRole current_role = ThreadRole::kForeground;
 void apply_role_affinity() {
   if (cpu_partition == nullptr) return;
   ::sched_setaffinity(0, sizeof(cpu_set_t),
-                      current_role == ThreadRole::kEventLoop ? &cpu_partition->all_cpus
+                      current_role == ThreadRole::kEventLoop && !GET_SWITCH(CONFINE, 0) ? &cpu_partition->all_cpus
                                                              : &cpu_partition->shared_cpus);
 }
 
@@ -75,7 +77,7 @@ struct CandidateCpu {
 // through which every append passes.
 std::vector<CandidateCpu> list_candidate_cpus(bool is_polling) {
   const std::vector<int>& cpus = cpu_partition->reservable_cpus;
-  const size_t foreground_index = cpus.size() - cpus.size() / kForegroundCpuDivisor;
+  const size_t foreground_index = cpus.size() - cpus.size() / GET_SWITCH(FDIV, long(kForegroundCpuDivisor));
   const size_t polling_index = foreground_index - cpus.size() / kPollingCpuDivisor;
   // The start is random, so that a thread does not return to a CPU that another program uses.
   const size_t rotation = std::random_device()();
@@ -104,7 +106,7 @@ void partition_cpus() {
   if (cpu_count < kMinPartitionedCpuCount) return;
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (!CPU_ISSET(cpu, &partition.all_cpus)) continue;
-    if (CPU_COUNT(&partition.shared_cpus) < cpu_count * 6 / 16) {
+    if (CPU_COUNT(&partition.shared_cpus) < cpu_count * GET_SWITCH(SHARED, 6) / 16) {
       CPU_SET(cpu, &partition.shared_cpus);
     } else {
       partition.reservable_cpus.push_back(cpu);
