@@ -1,4 +1,5 @@
 #include "router/stream_server.h"
+#include "net/trial_switch.h"
 
 #include "protocol/coalescing_message.h"
 
@@ -48,7 +49,7 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
       });
   handlers_.handle_notification<SetStreamCoalescing>(
       [](const SetStreamCoalescing& request, const RpcChannelPtr& channel) {
-        channel->set_coalescing_interval(request.is_enabled ? kCoalescingInterval : 0s);
+        channel->set_coalescing_interval(request.is_enabled && GET_SWITCH(COALESCE, 1) ? kCoalescingInterval : 0s);
       });
   handlers_.handle_notification<StreamProgress>(
       [this](const StreamProgress& report, const RpcChannelPtr& channel) {
