@@ -28,6 +28,7 @@ class PollPolicy {
   [[nodiscard]] bool is_load_sufficient() const {
     return is_load_high_ || condition_ == PollCondition::kFrequentEvents;
   }
+  [[nodiscard]] double get_load() const { return mean_load_; }
 
   // Stops polling for a while, because the thread has no core of its own.
   void pause(TimePoint now);

@@ -1,5 +1,7 @@
 #include "net/poller.h"
 
+#include "net/trial_switch.h"
+
 #include <ctime>
 #include <utility>
 
@@ -27,7 +29,7 @@ bool Poller::should_poll(TimePoint now, bool has_handled_event) {
     release_cpu();
   }
   // A thread that sleeps between frequent events also needs its own CPU, or it wakes behind others.
-  if (!polls && !(has_handled_event && policy_.has_frequent_events() && !policy_.is_paused(now))) {
+  if (!polls && !(has_handled_event && policy_.has_frequent_events() && policy_.get_load() >= GET_SWITCH(RESERVE, -9) / 100.0 && !policy_.is_paused(now))) {
     if (policy_.is_paused(now) || now - active_time_ > kReleaseDelay) release_cpu();
     return false;
   }

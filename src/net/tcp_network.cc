@@ -7,6 +7,7 @@
 #include "net/authenticator.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
+#include "net/trial_switch.h"
 
 namespace pagestore {
 
@@ -183,13 +184,26 @@ void TcpNetwork::start_parallel_writes(std::vector<std::shared_ptr<TcpConnection
   }
   if (byte_count < kMinParallelBytes) return;
   std::vector<std::shared_ptr<TcpConnection>> owners;
-  std::vector<TcpConnection*> connections;
+  size_t job_bytes = 0;
   std::erase_if(candidates, [&](const std::shared_ptr<TcpConnection>& connection) {
     if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) return false;
-    connection->start_parallel_write();
-    connections.push_back(owners.emplace_back(connection).get());
+    if (job_bytes >= GET_SWITCH(JOB_KIB, 1 << 20) * kKiB) {
+      start_write_job(std::exchange(owners, {}));
+      job_bytes = 0;
+    }
+    job_bytes += kSystemCallBytes + connection->get_queued_bytes();
+    owners.push_back(connection);
     return true;
   });
+  start_write_job(std::move(owners));
+}
+
+void TcpNetwork::start_write_job(std::vector<std::shared_ptr<TcpConnection>> owners) {
+  std::vector<TcpConnection*> connections;
+  for (const auto& connection : owners) {
+    connection->start_parallel_write();
+    connections.push_back(connection.get());
+  }
   jobs_.run_job(
       ThreadPool::get_foreground_pool(),
       [connections = std::move(connections)] {

@@ -38,6 +38,7 @@ class TcpNetwork final : public Network {
 
   // Removes from candidates those that another thread now writes.
   void start_parallel_writes(std::vector<std::shared_ptr<TcpConnection>>& candidates);
+  void start_write_job(std::vector<std::shared_ptr<TcpConnection>> owners);
 
   boost::asio::io_context& context_;
   JobRunner& jobs_;

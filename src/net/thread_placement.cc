@@ -36,6 +36,14 @@ thread_local ThreadRole current_role = ThreadRole::kForeground;
 
 void apply_role_affinity() {
   if (cpu_partition == nullptr) return;
+  const long mode = GET_SWITCH(FLOAT, 0);
+  const bool is_urgent = current_role == ThreadRole::kEventLoop || current_role == ThreadRole::kForeground;
+  if (mode != 0 && (is_urgent || (mode == 3 && current_role == ThreadRole::kBackground))) {
+    cpu_set_t cpus = cpu_partition->all_cpus;
+    if (mode == 1) CPU_XOR(&cpus, &cpu_partition->all_cpus, &cpu_partition->shared_cpus);
+    ::sched_setaffinity(0, sizeof(cpus), &cpus);
+    return;
+  }
   ::sched_setaffinity(0, sizeof(cpu_set_t),
                       current_role == ThreadRole::kEventLoop ? &cpu_partition->all_cpus
                                                              : &cpu_partition->shared_cpus);
@@ -95,7 +103,7 @@ void set_thread_role(ThreadRole role) {
   apply_role_affinity();
   if (role == ThreadRole::kEventLoop) ::prctl(PR_SET_TIMERSLACK, 1);
   if (role == ThreadRole::kBackground) {
-    set_time_slice(SCHED_BATCH, kBackgroundNiceIncrement, 0);
+    set_time_slice(GET_SWITCH(IDLE, 0) ? SCHED_IDLE : SCHED_BATCH, kBackgroundNiceIncrement, 0);
   } else if (::sched_getscheduler(0) == SCHED_OTHER) {
     set_time_slice(SCHED_OTHER, 0, kShortTimeSliceNs);
   }
