@@ -103,21 +103,10 @@ LogState Leader::make_next_state() const {
   return state;
 }
 
-LogEntry Leader::make_entry(const LogState& state, EntryBody body) const {
-  return {state.tail.position, replica_->get_last_state().tail.cursor, std::move(body)};
-}
-
-Leader::EncodedEntry Leader::encode_entry(const LogEntry& entry, bool compresses,
-                                          const CompressedAppend& compressed) {
-  Buffer uncompressed_payload = encode_tagged(entry);
-  Buffer payload =
-      compresses ? compress_payload(uncompressed_payload, compressed) : uncompressed_payload;
-  const uint32_t crc = compute_crc32c(payload);
-  return {std::move(payload), crc, std::move(uncompressed_payload)};
-}
-
 uint64_t Leader::propose(const LogState& state, EntryBody body) {
-  return replicate_entry(state, encode_entry(make_entry(state, std::move(body)), false));
+  const LogEntry entry{state.tail.position, replica_->get_last_state().tail.cursor,
+                       std::move(body)};
+  return replicate_entry(state, encode_entry(entry, /*compresses=*/false));
 }
 
 // The appends of one socket read share their sends and their write. Under overload a read returns

@@ -2,8 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <list>
 #include <map>
 
+#include "log/append_preparation.h"
 #include "log/election.h"
 #include "log/follower_stream.h"
 #include "protocol/import_messages.h"
@@ -62,18 +64,16 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
     uint64_t majority_index = 0;
     uint64_t unanimous_index = 0;
   };
-  struct EncodedEntry {
-    Buffer payload;
-    uint32_t crc = 0;
-    Buffer uncompressed_payload;
+  struct WaitingAppend {
+    ReceivedAppend received;
+    size_t byte_count = 0;
+    std::optional<ChunkPart> part;
+    std::optional<LogPosition> position;  // Set when it is proposed, perhaps by an earlier append.
   };
 
   // leader.cc
   Task<> take_office(std::shared_ptr<Leader> self);
   [[nodiscard]] LogState make_next_state() const;
-  [[nodiscard]] LogEntry make_entry(const LogState& state, EntryBody body) const;
-  [[nodiscard]] static EncodedEntry encode_entry(const LogEntry& entry, bool compresses,
-                                                 const CompressedAppend& compressed = {});
   uint64_t propose(const LogState& state, EntryBody body);
   uint64_t replicate_entry(const LogState& state, const EncodedEntry& encoded);
   void schedule_streams();
@@ -121,10 +121,10 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Status> confirm_tail();
   Task<Status> wait_for_capacity(TimePoint deadline);
   Task<Status> wait_for_consumers(TimePoint deadline);
-  Task<Result<uint64_t>> propose_append(AppendEntry entry, size_t byte_count,
-                                        std::optional<ChunkPart> part, CompressedAppend compressed);
-  Task<Result<uint64_t>> validate_and_replicate(AppendEntry entry, bool runs_inline,
-                                                CompressedAppend compressed);
+  Task<Result<LogPosition>> propose_append(WaitingAppend append);
+  // Returns the first waiting append, and those that can be proposed with it.
+  [[nodiscard]] std::vector<WaitingAppend*> collect_batch() const;
+  Task<Status> validate_and_replicate();
   // Returns true if an entry waits for this journal, and the followers alone could commit it.
   [[nodiscard]] bool is_only_full_journal() const;
   void probe_follower_space();
@@ -162,6 +162,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Signal election_signal_;
   Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.
   bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
+  std::list<WaitingAppend*> waiting_appends_;  // Those that hold or await proposal_mutex_.
   std::shared_ptr<StagedChunk> staged_chunk_;
   int bulk_revocation_count_ = 0;  // Since the last completed chunk.
   Timer staging_timer_{environment_.runtime};

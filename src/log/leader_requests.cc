@@ -2,7 +2,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/metrics.h"
-#include "log/append_validation.h"
 #include "log/archive_release.h"
 #include "log/finding_requests.h"
 #include "log/follower.h"
@@ -21,6 +20,7 @@ Counter& appended_bytes =
     get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
 
 constexpr Duration kPollInterval = 2ms;
+constexpr Duration kMinBusyBacklog = 1ms;
 constexpr size_t kAppendOverheadBytes = 2 * kKiB;  // Coroutine frames.
 
 }  // namespace
@@ -130,16 +130,15 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
   // Unlike the content, this is also held during the wait for the commit.
   environment_.waiting_append_bytes += kAppendOverheadBytes;
   const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= kAppendOverheadBytes; };
-  const Result<uint64_t> index =
-      co_await propose_append(std::move(request.entry), byte_count, part, std::move(compressed));
-  if (!index) {
-    if (!is_transient(index.error().code)) CO_RETURN_IF_ERROR(co_await confirm_tail());
-    co_return Failure(index.error());
+  WaitingAppend waiting{{std::move(request.entry), std::move(compressed)}, byte_count, part};
+  const Result<LogPosition> position = co_await propose_append(std::move(waiting));
+  if (!position) {
+    if (!is_transient(position.error().code)) CO_RETURN_IF_ERROR(co_await confirm_tail());
+    co_return Failure(position.error());
   }
-  const Lsn end_lsn = replica_->get_state(*index).tail.position.lsn;
-  CO_RETURN_IF_ERROR(co_await wait_for_commit(*index));
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(position->index));
 
-  AppendRequest::Response response{end_lsn};
+  AppendRequest::Response response{position->lsn};
   const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
   if (map && map->version > request.map_version) response.map = *map;
   co_return response;
@@ -167,79 +166,115 @@ Result<bool> Leader::is_repeated(const AppendEntry& entry) const {
   return entry.sequence <= tail.sequence;
 }
 
-// Returns the last index of the log, which is at or after the entry, or the commit index after a
+// Returns the position of the entry, the last one after a repetition, or the committed one after a
 // part that is only staged.
-Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_count,
-                                              std::optional<ChunkPart> part,
-                                              CompressedAppend compressed) {
+Task<Result<LogPosition>> Leader::propose_append(WaitingAppend append) {
   const LogOptions& options = environment_.options;
   if (environment_.waiting_append_bytes > options.max_waiting_append_bytes) {
     co_return make_error(ErrorCode::kOverloaded, "waiting_append_bytes={} exceeds the limit of {}",
                          environment_.waiting_append_bytes, options.max_waiting_append_bytes);
   }
-  const size_t held_bytes = byte_count + compressed.frames.size();
+  const size_t held_bytes = append.byte_count + append.received.compressed.frames.size();
   environment_.waiting_append_bytes += held_bytes;
-  const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= held_bytes; };
+  const auto list_entry = waiting_appends_.insert(waiting_appends_.end(), &append);
+  const absl::Cleanup release = [&] {
+    environment_.waiting_append_bytes -= held_bytes;
+    waiting_appends_.erase(list_entry);
+  };
   const TimePoint deadline = environment_.runtime.get_time() + options.request_timeout;
   const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+  CHECK(list_entry == waiting_appends_.begin());
+  if (append.position) co_return *append.position;
   if (environment_.runtime.get_time() >= deadline) {
     co_return make_error(ErrorCode::kOverloaded, "the append waited behind others for too long");
   }
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
-  CO_ASSIGN_OR_RETURN(const bool is_repetition, is_repeated(entry));
-  if (is_repetition) co_return replica_->get_last_index();
+  CO_ASSIGN_OR_RETURN(const bool is_repetition, is_repeated(append.received.entry));
+  if (is_repetition) co_return replica_->get_last_state().tail.position;
   CO_RETURN_IF_ERROR(co_await wait_for_consumers(deadline));
   CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
 
   std::shared_ptr<StagedChunk> completed_chunk;
-  if (part) {
-    CO_ASSIGN_OR_RETURN(completed_chunk, co_await stage_part(entry, *part));
+  if (append.part) {
+    CO_ASSIGN_OR_RETURN(completed_chunk, co_await stage_part(append.received.entry, *append.part));
+    if (!append.part->is_last) {
+      appended_bytes.Increment(static_cast<double>(append.byte_count));
+      co_return replica_->get_committed_state().tail.position;
+    }
   }
-  uint64_t index = replica_->get_commit_index();
-  if (!part || part->is_last) {
-    staged_chunk_ = nullptr;
-    const bool runs_inline = !part && byte_count <= options.max_inline_bytes;
-    CO_ASSIGN_OR_RETURN(index, co_await validate_and_replicate(std::move(entry), runs_inline,
-                                                               std::move(compressed)));
-  }
-  appended_bytes.Increment(static_cast<double>(byte_count));
-  co_return index;
+  staged_chunk_ = nullptr;
+  CO_RETURN_IF_ERROR(co_await validate_and_replicate());
+  co_return *append.position;
 }
 
-Task<Result<uint64_t>> Leader::validate_and_replicate(AppendEntry entry, bool runs_inline,
-                                                      CompressedAppend compressed) {
-  if (const auto* end = std::get_if<ImportEnd>(&entry.content);
-      end != nullptr && end->cursor.consistent_lsn != Lsn{} &&
-      replica_->find_route()->validation.is_readable()) [[unlikely]] {
+// The limits of a writer are checked only for the first append, so a batch can exceed them.
+std::vector<Leader::WaitingAppend*> Leader::collect_batch() const {
+  std::vector<WaitingAppend*> batch;
+  const AppendEntry& first = waiting_appends_.front()->received.entry;
+  size_t byte_count = 0;
+  for (WaitingAppend* append : waiting_appends_) {
+    const AppendEntry& entry = append->received.entry;
+    byte_count += append->byte_count + kAppendOverheadBytes;
+    if (!batch.empty() && (append->part || entry.writer_epoch != first.writer_epoch ||
+                           entry.sequence != first.sequence + batch.size() ||
+                           byte_count > environment_.options.max_batch_bytes)) {
+      break;
+    }
+    batch.push_back(append);
+  }
+  return batch;
+}
+
+// Another thread costs two wakeups, but meanwhile the loop receives and sends other appends.
+Task<Status> Leader::validate_and_replicate() {
+  const auto is_refused = [this](const WaitingAppend* append) {
+    const auto* end = std::get_if<ImportEnd>(&append->received.entry.content);
+    return end != nullptr && end->cursor.consistent_lsn != Lsn{} &&
+           replica_->find_route()->validation.is_readable();
+  };
+  std::vector<WaitingAppend*> batch = collect_batch();
+  batch.erase(std::ranges::find_if(batch, is_refused), batch.end());
+  if (batch.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "a base backup needs a database that was created for an import");
   }
-  LogState state = make_next_state();
-  state.tail.sequence = entry.sequence;
-  const bool compresses = environment_.is_link_limited() || !compressed.frames.empty();
-  auto prepare = [tail = state.tail, compresses, compressed = std::move(compressed),
-                  log_entry = make_entry(state, std::move(entry))]() mutable
-      -> Result<std::pair<LogTail, EncodedEntry>> {
-    ASSIGN_OR_RETURN(tail, validate_append(tail, std::get<AppendEntry>(log_entry.body).content));
-    log_entry.position = tail.position;
-    return std::pair(tail, encode_entry(log_entry, compresses, compressed));
+  std::vector<ReceivedAppend> appends;
+  size_t byte_count = 0;
+  for (const WaitingAppend* append : batch) {
+    appends.push_back(append->received);
+    byte_count += append->byte_count;
+  }
+  LogState state = replica_->get_last_state();
+  state.tail.position.epoch = epoch_;
+  const auto prepared = std::make_shared<Result<std::vector<PreparedAppend>>>();
+  auto prepare = [prepared, tail = state.tail, appends = std::move(appends),
+                  compresses_all = environment_.is_link_limited()]() mutable {
+    *prepared = prepare_appends(tail, std::move(appends), compresses_all);
   };
-  Result<std::pair<LogTail, EncodedEntry>> prepared;
-  if (runs_inline) {
-    prepared = prepare();
+  const bool is_busy =
+      batch.size() > 1 || environment_.runtime.get_backlog_duration() >= kMinBusyBacklog;
+  if (!batch.front()->part &&
+      byte_count <= environment_.options.max_inline_append_bytes / (is_busy ? 8 : 1)) {
+    prepare();
   } else {
+    const Promise<bool> completion(environment_.runtime);
     is_tail_reserved_ = true;
-    prepared = co_await run_offloaded(environment_.runtime, std::move(prepare));
+    environment_.runtime.offload_urgently(std::move(prepare),
+                                          [completion] { completion.set_value(true); });
+    co_await completion.get_future();
     is_tail_reserved_ = false;
     CO_RETURN_IF_ERROR(check_leading());
   }
-  if (prepared) {
-    state.tail = prepared->first;
-    replicate_entry(state, prepared->second);
+  for (size_t index = 0; *prepared && index < (*prepared)->size(); ++index) {
+    const auto& [tail, encoded] = (**prepared)[index];
+    state.tail = tail;
+    replicate_entry(state, encoded);
+    batch[index]->position = tail.position;
+    appended_bytes.Increment(static_cast<double>(batch[index]->byte_count));
   }
   reconcile_membership();
-  if (!prepared) co_return Failure(std::move(prepared.error()));
-  co_return replica_->get_last_index();
+  CO_RETURN_IF_ERROR(*prepared);
+  co_return {};
 }
 
 Task<Result<ShardMap>> Leader::change_map(MapChange change) {

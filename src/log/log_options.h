@@ -52,7 +52,9 @@ struct LogOptions {
   // Recent entries that stay in memory, over all logs. They cover 3 s of a busy log, so that a
   // brief lag of a shard or the archiver adds no disk reads; see journal/read-back-on-one-disk.md.
   size_t cache_bytes = 512 * kMiB;
-  // Larger inputs are validated and checksummed on the thread pool.
+  // Larger appends are validated on another thread; on a busy loop, those above an eighth of this.
+  size_t max_inline_append_bytes = 128 * kKiB;
+  // Larger reads are checksummed and decompressed on the thread pool.
   size_t max_inline_bytes = 512 * kKiB;
 
   // Target size of one archive object.
@@ -101,6 +103,7 @@ struct LogOptions {
           .max_unsynced_bytes = 256 * kKiB,
           .max_uncommitted_bytes = 128 * kKiB,
           .cache_bytes = 32 * kKiB,
+          .max_inline_append_bytes = 4 * kKiB,
           .max_inline_bytes = 4 * kKiB,
           .archive_object_bytes = 32 * kKiB,
           .archive_directory_entry_count = 64,

@@ -50,6 +50,28 @@ TEST(LogWorkerTest, RefusedAppendChangesNothing) {
   EXPECT_TRUE(log.call(valid));
 }
 
+TEST(LogWorkerTest, WaitingAppendsAreValidatedTogetherAndAnsweredSeparately) {
+  LogScenario log(LogOptions{});
+  log.history.is_throttling = true;
+  std::vector<Lsn> end_lsns;
+  std::vector<Future<Result<AppendRequest::Response>>> responses;
+  for (int index = 0; index < 5; ++index) {
+    AppendRequest request = log.make_append(20'000);
+    if (index == 3) std::get<WalChunk>(request.entry.content).start_lsn = end_lsns[0];
+    end_lsns.push_back(log.wal_writer.get_cursor().end_lsn);
+    responses.push_back(log.call_leader(request));
+  }
+  log.simulator.run_for(10ms);
+  log.history.is_throttling = false;
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(log.simulator.run_task(std::move(responses[index])).value().end_lsn, end_lsns[index]);
+  }
+  EXPECT_EQ(get_error_code(log.simulator.run_task(std::move(responses[3]))),
+            ErrorCode::kInvalidWal);
+  EXPECT_EQ(get_error_code(log.simulator.run_task(std::move(responses[4]))), ErrorCode::kConflict);
+  EXPECT_EQ(log.get_status()->commit_position.lsn, end_lsns[2]);
+}
+
 TEST(LogWorkerTest, NewWriterFencesPreviousOne) {
   LogScenario log;
   log.append(1);
