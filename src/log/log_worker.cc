@@ -401,6 +401,11 @@ class LogWorkerImpl final : public LogWorker {
 }  // namespace
 
 std::unique_ptr<LogWorker> LogWorker::create(WorkerContext& context, LogOptions options) {
+  if (const char* text = std::getenv("PS_BUSY")) options.disk_limit.min_busy_fraction = std::atof(text);
+  if (const char* text = std::getenv("PS_LATE_US")) options.late_voter_timeout = 1us * std::atoi(text);
+  if (const char* text = std::getenv("PS_INLINE_KIB")) options.max_inline_append_bytes = kKiB * std::atoi(text);
+  if (const char* text = std::getenv("PS_CACHE_MIB")) options.cache_bytes = kMiB * std::atoi(text);
+  if (const char* text = std::getenv("PS_WRITES")) options.max_concurrent_writes = std::atoi(text);
   return std::make_unique<LogWorkerImpl>(context, options);
 }
 

@@ -9,6 +9,7 @@
 #include <future>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "net/file_handle.h"
 #include "object_store/directory_job_runner.h"
@@ -23,6 +24,7 @@ namespace fs = std::filesystem;
 // Uploads are written one such chunk at a time, and past the kernel's cache so that they evict
 // nothing.
 constexpr size_t kCopyChunkBytes = 512 * kKiB;
+constexpr size_t kWholeObject = std::numeric_limits<size_t>::max();
 constexpr size_t kMaxOpenFileCount = 64;
 constexpr Duration kOpenFileLifetime = 1s;
 constexpr size_t kMaxKnownDirectoryCount = 4096;
@@ -121,6 +123,35 @@ Result<FileHandlePtr> open_handle(const std::string& path, OpenOptions options) 
   return file;
 }
 
+// Like FileHandle::read. While a journal is active on the device, the whole of a large object is
+// read like it was written: past the kernel's cache, in steps of the device's budget.
+Result<Buffer> read_paced(const FileHandlePtr& file, uint64_t offset, size_t byte_count) {
+  DeviceBudget& budget = file->get_budget();
+  static const int mode = std::getenv("PS_READ_BACK") ? std::atoi(std::getenv("PS_READ_BACK")) : 0;
+  if (mode == 0 || offset != 0 || byte_count != kWholeObject ||
+      !budget.is_journal_active(std::chrono::steady_clock::now())) {
+    return file->read(offset, byte_count);
+  }
+  ASSIGN_OR_RETURN(uint64_t file_size, file->get_size());
+  if (file_size <= kCopyChunkBytes) return file->read(offset, byte_count);
+  ASSIGN_OR_RETURN(const FileHandlePtr direct_file,
+                   open_handle(file->get_path(), {.is_direct = true}));
+  ASSIGN_OR_RETURN(file_size, direct_file->get_size());  // An upload can have replaced the file.
+  const IoBuffer content(file_size, /*is_aligned=*/false);
+  size_t read_bytes = 0;
+  while (read_bytes < file_size) {
+    constexpr size_t kStepBytes = DeviceBudget::kStepBytes;
+    if (mode == 2) std::this_thread::sleep_until(
+        budget.reserve_step(kStepBytes, std::chrono::steady_clock::now()));
+    ASSIGN_OR_RETURN(const Buffer step, direct_file->read(read_bytes, kStepBytes));
+    const size_t copied_bytes = std::min(step.size(), file_size - read_bytes);
+    std::copy_n(step.begin(), copied_bytes, &content.bytes[read_bytes]);
+    read_bytes += copied_bytes;
+    if (step.size() < kStepBytes) break;
+  }
+  return content.get_prefix(read_bytes);
+}
+
 Result<std::string> create_root(const std::string& root_directory) {
   std::error_code error;
   fs::create_directories(root_directory, error);
@@ -155,7 +186,7 @@ class DirectoryStore final : public ObjectStore {
 
   Task<Result<Buffer>> get(std::string name) override {
     CO_ASSIGN_OR_RETURN(const FileHandlePtr file, co_await open_for_reading(name));
-    co_return co_await read_object(std::move(name), file, 0, std::numeric_limits<size_t>::max());
+    co_return co_await read_object(std::move(name), file, 0, kWholeObject);
   }
 
   Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
@@ -264,12 +295,12 @@ class DirectoryStore final : public ObjectStore {
   Task<Result<Buffer>> read_object(std::string name, FileHandlePtr file, uint64_t offset,
                                    size_t byte_count) {
     Result<Buffer> bytes =
-        co_await jobs_.run_job(std::bind_front(&FileHandle::read, file, offset, byte_count));
+        co_await jobs_.run_job(std::bind_front(read_paced, file, offset, byte_count));
     if (bytes) co_return bytes;
     open_files_.erase(name);
     CO_RETURN_IF_ERROR(co_await check_writable());
     CO_ASSIGN_OR_RETURN(file, co_await open_for_reading(name));
-    bytes = co_await jobs_.run_job(std::bind_front(&FileHandle::read, file, offset, byte_count));
+    bytes = co_await jobs_.run_job(std::bind_front(read_paced, file, offset, byte_count));
     if (bytes) co_return bytes;
     CO_RETURN_IF_ERROR(co_await check_writable());
     co_return make_error(ErrorCode::kCorruption, "object={} is unreadable at offset={}: {}", name,
