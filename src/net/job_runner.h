@@ -13,6 +13,8 @@ class JobRunner {
   [[nodiscard]] virtual Scheduler& get_scheduler() = 0;
   // Like Scheduler::offload.
   virtual void run_job(ThreadPool& pool, Callback work, Callback completion) = 0;
+  // An I/O handler calls this first, because the loop sleeps and runs the handler in one call.
+  virtual void record_wakeup() = 0;
 
   // Runs work() in the I/O pool, and gives its result to promise.
   template <typename T, typename Work>

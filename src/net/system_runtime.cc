@@ -16,6 +16,7 @@
 #include "base/log.h"
 #include "net/callback_inbox.h"
 #include "net/poller.h"
+#include "net/step_monitor.h"
 #include "net/system_disk.h"
 #include "net/tcp_network.h"
 #include "net/timer_queue.h"
@@ -101,6 +102,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
       const cpu_set_t* shared_cpus = find_shared_cpus();
       if (ring_ != nullptr && shared_cpus != nullptr) ring_->set_worker_cpus(*shared_cpus);
     });
+    step_start_time_ = get_time();
     run_ready_work();
     while (!is_stop_requested_.load(std::memory_order_acquire)) run_iteration();
     is_stop_requested_ = false;
@@ -123,6 +125,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   void set_high_load_poll_duration(Duration duration) override {
     poller_.set_poll_duration(duration, PollCondition::kHighLoad);
   }
+
+  void enable_step_monitor() override { step_monitor_.emplace(); }
 
   Future<bool> wait_until_readable(int descriptor, Duration timeout) override {
     const int duplicate = ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
@@ -187,6 +191,12 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   Scheduler& get_scheduler() override { return *this; }
 
+  void record_wakeup() override {
+    if (!is_sleeping_.load(std::memory_order_relaxed)) return;
+    is_sleeping_ = false;
+    step_start_time_ = get_time();
+  }
+
   // completion stays on this thread, so that it is also destroyed here.
   void run_job(ThreadPool& pool, Callback work, Callback completion) override {
     const uint64_t job_id = ++last_job_id_;
@@ -203,6 +213,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   void run_iteration() {
     const TimePoint now = get_time();
+    if (has_handled_event_) finish_step(now);
+    step_start_time_ = now;
     const bool should_poll = poller_.should_poll(now, std::exchange(has_handled_event_, false));
     if (!backlog_start_time_) backlog_start_time_ = now;
     if (timers_.get_first_deadline() <= now || !deferred_callbacks_.empty()) {
@@ -215,11 +227,15 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
       arm_wakeup_timer();
       is_sleeping_ = true;
       has_handled_event_ = inbox_.is_empty() && context_.run_one() != 0;
-      is_sleeping_ = false;
+      record_wakeup();
     }
     has_handled_event_ |=
         inbox_.take_callbacks([this](Callback callback) { post(std::move(callback)); });
     run_ready_work();
+  }
+
+  void finish_step(TimePoint now) {
+    if (step_monitor_) step_monitor_->record_step(std::exchange(step_start_time_, now), now);
   }
 
   // Returns false if no I/O is pending.
@@ -234,8 +250,9 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     size_t deferred_count = deferred_callbacks_.size();
     while (handle_one_event()) {
       run_ready_work();
-      if (get_time() - start_time > std::max(kMaxIoDurationBeforeTimers, 2 * batch_duration_))
-        break;
+      const TimePoint now = get_time();
+      finish_step(now);
+      if (now - start_time > std::max(kMaxIoDurationBeforeTimers, 2 * batch_duration_)) break;
     }
     const TimePoint batch_start_time = get_time();
     for (; deferred_count > 0; --deferred_count, deferred_callbacks_.pop_front()) {
@@ -301,6 +318,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     ring_readiness_.async_wait(boost::asio::posix::descriptor_base::wait_read,
                                [this](const boost::system::error_code& error) {
                                  if (error) return;
+                                 record_wakeup();
                                  run_ready_work();
                                  watch_ring();
                                });
@@ -330,6 +348,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   std::once_flag thread_role_flag_;
   Poller poller_;
   bool has_handled_event_ = false;
+  std::optional<StepMonitor> step_monitor_;
+  TimePoint step_start_time_;
 
   absl::flat_hash_map<uint64_t, Callback> job_completions_;
   uint64_t last_job_id_ = 0;

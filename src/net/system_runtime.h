@@ -30,6 +30,8 @@ class SystemRuntime : public Runtime {
   virtual void set_busy_poll_duration(Duration duration) = 0;
   // The same, but only while the loop's load is high; see PollPolicy.
   virtual void set_high_load_poll_duration(Duration duration) = 0;
+  // Reports the loop's steps from now on; see StepMonitor.
+  virtual void enable_step_monitor() = 0;
   // For a socket that a library owns. Returns false if timeout passes first.
   virtual Future<bool> wait_until_readable(int descriptor, Duration timeout) = 0;
   // Calls on_readable after each poll that finds descriptor readable or failed, until the result is

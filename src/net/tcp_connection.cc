@@ -345,6 +345,7 @@ void TcpConnection::start_read() {
   socket_.async_read_some(
       boost::asio::buffer(space.data(), space.size()),
       [self = shared_from_this()](const boost::system::error_code& error, size_t byte_count) {
+        self->network_.jobs_.record_wakeup();
         self->is_reading_ = false;
         self->commit_read(byte_count);
         if (error && !self->failure_) self->failure_ = make_socket_error(error);

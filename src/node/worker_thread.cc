@@ -65,6 +65,7 @@ Task<> WorkerThread::prepare_for_stop(Runtime& runtime, RoleWorker& worker) {
 Status WorkerThread::run(const Address& listen_address) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index_).c_str());
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(options_.credentials));
+  runtime->enable_step_monitor();
   if (options_.role != NodeRole::kController) {
     runtime->set_high_load_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
   }

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/machine.h"
+#include "node/cluster_layout.h"
 #include "tools/bench/blocking_client.h"
 #include "tools/bench/generator_fleet.h"
 
@@ -41,13 +42,21 @@ class TemporaryCluster {
     const Status status = LocalCluster(directory_).stop();
     if (!status) fmt::print(stderr, "cannot stop the cluster {}: {}\n", directory_, status.error());
     std::error_code error;
-    std::filesystem::remove_all(directory_, error);
+    for (const std::string& path : created_directories_) std::filesystem::remove_all(path, error);
   }
 
-  Result<BenchmarkTarget> start_cluster(const LocalClusterOptions& options) {
-    std::string path = get_temporary_directory() + "/pagestore-bench-XXXXXX";
-    if (mkdtemp(path.data()) == nullptr) return make_system_error("mkdtemp " + path);
-    directory_ = path;
+  Result<BenchmarkTarget> start_cluster(const Workload& workload) {
+    LocalClusterOptions options = workload.cluster;
+    ASSIGN_OR_RETURN(directory_, create_directory(get_temporary_directory()));
+    if (!workload.journal_directory.empty()) {
+      RETURN_IF_ERROR(link_data_directories(options, "log-server", workload.journal_directory));
+    }
+    if (!workload.layer_directory.empty()) {
+      RETURN_IF_ERROR(link_data_directories(options, "shard-server", workload.layer_directory));
+      if (!options.object_store_location) {
+        ASSIGN_OR_RETURN(options.object_store_location, create_directory(workload.layer_directory));
+      }
+    }
     fmt::print(stderr, "starting a cluster in {}\n", directory_);
     const LocalCluster cluster(directory_);
     RETURN_IF_ERROR(cluster.start(options));
@@ -57,7 +66,31 @@ class TemporaryCluster {
   }
 
  private:
+  Result<std::string> create_directory(const std::string& parent_directory) {
+    std::string path = parent_directory + "/pagestore-bench-XXXXXX";
+    if (mkdtemp(path.data()) == nullptr) return make_system_error("mkdtemp " + path);
+    return created_directories_.emplace_back(path);
+  }
+
+  // Makes the data directories of role symbolic links to new directories in parent_directory.
+  Status link_data_directories(const LocalClusterOptions& options, std::string_view role,
+                               const std::string& parent_directory) {
+    ClusterLayout layout{.directory = directory_};
+    RETURN_IF_ERROR(layout.apply_options(options));
+    std::error_code error;
+    std::filesystem::create_directory(directory_ + "/data", error);
+    for (const LocalNode& node : layout.nodes) {
+      if (node.role != role) continue;
+      ASSIGN_OR_RETURN(const std::string target,
+                       create_directory(std::filesystem::absolute(parent_directory)));
+      const std::string path = layout.get_data_directory(node);
+      if (symlink(target.c_str(), path.c_str()) != 0) return make_system_error("symlink " + path);
+    }
+    return {};
+  }
+
   std::string directory_;
+  std::vector<std::string> created_directories_;
 };
 
 class Coordinator {
@@ -295,7 +328,7 @@ Result<BenchmarkResult> run_benchmark(const Workload& workload, const BenchmarkT
   ASSIGN_OR_RETURN(const auto fleet, GeneratorFleet::start(workload, databases));
   BenchmarkTarget actual_target = target;
   if (target.seed_addresses.empty()) {
-    ASSIGN_OR_RETURN(actual_target, temporary_cluster.start_cluster(workload.cluster));
+    ASSIGN_OR_RETURN(actual_target, temporary_cluster.start_cluster(workload));
     if (std::ranges::count(workload.timeline, Action::kCut, &TimelineEvent::action) > 0) {
       ASSIGN_OR_RETURN(log_relay, LogRelay::start(actual_target.cluster_directory));
     }

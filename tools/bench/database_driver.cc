@@ -1,5 +1,7 @@
 #include "tools/bench/database_driver.h"
 
+#include "base/trace.h"
+
 namespace pagestore::bench {
 namespace {
 
@@ -106,6 +108,8 @@ Task<> DatabaseDriver::send_appends() {
     pending.byte_count = append.chunk.bytes.size();
     unacknowledged_bytes_ += pending.byte_count;
     if (pending.byte_count > 0) {
+      trace_event(TraceEvent::kAppendSent, append.end_lsn.value,
+                  scheduled_time.time_since_epoch().count());
       pending.acknowledgement = writer_->append(std::exchange(append.chunk, {}));
     }
     pending.append = std::move(append);
@@ -122,6 +126,7 @@ Task<> DatabaseDriver::receive_acknowledgements() {
         writer_status_ = Failure(result.error());
         continue;
       }
+      trace_event(TraceEvent::kAppendAnswered, pending.append.end_lsn.value);
       recorder_.record_commit({pending.scheduled_time, get_current_time()}, pending.byte_count,
                               pending.append.record_count, database_->get_route().map);
       context_.counters.acknowledged_bytes += pending.byte_count;

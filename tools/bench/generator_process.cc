@@ -81,6 +81,7 @@ Status run_generator(const Workload& workload, const std::vector<DatabaseSpec>& 
   if (setup.busy_polls) partition_cpus();
   ASSIGN_OR_RETURN(CredentialsPtr credentials, Credentials::load_client(setup.credential_sources));
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
+  runtime->enable_step_monitor();
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
   Client client(*runtime, *endpoint, {.seed_addresses = setup.seed_addresses});
   std::optional<Client> read_client;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/trace.h"
 #include "tools/bench/arrival_schedule.h"
 
 namespace pagestore::bench {
@@ -186,6 +187,8 @@ ProbeKind ReadDriver::choose_probe_kind(ReadClass read_class) {
 
 Task<> ReadDriver::read_key(ReadClass read_class, TimePoint scheduled_time, Probe probe, Lsn lsn,
                             std::vector<TimePoint> append_times) {
+  const uint64_t scheduled_ns = scheduled_time.time_since_epoch().count();
+  trace_event(TraceEvent::kReadSent, lsn.value, probe.key.block, scheduled_ns);
   Result<decltype(Answer::value)> value;
   if (probe.key.is_size_key()) {
     value = co_await database_.get_size(probe.key.get_fork_id(), lsn);
@@ -195,6 +198,7 @@ Task<> ReadDriver::read_key(ReadClass read_class, TimePoint scheduled_time, Prob
       return decltype(Answer::value)(std::move(page.bytes));
     });
   }
+  trace_event(TraceEvent::kReadAnswered, lsn.value, probe.key.block, scheduled_ns);
   finish_read(read_class, scheduled_time, value ? 1 : 0, probe.key, lsn);
   for (const TimePoint time : append_times) recorder_.record_first_read({time, get_current_time()});
   if (value) {

@@ -107,6 +107,10 @@ struct Workload {
   std::optional<double> read_timeout_seconds;  // Default: that of the client library.
   std::optional<bool> busy_polls;              // Default: if the machine has cores to spare.
   LocalClusterOptions cluster;
+  // If not empty, a temporary cluster keeps these files there: those of the log servers, and those
+  // of the shard servers and the object store.
+  std::string journal_directory;
+  std::string layer_directory;
   std::vector<DatabaseGroup> groups;
   std::vector<TimelineEvent> timeline;  // In ascending order of time.
 };

@@ -20,7 +20,10 @@ void read_mib(TableReader& reader, std::string_view key, double units_per_mib, u
   }
 }
 
-void read_cluster(TableReader reader, bool has_scripted_split, LocalClusterOptions& options) {
+void read_cluster(TableReader reader, bool has_scripted_split, Workload& workload) {
+  reader.read_string("journal_directory", workload.journal_directory);
+  reader.read_string("layer_directory", workload.layer_directory);
+  LocalClusterOptions& options = workload.cluster;
   reader.read_number("controllers", options.controller_count, 1, 9);
   reader.read_number("log_servers", options.log_server_count, 1, 1000);
   reader.read_number("log_workers", options.log_worker_count, 1, 256);
@@ -223,7 +226,7 @@ void read_workload(TableReader reader, Workload& workload) {
   }
   const bool has_scripted_split =
       std::ranges::count(workload.timeline, Action::kSplit, &TimelineEvent::action) > 0;
-  read_cluster(reader.open_table("cluster"), has_scripted_split, workload.cluster);
+  read_cluster(reader.open_table("cluster"), has_scripted_split, workload);
 }
 
 Result<Workload> convert_document(const toml::table& document, const std::string& source_name) {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "runtime/scheduler.h"
+
+namespace pagestore {
+
+// Reports the steps of one event loop to the metrics and the trace. A step is the work between two
+// polls for I/O, so its duration is the longest time for which a new request goes unnoticed.
+class StepMonitor {
+ public:
+  void record_step(TimePoint start_time, TimePoint end_time);
+
+ private:
+  TimePoint window_start_time_;
+  Duration window_busy_duration_{};
+};
+
+}  // namespace pagestore
