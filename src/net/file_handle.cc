@@ -1,7 +1,9 @@
 #include "net/file_handle.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -15,6 +17,14 @@
 #include "net/thread_pool.h"
 
 namespace pagestore {
+namespace {
+
+bool is_on_tmpfs(int descriptor) {
+  struct statfs file_system{};
+  return ::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+}  // namespace
 
 Failure make_io_error(std::string_view operation, const std::string& path, int error_number) {
   const bool is_full = error_number == ENOSPC || error_number == EDQUOT;
@@ -60,6 +70,15 @@ Result<std::shared_ptr<FileHandle>> FileHandle::open(std::string path, OpenOptio
   return std::make_shared<FileHandle>(descriptor, std::move(path), options,
                                       DeviceBudget::get_for_device(attributes.st_dev));
 }
+
+FileHandle::FileHandle(int descriptor, std::string path, OpenOptions options, DeviceBudget& budget)
+      : descriptor_(descriptor),
+        path_(std::move(path)),
+        is_direct_(options.is_direct),
+        is_in_memory_(is_on_tmpfs(descriptor)),
+        writes_through_(options.writes_through && !options.is_direct),
+        paces_writes_(options.paces_writes || options.writes_through),
+        budget_(budget) {}
 
 FileHandle::~FileHandle() {
   close_pool_->submit([descriptor = descriptor_] { close_and_reclaim(descriptor); });

@@ -33,13 +33,7 @@ struct IoBuffer {
 class FileHandle {
  public:
   static Result<std::shared_ptr<FileHandle>> open(std::string path, OpenOptions options);
-  FileHandle(int descriptor, std::string path, OpenOptions options, DeviceBudget& budget)
-      : descriptor_(descriptor),
-        path_(std::move(path)),
-        is_direct_(options.is_direct),
-        writes_through_(options.writes_through && !options.is_direct),
-        paces_writes_(options.paces_writes || options.writes_through),
-        budget_(budget) {}
+  FileHandle(int descriptor, std::string path, OpenOptions options, DeviceBudget& budget);
   FileHandle(const FileHandle&) = delete;
   // Does not block: the last close of a removed file frees its blocks, so the pool closes it.
   ~FileHandle();
@@ -50,6 +44,7 @@ class FileHandle {
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_direct() const { return is_direct_; }
+  [[nodiscard]] bool is_in_memory() const { return is_in_memory_; }
   [[nodiscard]] bool paces_writes() const { return paces_writes_; }
   [[nodiscard]] DeviceBudget& get_budget() const { return budget_; }
 
@@ -65,6 +60,7 @@ class FileHandle {
   const int descriptor_;
   const std::string path_;
   const bool is_direct_;
+  const bool is_in_memory_;
   const bool writes_through_;
   const bool paces_writes_;
   DeviceBudget& budget_;

@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "net/file_handle.h"
+#include "base/trace.h"
 
 namespace pagestore {
 
@@ -12,6 +13,11 @@ namespace {
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
 
 using OperationKind = IoRing::Operation::Kind;
+
+void trace_write(OperationKind kind, TimePoint start_time, size_t byte_count) {
+  if (kind != OperationKind::kWriteDurably) return;
+  trace_event(TraceEvent::kDurableWrite, start_time.time_since_epoch().count(), byte_count);
+}
 
 class SystemFile final : public File {
  public:
@@ -80,11 +86,12 @@ class SystemFile final : public File {
   [[nodiscard]] std::optional<size_t> read_cached_bytes(uint64_t offset,
                                                         MutableByteSpan output) const {
     if (file_->is_direct()) return std::nullopt;
+    const int flags = file_->is_in_memory() ? 0 : RWF_NOWAIT;  // tmpfs refuses the flag.
     size_t read_bytes = 0;
     while (read_bytes < output.size()) {
       const iovec segment{&output[read_bytes], output.size() - read_bytes};
       const ssize_t result =
-          ::preadv2(file_->get_descriptor(), &segment, 1, offset + read_bytes, RWF_NOWAIT);
+          ::preadv2(file_->get_descriptor(), &segment, 1, offset + read_bytes, flags);
       if (result < 0) return std::nullopt;
       if (result == 0) {
         // Linux 5.9 and 5.10 also return 0 before the end of the file; see readv(2).
@@ -118,7 +125,8 @@ class SystemFile final : public File {
     }
     const Promise<Status> promise(runner_.get_scheduler());
     operation.on_complete = [&runner = runner_, file = file_, promise, kind, offset, byte_count,
-                             buffers = std::move(buffers)](int result) mutable {
+                             buffers = std::move(buffers), start_time = runner_.get_scheduler().get_time()](int result) mutable {
+ trace_write(kind, start_time, byte_count);
       if (result < 0) return promise.set_value(make_io_error("write", file->get_path(), -result));
       if (std::cmp_equal(result, byte_count)) return promise.set_value({});
       runner.run_blocking(promise, make_blocking_write(file, kind, offset, std::move(buffers)));
