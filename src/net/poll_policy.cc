@@ -1,5 +1,7 @@
 #include "net/poll_policy.h"
 
+#include "net/trial_switch.h"
+
 namespace pagestore {
 namespace {
 
@@ -8,12 +10,12 @@ constexpr int kAveragedEventCount = 32;
 constexpr Duration kWindowDuration = 10ms;
 constexpr Duration kLoadAveragingDuration = 50ms;
 // Fractions of a core. They differ because the load of a sleeping thread includes its wakeups.
-constexpr double kMinLoadToStart = 0.12;
-constexpr double kMinLoadToContinue = 0.05;
+const double kMinLoadToStart = GET_SWITCH(START, 12) / 100.0;
+const double kMinLoadToContinue = GET_SWITCH(STOP, 5) / 100.0;
 // A client that waits for each reply causes little load, but pays a wakeup for each call. The load
 // also counts as high if nearly all of the time passes in gaps up to kShortGap between events.
 constexpr Duration kShortGap = 200us;
-constexpr double kMinShortGapShare = 0.9;
+const double kMinShortGapShare = GET_SWITCH(GAP, 90) / 100.0;
 
 // An empty poll that takes this long has been preempted.
 constexpr Duration kPreemptionDuration = 1ms;

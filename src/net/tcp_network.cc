@@ -7,6 +7,7 @@
 #include "net/authenticator.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
+#include "net/trial_switch.h"
 
 namespace pagestore {
 
@@ -181,7 +182,7 @@ void TcpNetwork::start_parallel_writes(std::vector<std::shared_ptr<TcpConnection
       byte_count += kSystemCallBytes + connection->get_queued_bytes();
     }
   }
-  if (byte_count < kMinParallelBytes) return;
+  if (byte_count < kMinParallelBytes || GET_SWITCH(INLINE, 0)) return;
   std::vector<std::shared_ptr<TcpConnection>> owners;
   std::vector<TcpConnection*> connections;
   std::erase_if(candidates, [&](const std::shared_ptr<TcpConnection>& connection) {

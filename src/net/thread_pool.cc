@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "net/poller.h"
+#include "net/trial_switch.h"
 
 // Sanitized builds and test programs do not link jemalloc.
 #pragma weak mallctl
@@ -108,7 +109,7 @@ class ThreadPool::Worker {
     // On a small machine, event loops need the cores more.
     if (role == ThreadRole::kForeground &&
         std::thread::hardware_concurrency() >= kMinPollingCpuCount) {
-      poller_.set_poll_duration(kForegroundPollDuration, PollCondition::kHighLoad);
+      if (GET_SWITCH(FG, 1)) poller_.set_poll_duration(kForegroundPollDuration, PollCondition::kHighLoad);
     }
   }
 
