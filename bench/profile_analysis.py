@@ -76,7 +76,8 @@ def parse_samples(lines: Iterable[str]) -> list[Sample]:
     for line in lines:
         if line.startswith("\t"):
             if name := shorten_frame(line):
-                samples[-1].stack += (name,)
+                class_name = name.rpartition("::")[0]  # Collects the class's small functions.
+                samples[-1].stack += (name, f"{class_name}::*") if class_name else (name,)
         elif match := header.match(line):
             thread_id, time_ns, event = int(match[1]), int(match[2] + match[3]), match[4]
             if event.startswith("cpu-clock"):
@@ -133,7 +134,7 @@ def attribute_samples(samples: Iterable[Sample], min_share: float) -> Counter[st
 
     min_total_ns = durations.total() * min_share
     totals: Counter[str] = Counter()
-    for name in sorted(stacks_by_function, key=sum_durations):
+    for name in sorted(stacks_by_function, key=lambda key: (sum_durations(key), "*" in key)):
         if (total_ns := sum_durations(name)) >= min_total_ns:
             totals[name] = total_ns
             for stack in stacks_by_function[name]:
