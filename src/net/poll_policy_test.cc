@@ -30,10 +30,10 @@ class PollPolicyTest : public testing::Test {
 TEST_F(PollPolicyTest, ServerPollsOnlyAtHighLoad) {
   policy.set_poll_duration(2ms, PollCondition::kHighLoad);
   EXPECT_FALSE(handle_events(1000, 400us, 10us));
-  EXPECT_FALSE(handle_events(1000, 400us, 35us));
-  EXPECT_TRUE(handle_events(1000, 400us, 80us));
-  EXPECT_TRUE(handle_events(1000, 400us, 35us));
-  EXPECT_FALSE(handle_events(1000, 400us, 10us));
+  EXPECT_FALSE(handle_events(1000, 400us, 140us));
+  EXPECT_TRUE(handle_events(1000, 400us, 180us));
+  EXPECT_TRUE(handle_events(1000, 400us, 140us));
+  EXPECT_FALSE(handle_events(1000, 400us, 100us));
 }
 
 TEST_F(PollPolicyTest, ServerPollsForClientThatWaitsForEachReply) {

@@ -22,6 +22,10 @@ Poller::Poller() : policy_(get_thread_cpu_time) {}
 
 bool Poller::should_poll(TimePoint now, bool has_handled_event) {
   const bool polls = policy_.should_poll(now, has_handled_event);
+  if (polls) poll_time_ = now;
+  if (reservation_ && reservation_->is_only_for_polling() && now - poll_time_ > kReleaseDelay) {
+    release_cpu();
+  }
   // A thread that sleeps between frequent events also needs its own CPU, or it wakes behind others.
   if (!polls && !(has_handled_event && policy_.has_frequent_events() && !policy_.is_paused(now))) {
     if (policy_.is_paused(now) || now - active_time_ > kReleaseDelay) release_cpu();
@@ -34,7 +38,7 @@ bool Poller::should_poll(TimePoint now, bool has_handled_event) {
     // would otherwise wait for the end of the time slice.
     if (polls && !has_handled_event) ::sched_yield();
   } else if (now - first_active_time_ > kReservationDelay) {
-    reservation_ = CpuReservation::try_reserve();
+    reservation_ = CpuReservation::try_reserve(polls);
     if (!reservation_) policy_.pause(now);
     return polls && reservation_.has_value();
   }

@@ -27,6 +27,7 @@ class Poller {
  private:
   PollPolicy policy_;
   std::optional<CpuReservation> reservation_;
+  TimePoint poll_time_;
   TimePoint active_time_;
   TimePoint first_active_time_;
 };

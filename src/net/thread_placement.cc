@@ -17,6 +17,7 @@ namespace pagestore {
 namespace {
 
 constexpr int kMinPartitionedCpuCount = 16;
+constexpr size_t kPollingCpuDivisor = 8;
 constexpr int kBackgroundNiceIncrement = 10;
 constexpr uint64_t kShortTimeSliceNs = 200'000;
 
@@ -104,29 +105,33 @@ void reset_thread_role() {
   if (::sched_getscheduler(0) == SCHED_OTHER) set_time_slice(SCHED_OTHER, 0, 0);
 }
 
-std::optional<CpuReservation> CpuReservation::try_reserve() {
+std::optional<CpuReservation> CpuReservation::try_reserve(bool is_polling) {
   const int descriptor = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return std::nullopt;
   // The start is random, so that a thread does not return to a CPU that another program uses.
   const std::vector<int>& cpus = cpu_partition->reservable_cpus;
-  const size_t first_index = std::random_device()() % cpus.size();
-  for (size_t offset = 0; offset < cpus.size(); ++offset) {
-    const int cpu = cpus[(first_index + offset) % cpus.size()];
+  const size_t general_count = cpus.size() - cpus.size() / kPollingCpuDivisor;
+  const size_t first_index = std::random_device()() % general_count;
+  for (size_t offset = 0; offset < (is_polling ? cpus.size() : general_count); ++offset) {
+    const bool is_only_for_polling = offset >= general_count;
+    const int cpu = cpus[is_only_for_polling ? offset : (first_index + offset) % general_count];
     if (!try_lock_cpu(descriptor, cpu)) continue;
     cpu_set_t cpu_set{};
     CPU_SET(cpu, &cpu_set);
     ::sched_setaffinity(0, sizeof(cpu_set), &cpu_set);
-    return CpuReservation(descriptor);
+    return CpuReservation(descriptor, is_only_for_polling);
   }
   ::close(descriptor);
   return std::nullopt;
 }
 
 CpuReservation::CpuReservation(CpuReservation&& other) noexcept
-    : lock_descriptor_(std::exchange(other.lock_descriptor_, -1)) {}
+    : lock_descriptor_(std::exchange(other.lock_descriptor_, -1)),
+      is_only_for_polling_(other.is_only_for_polling_) {}
 
 CpuReservation& CpuReservation::operator=(CpuReservation&& other) noexcept {
   std::swap(lock_descriptor_, other.lock_descriptor_);
+  std::swap(is_only_for_polling_, other.is_only_for_polling_);
   return *this;
 }
 

@@ -33,17 +33,24 @@ void reset_thread_role();
 // Destroy it on that thread.
 class CpuReservation {
  public:
-  // Returns nothing if all of them are held. Requires find_shared_cpus() != nullptr.
-  [[nodiscard]] static std::optional<CpuReservation> try_reserve();
+  // Returns nothing if all of them are held. A few are only for threads that poll, so that many
+  // lightly loaded threads cannot keep a busy one from polling.
+  // Requires find_shared_cpus() != nullptr.
+  [[nodiscard]] static std::optional<CpuReservation> try_reserve(bool is_polling);
+
+  // If so, the thread must release it when it has stopped polling.
+  [[nodiscard]] bool is_only_for_polling() const { return is_only_for_polling_; }
 
   CpuReservation(CpuReservation&& other) noexcept;
   CpuReservation& operator=(CpuReservation&& other) noexcept;
   ~CpuReservation();
 
  private:
-  explicit CpuReservation(int lock_descriptor) : lock_descriptor_(lock_descriptor) {}
+  CpuReservation(int lock_descriptor, bool is_only_for_polling)
+      : lock_descriptor_(lock_descriptor), is_only_for_polling_(is_only_for_polling) {}
 
   int lock_descriptor_;
+  bool is_only_for_polling_;
 };
 
 }  // namespace pagestore
