@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/step_budget.h"
+
 namespace pagestore {
 namespace {
 
@@ -54,6 +56,7 @@ Buffer::Buffer(Bytes&& bytes) {
 bool operator==(const Buffer& left, const Buffer& right) { return to_text(left) == to_text(right); }
 
 uint32_t compute_crc32c(ByteSpan bytes, uint32_t preceding_crc) {
+  count_step_bytes(bytes.size());
   uint32_t state = ~preceding_crc;
   while (!bytes.empty()) {
     const size_t byte_count = std::min(bytes.size(), kGiB);  // ISA-L takes an int length.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/step_budget.h"
 
 namespace pagestore {
 namespace {
@@ -20,6 +21,7 @@ struct Frame {
 
 // Returns the size of the compressed bytes, or 0 if they do not fit into output.
 size_t compress_bytes(Compression compression, ByteSpan content, MutableByteSpan output) {
+  count_step_bytes(content.size());
   if (compression == Compression::kLz4) {
     return LZ4_compress_default(reinterpret_cast<const char*>(content.data()),
                                 reinterpret_cast<char*>(output.data()),
@@ -34,6 +36,7 @@ size_t compress_bytes(Compression compression, ByteSpan content, MutableByteSpan
 
 // Returns true if it has written exactly frame.content_bytes bytes.
 bool decompress_frame(const Frame& frame, uint8_t* output) {
+  count_step_bytes(frame.content_bytes);
   if (frame.compression == Compression::kNone) {
     std::ranges::copy(frame.stored, output);
     return true;

@@ -43,10 +43,11 @@ Duration EventQueue::get_backlog_duration() const {
 }
 
 void EventQueue::run_without_cost(Callback& work) {
-  if (!callback_start_cost_) return work();
-  const Duration start_cost = cost_model_();
+  StepBudget* const step_budget = std::exchange(current_step_budget, nullptr);
+  const Duration start_cost = callback_start_cost_ ? cost_model_() : 0s;
   work();
-  *callback_start_cost_ += cost_model_() - start_cost;
+  if (callback_start_cost_) *callback_start_cost_ += cost_model_() - start_cost;
+  current_step_budget = step_budget;
 }
 
 void EventQueue::post(Callback callback) {
@@ -128,6 +129,7 @@ bool EventQueue::fire_timer(TimerId id) {
   Callback callback = std::move(entry->second);
   timer_callbacks_.erase(entry);
   loop_.add_to_trace(loop_.time_.time_since_epoch().count() ^ static_cast<uint64_t>(id) << 32);
+  step_budget_.used_bytes = 0;
   run_callback(std::move(callback));
   return true;
 }
@@ -141,7 +143,9 @@ void EventQueue::run_callback(Callback callback) {
     busy_end_time_ = get_time();
     callback_start_cost_ = cost_model_();
   }
+  current_step_budget = &step_budget_;
   callback();
+  current_step_budget = nullptr;
   if (callback_start_cost_) busy_end_time_ = get_time();
   callback_start_cost_.reset();
   loop_.running_queue_name_ = {};

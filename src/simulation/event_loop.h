@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/step_budget.h"
 #include "runtime/scheduler.h"
 #include "simulation/random_source.h"
 
@@ -73,6 +74,8 @@ class EventQueue {
 
   // From now on, callbacks take time, and the timers that become due meanwhile wait in order.
   void set_cost_model(CostModel cost_model) { cost_model_ = std::move(cost_model); }
+  // A step is a timer's callback with the callbacks that it posts.
+  void set_max_step_bytes(size_t byte_count) { step_budget_ = {name_, byte_count}; }
   // Runs work as if on another core.
   void run_without_cost(Callback& work);
   // Is ahead of the loop's time by the work that this queue has done in advance.
@@ -106,6 +109,7 @@ class EventQueue {
   std::deque<Callback> posted_callbacks_;
   absl::flat_hash_map<TimerId, Callback> timer_callbacks_;
   std::vector<TimerId> deferred_timers_;
+  StepBudget step_budget_;
   CostModel cost_model_;
   std::optional<Duration> callback_start_cost_;  // Set during a callback with a cost.
   TimePoint busy_start_time_;

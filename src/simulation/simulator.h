@@ -44,6 +44,8 @@ class SimulatedNode final : private Runtime, private Network {
   [[nodiscard]] bool is_paused() const { return events_.is_paused(); }
   // Makes the work on the node's event loop take time. Offloaded work stays free.
   void set_cost_model(CostModel cost_model) { events_.set_cost_model(std::move(cost_model)); }
+  // See base/step_budget.h.
+  void set_max_step_bytes(size_t byte_count) { events_.set_max_step_bytes(byte_count); }
   // Shifts the node's wall clock.
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
 
