@@ -73,6 +73,14 @@ def take_snapshot(processes: dict[int, str]) -> Snapshot:
     return Snapshot(time.monotonic_ns(), threads, [sum(row) for row in zip(*devices, strict=True)])
 
 
+def list_profiled_threads(processes: dict[int, str]) -> list[int]:
+    """Omits the workers of io_uring: perf fails if a thread exits while it attaches."""
+    threads = take_snapshot(processes).threads
+    return [
+        key for key, usage in threads.items() if usage.cpu_ns > 10**7 and "iou-" not in usage.group
+    ]
+
+
 def run_benchmark(
     command: list[str], directory: Path, profile_second: int | None
 ) -> tuple[JsonObject, list[Snapshot]]:
@@ -97,7 +105,9 @@ def run_benchmark(
                 if second == profile_second:
                     stack.enter_context(
                         profile_analysis.start_recording(
-                            directory / "perf.data", processes, PROFILE_SECONDS
+                            directory / "perf.data",
+                            list_profiled_threads(processes),
+                            PROFILE_SECONDS,
                         )
                     )
     report = (directory / "report.json").read_text()

@@ -39,16 +39,14 @@ class Sample:
     is_running: bool
 
 
-def start_recording(
-    path: Path, process_ids: Iterable[int], seconds: int
-) -> subprocess.Popen[bytes]:
+def start_recording(path: Path, thread_ids: Iterable[int], seconds: int) -> subprocess.Popen[bytes]:
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)  # perf needs 3 per thread.
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     command = (
         f"taskset -c {min(os.sched_getaffinity(0))}"  # No loop reserves the first CPU.
         " perf record -q -N -B --no-bpf-event -k mono -m 128 -g --switch-events --per-thread -T"
         f" -e cpu-clock/period={SAMPLE_PERIOD_NS}/ -e context-switches/period=1/"
-        f" -p {','.join(map(str, process_ids))}"
+        f" -t {','.join(map(str, thread_ids))}"
     )
     return subprocess.Popen([*command.split(), "-o", str(path), "--", "sleep", str(seconds)])
 
