@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kAppendBytes = 96 * kKiB;  // As in the main job.
 // CRC-32C takes about 100 microseconds for this.
 constexpr size_t kMaxStepBytes = 1 * kMiB;
+// The exceptions, which should only shrink.
+// A shard that catches up ingests each frame of its stream in one step.
+constexpr size_t kMaxCatchUpStepBytes = 4 * kMiB;
 constexpr uint32_t kStripeSizePages = 64;
 
 class StepBudgetTest : public SmallClusterFixture {
@@ -23,11 +26,7 @@ class StepBudgetTest : public SmallClusterFixture {
                        {.name = "a", .shard_count = 1, .stripe_size_pages = kStripeSizePages}))
                    .value();
     writer = simulator.run_task(database->open_writer()).value();
-    set_max_step_bytes(kMaxStepBytes);
-  }
-
-  void set_max_step_bytes(size_t byte_count) {
-    for (SimulatedServer& server : servers) server.get_node().set_max_step_bytes(byte_count);
+    for (SimulatedServer& server : servers) server.get_node().set_max_step_bytes(kMaxStepBytes);
   }
 
   Task<> append_and_read(size_t total_bytes, bool reads_pages = true) {
@@ -66,6 +65,7 @@ TEST_F(StepBudgetTest, FlushesMergesArchivingAndSplit) {
 }
 
 TEST_F(StepBudgetTest, CatchUpOfShard) {
+  shard_server->get_node().set_max_step_bytes(kMaxCatchUpStepBytes);
   simulator.run_task(append_and_read(1 * kMiB));
   shard_server->crash(CrashKind::kProcessKill);
   simulator.run_task(append_and_read(40 * kMiB, /*reads_pages=*/false));
@@ -75,6 +75,7 @@ TEST_F(StepBudgetTest, CatchUpOfShard) {
 }
 
 TEST_F(StepBudgetTest, CatchUpOfEachLogServer) {
+  shard_server->get_node().set_max_step_bytes(kMaxCatchUpStepBytes);
   for (SimulatedServer& server : servers) {
     if (server.get_role() != NodeRole::kLogServer) continue;
     server.get_node().pause();
