@@ -73,6 +73,7 @@ std::shared_ptr<Connection> TcpConnection::create_handle() {
 
 void TcpConnection::connect(std::string host, std::deque<Endpoint> endpoints) {
   if (is_closed_) return;
+  is_outgoing_ = true;
   const Endpoint endpoint = endpoints.front();
   endpoints.pop_front();
   if (network_.authenticator_ == nullptr && !endpoint.address().is_loopback()) {
@@ -179,8 +180,7 @@ void TcpConnection::run_scheduled_flush() {
 }
 
 void TcpConnection::flush() {
-  std::vector connections{shared_from_this()};
-  network_.start_parallel_writes(connections);
+  network_.start_parallel_writes({shared_from_this()});
   write_frames();
 }
 
@@ -202,7 +202,6 @@ bool TcpConnection::can_write_in_parallel() const {
 }
 
 void TcpConnection::start_parallel_write() {
-  is_flush_scheduled_ = false;
   parallel_bytes_ = writer_.get_queued_bytes();
   parallel_writer_ = std::make_unique<FrameWriter>(std::exchange(writer_, {}));
 }

@@ -62,6 +62,7 @@ class TcpConnection final : public Connection,
     return writer_.get_queued_bytes() + parallel_bytes_;
   }
   void allow_parallel_writes() override { allows_parallel_writes_ = true; }
+  [[nodiscard]] bool is_outgoing() const { return is_outgoing_; }
   void set_reading_paused(bool is_paused) override;
   void close() override;
   [[nodiscard]] const Identity& get_peer_identity() const override { return peer_identity_; }
@@ -105,6 +106,7 @@ class TcpConnection final : public Connection,
   // While it exists, another thread owns it and tls_, and the socket must stay open.
   std::unique_ptr<FrameWriter> parallel_writer_;
   size_t parallel_bytes_ = 0;
+  bool is_outgoing_ = false;
   bool allows_parallel_writes_ = false;
   std::optional<Error> failure_;
   bool is_established_ = false;

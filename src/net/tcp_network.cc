@@ -1,5 +1,6 @@
 #include "net/tcp_network.h"
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <charconv>
 
@@ -16,9 +17,32 @@ namespace {
 constexpr size_t kMinParallelBytes = 40 * kKiB;
 // One send costs about as much as writing this many more bytes.
 constexpr size_t kSystemCallBytes = 8 * kKiB;
+constexpr size_t kBytesPerThread = 72 * kKiB;
+constexpr size_t kMaxThreadsPerJob = 4;
 using boost::asio::ip::tcp;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
+
+// Connections that one or more threads of the pool write.
+struct WriteJob {
+  // A thread that starts after the end of the job claims nothing, and so touches no connection.
+  void write_unclaimed_connections() {
+    for (size_t index = claimed_count++; index < connections.size(); index = claimed_count++) {
+      connections[index]->run_parallel_write();
+      if (++written_count == connections.size()) written_count.notify_one();
+    }
+  }
+
+  void wait_until_written() const {
+    for (uint32_t count = written_count; count < connections.size(); count = written_count) {
+      written_count.wait(count);
+    }
+  }
+
+  std::vector<TcpConnection*> connections;
+  std::atomic<uint32_t> claimed_count = 0;
+  std::atomic<uint32_t> written_count = 0;
+};
 
 struct HostAndPort {
   std::string host;
@@ -174,29 +198,45 @@ std::shared_ptr<Connection> TcpNetwork::connect(const Address& address) {
   return connection->create_handle();
 }
 
-void TcpNetwork::start_parallel_writes(std::vector<std::shared_ptr<TcpConnection>>& candidates) {
-  size_t byte_count = 0;
+// A connection delivers no frames until its job ends. An outgoing one expects replies, such as a
+// follower's acknowledgements, so it never shares a job with the many streams to subscribers.
+void TcpNetwork::start_parallel_writes(const Connections& candidates) {
+  Connections accepted_connections;
   for (const auto& connection : candidates) {
-    if (connection->can_write_in_parallel() && connection->get_queued_bytes() > 0) {
-      byte_count += kSystemCallBytes + connection->get_queued_bytes();
+    if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) continue;
+    if (connection->is_outgoing()) {
+      start_job_if_large({connection});
+    } else {
+      accepted_connections.push_back(connection);
     }
   }
+  start_job_if_large(std::move(accepted_connections));
+}
+
+void TcpNetwork::start_job_if_large(Connections connections) {
+  size_t byte_count = 0;
+  for (const auto& connection : connections) {
+    byte_count += kSystemCallBytes + connection->get_queued_bytes();
+  }
   if (byte_count < kMinParallelBytes) return;
-  std::vector<std::shared_ptr<TcpConnection>> owners;
-  std::vector<TcpConnection*> connections;
-  std::erase_if(candidates, [&](const std::shared_ptr<TcpConnection>& connection) {
-    if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) return false;
+  const auto job = std::make_shared<WriteJob>();
+  for (const auto& connection : connections) {
     connection->start_parallel_write();
-    connections.push_back(owners.emplace_back(connection).get());
-    return true;
-  });
+    job->connections.push_back(connection.get());
+  }
+  const size_t thread_count =
+      std::min({byte_count / kBytesPerThread, connections.size(), kMaxThreadsPerJob});
   jobs_.run_job(
       ThreadPool::get_foreground_pool(),
-      [connections = std::move(connections)] {
-        for (TcpConnection* connection : connections) connection->run_parallel_write();
+      [job, thread_count] {
+        for (size_t count = 1; count < thread_count; ++count) {
+          ThreadPool::get_foreground_pool().submit([job] { job->write_unclaimed_connections(); });
+        }
+        job->write_unclaimed_connections();
+        job->wait_until_written();
       },
-      [owners = std::move(owners)] {
-        for (const auto& connection : owners) connection->finish_parallel_write();
+      [connections = std::move(connections)] {
+        for (const auto& connection : connections) connection->finish_parallel_write();
       });
 }
 

@@ -36,8 +36,11 @@ class TcpNetwork final : public Network {
   friend class TcpConnection;
   class Acceptor;
 
-  // Removes from candidates those that another thread now writes.
-  void start_parallel_writes(std::vector<std::shared_ptr<TcpConnection>>& candidates);
+  using Connections = std::vector<std::shared_ptr<TcpConnection>>;
+
+  // Lets other threads write those of candidates for which that repays the hand-off.
+  void start_parallel_writes(const Connections& candidates);
+  void start_job_if_large(Connections connections);
 
   boost::asio::io_context& context_;
   JobRunner& jobs_;
