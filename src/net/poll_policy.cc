@@ -1,5 +1,7 @@
 #include "net/poll_policy.h"
 
+#include "net/trial_switch.h"
+
 namespace pagestore {
 namespace {
 
@@ -8,8 +10,8 @@ constexpr int kAveragedEventCount = 32;
 constexpr Duration kWindowDuration = 10ms;
 constexpr Duration kLoadAveragingDuration = 50ms;
 // Fractions of a core. They differ because the load of a sleeping thread includes its wakeups.
-constexpr double kMinLoadToStart = 0.4;
-constexpr double kMinLoadToContinue = 0.3;
+const double kMinLoadToStart = GET_SWITCH(START, 40) / 100.0;
+const double kMinLoadToContinue = GET_SWITCH(STOP, 30) / 100.0;
 // A client that waits for each reply causes little load, but pays a wakeup for each call. The load
 // also counts as high if nearly all of the time passes in gaps up to kShortGap between events.
 constexpr Duration kShortGap = 200us;

@@ -1,5 +1,7 @@
 #include "net/thread_placement.h"
 
+#include "net/trial_switch.h"
+
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -73,7 +75,7 @@ void partition_cpus() {
   if (cpu_count < kMinPartitionedCpuCount) return;
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (!CPU_ISSET(cpu, &partition.all_cpus)) continue;
-    if (CPU_COUNT(&partition.shared_cpus) < cpu_count * 7 / 16) {
+    if (CPU_COUNT(&partition.shared_cpus) < cpu_count * GET_SWITCH(SHARED, 7) / 16) {
       CPU_SET(cpu, &partition.shared_cpus);
     } else {
       partition.reservable_cpus.push_back(cpu);
