@@ -8,6 +8,7 @@
 #include "net/authenticator.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
+#include "net/trial_switch.h"
 
 namespace pagestore {
 
@@ -204,7 +205,7 @@ void TcpNetwork::start_parallel_writes(const Connections& candidates) {
   Connections accepted_connections;
   for (const auto& connection : candidates) {
     if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) continue;
-    if (connection->is_outgoing()) {
+    if (connection->is_outgoing() && GET_SWITCH(APART, 1)) {
       start_job_if_large({connection});
     } else {
       accepted_connections.push_back(connection);
@@ -225,7 +226,7 @@ void TcpNetwork::start_job_if_large(Connections connections) {
     job->connections.push_back(connection.get());
   }
   const size_t thread_count =
-      std::min({byte_count / kBytesPerThread, connections.size(), kMaxThreadsPerJob});
+      std::min({byte_count / kBytesPerThread, connections.size(), size_t(GET_SWITCH(THREADS, long(kMaxThreadsPerJob)))});
   jobs_.run_job(
       ThreadPool::get_foreground_pool(),
       [job, thread_count] {

@@ -112,7 +112,7 @@ std::optional<CpuReservation> CpuReservation::try_reserve(bool is_polling) {
   if (descriptor < 0) return std::nullopt;
   // The start is random, so that a thread does not return to a CPU that another program uses.
   const std::vector<int>& cpus = cpu_partition->reservable_cpus;
-  const size_t general_count = cpus.size() - cpus.size() / kPollingCpuDivisor;
+  const size_t general_count = cpus.size() - cpus.size() / GET_SWITCH(DIV, long(kPollingCpuDivisor));
   const size_t first_index = std::random_device()() % general_count;
   for (size_t offset = 0; offset < (is_polling ? cpus.size() : general_count); ++offset) {
     const bool is_only_for_polling = offset >= general_count;
