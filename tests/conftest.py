@@ -1,6 +1,7 @@
 """Fixtures that start clusters of real processes, and load them with generated WAL."""
 
 import contextlib
+import os
 import subprocess
 import tempfile
 from pathlib import Path
@@ -48,7 +49,10 @@ def start_cluster(tmp_path_factory):
 
         def start(*options, has_hooks=False):
             directory = tmp_path_factory.mktemp("cluster")
-            cluster = stack.enter_context(Cluster(directory, has_hooks))
+            forces_cache = "PAGESTORE_FORCE_NEWEST_CACHE" in os.environ
+            cluster = stack.enter_context(Cluster(directory, has_hooks or forces_cache))
+            if forces_cache:
+                cluster.activate_hook("force.storage.newest_cache")
             cluster.start(*options)
             return cluster
 

@@ -62,6 +62,12 @@ Result<uint64_t> measure_usable_disk_bytes(const fs::path& directory) {
                     directory.string(), error.message());
 }
 
+uint64_t get_max_descriptor_count() {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return limit.rlim_max;
+}
+
 void raise_descriptor_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

@@ -24,5 +24,7 @@ namespace pagestore {
 
 // Raises the soft limit on open files to the hard limit.
 void raise_descriptor_limit();
+// Returns the limit after raise_descriptor_limit.
+[[nodiscard]] uint64_t get_max_descriptor_count();
 
 }  // namespace pagestore

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "storage/newest/newest_source.h"
 #include "storage/read/explain.h"
 #include "storage/read/key_enumeration.h"
 #include "storage/repair/read_back.h"
@@ -163,7 +164,8 @@ class LayeredStore::Batch final : public ValueBatch {
  public:
   Batch(LayeredStore& store, std::span<const PageKey> keys, Lsn lsn)
       : runs(store.state_.reader.plan_read_ahead(store.state_.get_layers(), keys, lsn)),
-        is_readable(runs.get_layers().is_loaded && lsn <= store.get_position().lsn),
+        is_readable(runs.get_layers().is_loaded && lsn <= store.get_position().lsn &&
+                    !store.state_.context.is_newest_cache_forced),
         store_(store) {}
 
   ValuePtr try_read_value(size_t key_index) override {
@@ -247,6 +249,7 @@ Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
 
 Task<Status> LayeredStore::scrub(ScrubPacer& pacer) {
   CO_RETURN_IF_ERROR(co_await scrub_store(state_, pacer));
+  co_await state_.get_newest_source().scrub_stripes(pacer);
   maintenance_.reclaim_overdue_barriers();  // Nothing else visits a shard without writes.
   co_return {};
 }

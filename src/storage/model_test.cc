@@ -60,6 +60,10 @@ StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
   if (level == FaultLevel::kOutages)
     options.write_buffer_bytes = random.draw_between(20, 100) * kKiB;
   if (level == FaultLevel::kObjectLoss) options.repair_timeout = random.draw_duration(200ms, 5s);
+  options.newest_cache = {.min_excess_read_count = seed % 4 == 0 ? 20U : 0U,
+                          .idle_timeout = random.draw_duration(500ms, 10s),
+                          .max_open_file_count = random.draw_between(1, 40),
+                          .compares_answers = true};
   return options;
 }
 

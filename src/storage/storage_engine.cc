@@ -1,4 +1,4 @@
-#include "storage/cache/cache_erasure.h"
+#include "storage/cache_erasure.h"
 #include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/merged_shard_builder.h"
 #include "storage/layered_store.h"

@@ -10,6 +10,18 @@ namespace pagestore {
 // In-memory layers may exceed write_buffer_bytes by this fraction while the writers slow down.
 constexpr double kMaxWriteBufferExcess = 0.25;
 
+// See storage/newest/README.md.
+struct NewestCacheOptions {
+  // A store's stripes are cached once its misses take this many device reads in 5 s beyond the two
+  // that each would then take. 0 caches every stripe that is read from the device.
+  uint32_t min_excess_read_count = 1000;
+  Duration idle_timeout = 15min;  // An unread stripe is removed after one to two times this.
+  size_t max_open_file_count = 512;
+  // Also reads the layers for each answer, and ends the process if they differ. It is off because
+  // that forgoes the whole gain (journal/newest-version-cache.md); turn it on in tests.
+  bool compares_answers = false;
+};
+
 // The settings of one worker. Its shards share the budgets.
 struct StorageOptions {
   std::string cache_directory;
@@ -101,6 +113,8 @@ struct StorageOptions {
   Duration pointer_poll_interval = 100ms;  // Of a secondary that is short of memory.
   Duration flush_timeout = 60s;
   Duration idle_timeout = 5min;  // Until an unused shard releases its manifest.
+
+  NewestCacheOptions newest_cache;
 };
 
 }  // namespace pagestore

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "storage/fsm/dependent_reader.h"
+#include "storage/newest/newest_source.h"
 #include "storage/verification/evidence_scanner.h"
 #include "storage/verification/recheck.h"
 #include "storage/verification/verifier.h"
@@ -65,7 +66,11 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       changed(context.runtime),
       store_id_(store_id),
       load_mutex_(context.runtime, 1),
-      idle_timer_(context.runtime) {}
+      idle_timer_(context.runtime),
+      newest_source_(std::make_unique<NewestSource>(context, context.newest_cache, this->identity,
+                                                    versions, reader)) {
+  reader.set_chain_source(*newest_source_);
+}
 
 StoreState::~StoreState() {
   verifier_.reset();
@@ -81,6 +86,8 @@ void StoreState::notify_change() {
   changed.notify_all();
   on_change();
 }
+
+bool StoreState::is_newest_cache_on() const { return newest_source_->has_stripes(); }
 
 Verifier& StoreState::get_verifier() {
   if (!verifier_) verifier_ = std::make_unique<Verifier>(*this);
@@ -319,6 +326,7 @@ void StoreState::release_replaced_files() {
 
 void StoreState::on_layers_replaced(const LayerSet& previous, const std::string& repair_source) {
   const LayerSet& layers = *get_layers();
+  newest_source_->on_layers_replaced(previous);
   release_layers(previous, layers, repair_source);
   release_replaced_files();
   if (layers.is_loaded) stored_bytes_ = estimate_stored_bytes(layers, identity.range);
@@ -383,6 +391,10 @@ Task<Result<ValuePtr>> StoreState::read_version(const LayerSet& layers, PageKey 
 
 void StoreState::report_event(ReadEvent event) {
   has_corrupt_image_ |= std::holds_alternative<CorruptImageEvent>(event);
+  // The layers may have the right version.
+  if (const auto* suspect = std::get_if<SuspectVersionEvent>(&event)) {
+    newest_source_->remove_stripe(suspect->key);
+  }
   if (event_sink != nullptr) event_sink->report_event(std::move(event));
 }
 

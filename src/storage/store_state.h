@@ -11,6 +11,7 @@
 
 namespace pagestore::storage {
 
+class NewestSource;
 class Verifier;
 
 // The progress of verification/recheck.h.
@@ -78,6 +79,10 @@ class StoreState final : public ReadEventSink {
   [[nodiscard]] bool lacks_retention_images() const {
     return get_layers()->is_loaded && versions.get_prepared_lsn() < retention_lsn;
   }
+
+  [[nodiscard]] NewestSource& get_newest_source() { return *newest_source_; }
+  // Returns true while the newest-version cache has stripes of this store.
+  [[nodiscard]] bool is_newest_cache_on() const;
 
   [[nodiscard]] Verifier& get_verifier();
   // Returns null while the store has had nothing to verify.
@@ -184,6 +189,7 @@ class StoreState final : public ReadEventSink {
   std::vector<ReplacedFile> replaced_files_;
   Semaphore load_mutex_;
   Timer idle_timer_;
+  std::unique_ptr<NewestSource> newest_source_;
   std::unique_ptr<Verifier> verifier_;
 };
 

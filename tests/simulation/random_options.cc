@@ -59,6 +59,11 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.max_layer_count = random.draw_between(6, 12);
   options.barrier_reclaim_interval = draw_scaled<Duration>(random, 1s, 16s);
   options.idle_timeout = draw_scaled<Duration>(random, 1s, 64s);
+  // Three quarters of the seeds cache every stripe that they read.
+  options.newest_cache = {.min_excess_read_count = options.compaction_fanout == 2 ? 1000U : 0U,
+                          .idle_timeout = 2 * options.idle_timeout,
+                          .max_open_file_count = options.max_open_file_count,
+                          .compares_answers = true};
   return options;
 }
 

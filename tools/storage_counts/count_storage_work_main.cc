@@ -129,6 +129,8 @@ int run_command(int argument_count, char** arguments) {
   add_size("--outline-cache", storage.fsm_index_bytes, 3);
   add_size("--write-buffer", storage.write_buffer_bytes, 20);
   app.add_option("--image-delta-count", storage.image_delta_count);
+  app.add_option("--min-excess-reads", storage.newest_cache.min_excess_read_count,
+                 "In 5 s, that turn the newest-version cache on");
   CLI11_PARSE(app, argument_count, arguments);
   storage.flush_threshold_bytes = storage.write_buffer_bytes / 4;
   const Result<bench::Workload> workload = bench::load_workload(workload_path);

@@ -123,6 +123,7 @@ class Cache {
     capacity_bytes_ = capacity_bytes;
     while (byte_count_ > capacity_bytes_) advance_eviction(choose_victim({.time = now}));
   }
+  [[nodiscard]] bool is_nearly_full() const { return byte_count_ >= capacity_bytes_ / 4 * 3; }
 
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hook.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore::storage {
@@ -10,12 +11,23 @@ namespace {
 constexpr size_t kTypicalIndexBlockBytes = 4 * kKiB;
 constexpr Duration kCleanupDelay = 100ms;
 
+// Makes the reads of a small database use the newest-version cache.
+StorageOptions force_newest_cache(StorageOptions options) {
+  options.page_cache_bytes = 4 * kMiB;
+  options.flush_threshold_bytes = 1 * kMiB;
+  options.uses_direct_io = true;
+  options.newest_cache.min_excess_read_count = 0;
+  options.newest_cache.compares_answers = true;
+  return options;
+}
+
 }  // namespace
 
 CacheContext::CacheContext(Runtime& runtime, ObjectStore& object_store, StorageOptions options)
     : runtime(runtime),
       object_store(object_store),
-      options(std::move(options)),
+      is_newest_cache_forced(is_test_hook_active("force.storage.newest_cache")),
+      options(is_newest_cache_forced ? force_newest_cache(std::move(options)) : std::move(options)),
       disk_cache(runtime, object_store, this->options, metrics, findings),
       index_cache(this->options.block_cache_bytes, kTypicalIndexBlockBytes),
       page_cache(this->options.page_cache_bytes, sizeof(Value)),
@@ -36,10 +48,16 @@ void CacheContext::trim_caches() {
   const TimePoint now = runtime.get_time();
   if (!cache_trimmer_.update_fraction(is_short, now)) return;
   const double fraction = cache_trimmer_.get_fraction();
-  page_cache.set_capacity(static_cast<size_t>(fraction * options.page_cache_bytes), now);
+  set_reserved_memory(reserved_bytes_);
   // Every uncached read needs index blocks.
   index_cache.set_capacity(static_cast<size_t>(std::max(fraction, 0.5) * options.block_cache_bytes),
                            now);
+}
+
+void CacheContext::set_reserved_memory(size_t byte_count) {
+  reserved_bytes_ = byte_count;
+  const auto total_bytes = static_cast<size_t>(get_memory_fraction() * options.page_cache_bytes);
+  page_cache.set_capacity(total_bytes - std::min(total_bytes, byte_count), runtime.get_time());
 }
 
 void CacheContext::schedule_cleanup() {

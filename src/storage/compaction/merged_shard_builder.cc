@@ -98,6 +98,11 @@ void inherit_verification_state(Manifest& manifest, const LayerSet& parent) {
   std::ranges::copy(parent.expired_copies, std::back_inserter(copies));
   std::ranges::sort(copies, {}, &DirectoryCopy::lsn);
   copies.erase(std::ranges::unique(copies).begin(), copies.end());
+  // The newest-version cache recognizes the versions from before a key's rebuild by these.
+  for (const FailedKey& failure : copy_quarantine(parent.released_failures).failed_keys) {
+    if (manifest.released_failures.failed_keys.size() == kMaxFailedKeyCount) break;
+    manifest.released_failures.add_failure(failure);
+  }
 }
 
 // A layer from before a split also has the sibling's pages, which that may have dropped since. So

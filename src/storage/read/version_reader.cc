@@ -290,9 +290,19 @@ BlockRuns VersionReader::plan_read_ahead(LayerSetPtr layers, std::span<const Pag
     queries.push_back(make_query(key, lsn));
     context_.page_cache.prefetch_bucket(make_cache_key(key, queries.back().key_hash));
   }
-  for (KeyQuery& query : queries) {
-    const PageKey key = query.key.get_page_key();
-    query.after_lsn = is_dependent(key) ? lsn : find_cached_lsn(*layers, key, lsn);
+  const auto follows_previous_key = [&](size_t index) {
+    return index > 0 && index < keys.size() &&
+           queries[index].key.page == queries[index - 1].key.page + 1;
+  };
+  for (size_t index = 0; index < keys.size(); ++index) {
+    KeyQuery& query = queries[index];
+    query.after_lsn = is_dependent(keys[index]) ? lsn : find_cached_lsn(*layers, keys[index], lsn);
+    // Only adjacent keys share the reads of layers. read_value takes the others from the source.
+    if (chain_source_ != nullptr && !follows_previous_key(index) &&
+        !follows_previous_key(index + 1) &&
+        chain_source_->get_covered_lsn(*layers, query) > query.after_lsn) {
+      query.after_lsn = lsn;
+    }
   }
   return {context_, std::move(layers), std::move(queries)};
 }

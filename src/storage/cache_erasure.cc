@@ -1,6 +1,6 @@
 // Works from listings of the cache's directories, which also show the files of earlier processes
 // and those whose removal has failed.
-#include "storage/cache/cache_erasure.h"
+#include "storage/cache_erasure.h"
 
 namespace pagestore::storage {
 namespace {
@@ -8,6 +8,7 @@ namespace {
 struct LocalNames {
   std::vector<std::string> layer_names;
   std::vector<std::string> manifest_names;
+  std::vector<std::string> run_names;
 };
 
 std::map<DatabaseId, LocalNames> group_by_database(LocalNames names) {
@@ -20,13 +21,17 @@ std::map<DatabaseId, LocalNames> group_by_database(LocalNames names) {
     const DatabaseId database_id = ManifestCache::parse_local_name(name);
     groups[database_id].manifest_names.push_back(std::move(name));
   }
+  for (std::string& name : names.run_names) {
+    const DatabaseId database_id = RunFiles::parse_local_name(name);
+    groups[database_id].run_names.push_back(std::move(name));
+  }
   groups.erase(DatabaseId::kNone);
   return groups;
 }
 
 }  // namespace
 
-Task<> erase_deleted_databases(CacheContext& context, StorageEngine::DeletionCheck is_deleted) {
+Task<> erase_deleted_databases(StorageContext& context, StorageEngine::DeletionCheck is_deleted) {
   Disk& disk = context.runtime.get_disk();
   const std::string& manifest_directory = context.manifest_cache.get_directory();
   LocalNames all_names;
@@ -35,6 +40,9 @@ Task<> erase_deleted_databases(CacheContext& context, StorageEngine::DeletionChe
   }
   if (auto names = co_await disk.list_directory(manifest_directory)) {
     all_names.manifest_names = std::move(*names);
+  }
+  if (auto names = co_await disk.list_directory(context.newest_cache.get_files().get_directory())) {
+    all_names.run_names = std::move(*names);
   }
   auto groups = co_await run_offloaded(context.runtime, [names = std::move(all_names)]() mutable {
     return group_by_database(std::move(names));
@@ -50,6 +58,7 @@ Task<> erase_deleted_databases(CacheContext& context, StorageEngine::DeletionChe
     for (const std::string& name : names.manifest_names) {
       std::ignore = co_await disk.remove(fmt::format("{}/{}", manifest_directory, name));
     }
+    co_await context.newest_cache.erase_database(database_id, names.run_names);
     context.schedule_cleanup();
   }
 }

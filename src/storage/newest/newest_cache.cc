@@ -1,0 +1,340 @@
+#include "storage/newest/newest_cache.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "runtime/concurrency.h"
+
+namespace pagestore::storage {
+namespace {
+
+// Of page_cache_bytes and of disk_cache_bytes. Those caches get whatever is not in use here.
+constexpr double kMaxMemoryShare = 0.7;
+constexpr double kMaxDiskShare = 2.0 / 3;
+// Beyond this share of either budget, no stripe is added. The rest is for pending and delta runs.
+constexpr double kMaxAdmissionShare = 0.75;
+// Of the memory that the indexes leave. The rest absorbs flushes while stripes are being written.
+constexpr double kWriteThresholdShare = 0.75;
+constexpr size_t kConcurrentWriterCount = 3;
+constexpr size_t kConcurrentUpdateCount = 2;
+constexpr size_t kConcurrentLoadCount = 8;
+constexpr size_t kStripesBetweenYields = 128;
+constexpr Duration kMemoryTimeout = 1s;
+constexpr Duration kWriteFailurePause = 30s;
+// With more, the newest runs of similar size are merged. Each costs a miss about 1 microsecond.
+constexpr size_t kMaxUnmergedRunCount = 4;
+
+Gauge& get_usage_gauge(const std::string& kind) {
+  return get_gauge("storage_newest_cache_bytes", "Of the newest-version cache.", {{"kind", kind}});
+}
+
+Gauge& index_gauge = get_usage_gauge("index");
+Gauge& pending_gauge = get_usage_gauge("pending");
+Gauge& disk_gauge = get_usage_gauge("disk");
+Counter& failures = get_counter("storage_newest_cache_failures_total",
+                                "Runs that could not be written, or were lost or damaged.");
+
+size_t count_block_bytes(std::span<const RunPtr> runs) {
+  size_t byte_count = 0;
+  for (const RunPtr& run : runs) byte_count += run->get_block_bytes();
+  return byte_count;
+}
+
+// Returns the newest runs, none of which is much larger than all later ones together.
+std::span<const RunPtr> select_similar_runs(std::span<const RunPtr> runs) {
+  size_t index = runs.size() - 1;
+  size_t later_bytes = runs[index]->get_block_bytes();
+  while (index > 0 && runs[index - 1]->get_block_bytes() <= later_bytes + later_bytes / 2) {
+    later_bytes += runs[--index]->get_block_bytes();
+  }
+  return runs.subspan(index);
+}
+
+}  // namespace
+
+void StripeExtension::set_runs(RunBuilder& builder) {
+  if (builder.get_byte_count() == 0) return;
+  run = pending_runs.emplace_back(builder.finish_run());
+  const std::span<const RunPtr> inputs = select_similar_runs(pending_runs);
+  if (pending_runs.size() > kMaxUnmergedRunCount && inputs.size() > 1) {
+    merged_run = merge_pending_runs(inputs).value_or(nullptr);  // A read reports any damage.
+  }
+}
+
+StripeExtension make_stripe_extension(const CachedStripe& stripe, Lsn end_lsn) {
+  RunHeader header = stripe.runs.back()->header;
+  header.start_lsn = std::exchange(header.end_lsn, end_lsn);
+  const std::span<const RunPtr> runs = stripe.get_pending_runs();
+  return {header, stripe.covered_lsn, {runs.begin(), runs.end()}};
+}
+
+NewestCache::NewestCache(CacheContext& context)
+    : update_permits(context.runtime, kConcurrentUpdateCount), context_(context) {
+  tasks_.spawn(load_files());
+}
+
+NewestCache::~NewestCache() {
+  index_gauge.Decrement(usage_.index_bytes);
+  pending_gauge.Decrement(usage_.pending_bytes);
+  disk_gauge.Decrement(usage_.disk_bytes);
+}
+
+CachedStripe* NewestCache::find_stripe(const StripeId& id) {
+  const auto entry = stripes_.find(id);
+  return entry != stripes_.end() ? &entry->second : nullptr;
+}
+
+size_t NewestCache::get_memory_budget() const {
+  return static_cast<size_t>(kMaxMemoryShare * context_.get_memory_fraction() *
+                             options_.page_cache_bytes);
+}
+
+size_t NewestCache::get_pending_budget() const {
+  const size_t budget = get_memory_budget();
+  return budget - std::min(usage_.index_bytes, static_cast<size_t>(kMaxAdmissionShare * budget));
+}
+
+uint64_t NewestCache::get_disk_budget() const {
+  return static_cast<uint64_t>(kMaxDiskShare * options_.disk_cache_bytes);
+}
+
+bool NewestCache::can_add_stripe() const {
+  return is_loaded_ && usage_.index_bytes < kMaxAdmissionShare * get_memory_budget() &&
+         usage_.disk_bytes < kMaxAdmissionShare * get_disk_budget() &&
+         runtime_.get_time() >= pause_end_time_;
+}
+
+Task<bool> NewestCache::wait_for_memory() {
+  const TimePoint deadline = runtime_.get_time() + kMemoryTimeout;
+  start_writers();  // The budget can have shrunk.
+  while (usage_.pending_bytes >= get_pending_budget()) {
+    if (!co_await stripe_written_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+void NewestCache::count_usage(const Run& run, int sign) {
+  const auto add_bytes = [sign](size_t& total, Gauge& gauge, size_t byte_count) {
+    total += sign * byte_count;
+    gauge.Increment(sign * static_cast<double>(byte_count));
+  };
+  add_bytes(usage_.index_bytes, index_gauge, run.get_index_bytes());
+  if (run.is_pending()) {
+    add_bytes(usage_.pending_bytes, pending_gauge, run.get_block_bytes());
+  } else {
+    add_bytes(usage_.disk_bytes, disk_gauge,
+              run.get_block_bytes() + run.get_index_bytes() + kDirectIoAlignment);
+  }
+}
+
+void NewestCache::replace_runs(CachedStripe& stripe, size_t first_index, size_t run_count,
+                               RunPtr run) {
+  const auto first = stripe.runs.begin() + first_index;
+  for (const RunPtr& replaced : std::span(first, run_count)) {
+    count_usage(*replaced, -1);
+    if (replaced->is_pending()) continue;
+    files_.remove_file(replaced->header.stripe_id.database_id, replaced->file_id);
+  }
+  const auto position = stripe.runs.erase(first, first + run_count);
+  if (run) {
+    count_usage(*run, 1);
+    stripe.covered_lsn = std::max(stripe.covered_lsn, run->header.end_lsn);
+    stripe.runs.insert(position, std::move(run));
+    CHECK(merge_headers(stripe.runs).is_base_run() &&
+          stripe.runs.size() - stripe.get_pending_runs().size() <= 2);
+  }
+  context_.set_reserved_memory(usage_.index_bytes + usage_.pending_bytes);
+  context_.disk_cache.set_reserved_bytes(usage_.disk_bytes);
+}
+
+bool NewestCache::add_stripe(RunPtr base_run) {
+  const auto [entry, is_new] = stripes_.try_emplace(base_run->header.stripe_id);
+  if (!is_new) return false;
+  // Stripes that are added together must not all rewrite their base runs together. The sum of the
+  // delta writes grows with the square of time.
+  const double fraction = static_cast<double>(base_run->file_id >> 32) / UINT32_MAX;
+  entry->second.delta_write_bytes =
+      static_cast<uint64_t>(fraction * fraction * base_run->get_block_bytes());
+  replace_runs(entry->second, 0, 0, std::move(base_run));
+  if (!std::exchange(has_idle_task_, true)) tasks_.spawn(remove_idle_stripes());
+  start_writers();
+  return true;
+}
+
+void NewestCache::extend_stripe(const StripeExtension& extension) {
+  const RunHeader& header = extension.header;
+  CachedStripe* const stripe = find_stripe(header.stripe_id);
+  if (stripe == nullptr || stripe->covered_lsn != extension.after_lsn ||
+      stripe->runs.back()->header.end_lsn != header.start_lsn ||
+      stripe->get_repair_hash() != header.repair_hash) {
+    return;
+  }
+  CHECK(header.end_lsn > extension.after_lsn);
+  stripe->covered_lsn = header.end_lsn;
+  if (!extension.run) return;
+  size_t merged_count = 0;
+  if (extension.merged_run && !stripe->is_being_written) {
+    const std::span<const RunPtr> pending_runs = stripe->get_pending_runs();
+    merged_count = pending_runs.end() -
+                   std::ranges::find(pending_runs, extension.merged_run->header.start_lsn,
+                                     [](const RunPtr& run) { return run->header.start_lsn; });
+  }
+  replace_runs(*stripe, stripe->runs.size() - merged_count, merged_count,
+               merged_count > 0 ? extension.merged_run : extension.run);
+  start_writers();
+}
+
+void NewestCache::remove_stripe(StripeId id) {
+  if (auto entry = stripes_.extract(id)) {
+    replace_runs(entry.mapped(), 0, entry.mapped().runs.size(), nullptr);
+  }
+}
+
+void NewestCache::report_unreadable_run(const Run& run, const Error& error) {
+  const CachedStripe* const stripe = find_stripe(run.header.stripe_id);
+  if (stripe == nullptr || std::ranges::count(stripe->runs, &run, &RunPtr::get) == 0) return;
+  failures.Increment();
+  log_warning("newest_cache_read_failed", {{"error", to_string(error)}});
+  remove_stripe(run.header.stripe_id);
+}
+
+void NewestCache::report_write_failure(const Error& error) {
+  failures.Increment();
+  if (runtime_.get_time() >= pause_end_time_) {
+    log_warning("newest_cache_write_failed", {{"error", to_string(error)}});
+  }
+  if (error.code == ErrorCode::kIoError) pause_end_time_ = runtime_.get_time() + kWriteFailurePause;
+}
+
+Task<> NewestCache::erase_database(DatabaseId database_id, std::vector<std::string> local_names) {
+  while (true) {
+    const auto entry = stripes_.lower_bound(StripeId{database_id});
+    if (entry == stripes_.end() || entry->first.database_id != database_id) break;
+    remove_stripe(entry->first);
+    co_await yield_to_io(runtime_);
+  }
+  for (const std::string& name : local_names) {
+    std::ignore =
+        co_await runtime_.get_disk().remove(fmt::format("{}/{}", files_.get_directory(), name));
+  }
+}
+
+// A crash can have left a run beside its replacement.
+void NewestCache::add_loaded_run(const RunPtr& run) {
+  const RunHeader& header = run->header;
+  CachedStripe* const stripe = find_stripe(header.stripe_id);
+  const bool is_newer = stripe == nullptr || header.end_lsn > stripe->covered_lsn;
+  if (header.is_base_run() && is_newer) {
+    remove_stripe(header.stripe_id);
+    CHECK(add_stripe(run));
+  } else if (stripe != nullptr && is_newer && !stripe->is_being_written &&
+             header.start_lsn == stripe->runs.front()->header.end_lsn &&
+             header.repair_hash == stripe->get_repair_hash()) {
+    replace_runs(*stripe, 1, stripe->runs.size() - 1, run);
+  } else {
+    files_.remove_file(header.stripe_id.database_id, run->file_id);
+  }
+}
+
+Task<> NewestCache::load_files() {
+  auto listing = co_await runtime_.get_disk().list_directory(files_.get_directory());
+  const std::vector<std::string> names = listing ? std::move(*listing) : std::vector<std::string>();
+  std::vector<RunPtr> delta_runs;
+  const auto load_file = [&](size_t index) -> Task<Status> {
+    const Result<RunPtr> run = co_await files_.load_run(names[index]);
+    if (run && (*run)->header.is_base_run()) {
+      add_loaded_run(*run);
+    } else if (run) {
+      delta_runs.push_back(*run);
+    }
+    co_return {};
+  };
+  std::ignore = co_await run_concurrently(runtime_, names.size(), kConcurrentLoadCount, load_file);
+  for (; !delta_runs.empty(); delta_runs.pop_back()) {
+    add_loaded_run(delta_runs.back());
+    co_await yield_to_io(runtime_);
+  }
+  is_loaded_ = true;
+}
+
+void NewestCache::start_writers() {
+  if (writer_count_ == kConcurrentWriterCount || !needs_write()) return;
+  ++writer_count_;
+  tasks_.spawn(write_stripes());
+}
+
+bool NewestCache::needs_write() const {
+  return usage_.pending_bytes > writing_bytes_ + kWriteThresholdShare * get_pending_budget();
+}
+
+// In round-robin order, a stripe has twice the average of pending bytes when its turn comes.
+Task<> NewestCache::write_stripes() {
+  for (size_t skipped_count = 0;;) {
+    if (skipped_count++ % kStripesBetweenYields == 0) co_await yield_to_io(runtime_);
+    // The remaining bytes can belong to the stripe of another writer.
+    if (!needs_write() || (skipped_count > stripes_.size() && writer_count_ > 1)) break;
+    auto entry = stripes_.upper_bound(write_cursor_);
+    if (entry == stripes_.end()) entry = stripes_.begin();
+    const StripeId id = write_cursor_ = entry->first;
+    const size_t byte_count = count_block_bytes(entry->second.get_pending_runs());
+    if (entry->second.is_being_written ||
+        byte_count * stripes_.size() < usage_.pending_bytes - writing_bytes_) {
+      continue;
+    }
+    skipped_count = 0;
+    if (usage_.disk_bytes > get_disk_budget() || usage_.index_bytes > get_memory_budget()) {
+      remove_stripe(id);
+      continue;
+    }
+    writing_bytes_ += byte_count;
+    entry->second.is_being_written = true;
+    start_writers();
+    if (const Status status = co_await write_stripe(id); !status) {
+      report_write_failure(status.error());
+      remove_stripe(id);
+    }
+    writing_bytes_ -= byte_count;
+    stripe_written_.notify_all();
+  }
+  --writer_count_;
+}
+
+Task<Status> NewestCache::write_stripe(StripeId id) {
+  CachedStripe* stripe = find_stripe(id);
+  const RunPtr base_run = stripe->runs.front();
+  const size_t delta_bytes = count_block_bytes(std::span(stripe->runs).subspan(1));
+  // This equalizes the bytes of both kinds of writes, which minimizes their sum.
+  const bool writes_base = stripe->delta_write_bytes + delta_bytes >= base_run->get_block_bytes();
+  const size_t first_index = writes_base ? 0 : 1;
+  const std::vector<RunPtr> inputs(stripe->runs.begin() + first_index, stripe->runs.end());
+  RunFiles::Writer writer(files_, merge_headers(inputs));
+  const Result<RunPtr> run =
+      co_await write_merged_run(runtime_, files_, writer, inputs, writes_base ? nullptr : base_run);
+  stripe = find_stripe(id);
+  if (stripe == nullptr || stripe->runs.front() != base_run) co_return {};
+  if (!run) co_return Failure(run.error());
+  CHECK(std::ranges::equal(inputs, std::span(stripe->runs).subspan(first_index, inputs.size())));
+  writer.keep_file();
+  stripe->is_being_written = false;
+  stripe->delta_write_bytes =
+      writes_base ? 0 : stripe->delta_write_bytes + (*run)->get_block_bytes();
+  replace_runs(*stripe, first_index, inputs.size(), *run);
+  co_return {};
+}
+
+Task<> NewestCache::remove_idle_stripes() {
+  while (!stripes_.empty()) {
+    co_await sleep_for(runtime_, options_.newest_cache.idle_timeout);
+    size_t visited_count = 0;
+    for (auto entry = stripes_.begin(); entry != stripes_.end();) {
+      const StripeId id = entry->first;
+      const bool is_idle = !std::exchange(entry->second.is_recently_read, false);
+      if (is_idle) remove_stripe(id);
+      if (is_idle || ++visited_count % kStripesBetweenYields == 0) co_await yield_to_io(runtime_);
+      entry = stripes_.upper_bound(id);
+    }
+  }
+  has_idle_task_ = false;
+}
+
+}  // namespace pagestore::storage

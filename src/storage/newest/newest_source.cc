@@ -1,0 +1,279 @@
+#include "storage/newest/newest_source.h"
+
+#include <ranges>
+
+#include "base/log.h"
+#include "storage/newest/repair_hash.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr uint32_t kMaxRunReadCount = 2;
+constexpr Duration kExcessReadWindow = 5s;
+// For this long after a window with enough excess reads, any such read builds its stripe.
+constexpr Duration kBuildPeriod = 1min;
+// A stripe is built again after this many bypassing device reads for each of its pages. Its base
+// run then gets the images that have been stored below its LSN, such as those of a copied database.
+constexpr uint32_t kMaxBypassReadsPerPage = 8;
+
+Counter& get_read_counter(const std::string& outcome) {
+  return get_counter("storage_newest_cache_reads_total",
+                     "Chains requested from the newest-version cache.", {{"outcome", outcome}});
+}
+
+Counter& served_reads = get_read_counter("served");
+Counter& declined_reads = get_read_counter("declined");
+Counter& mismatches = get_counter("storage_newest_cache_mismatches_total",
+                                  "Pages of the newest-version cache that differ from the layers.");
+
+// Calls visit(const RunPtr&), newest first, for the runs that can have a part of the query's chain.
+// Returns false if the index shows that they lack another part.
+template <typename Visitor>
+bool visit_needed_runs(const CachedStripe& stripe, const KeyQuery& query, Visitor visit) {
+  const uint32_t page_index = stripe.runs.front()->header.stripe_id.get_page_index(query.key);
+  for (const RunPtr& run : std::views::reverse(stripe.runs)) {
+    if (run->header.start_lsn >= query.lsn) continue;
+    if (run->header.end_lsn <= query.after_lsn) return true;
+    if (!run->pages.contains(page_index)) continue;
+    visit(run);
+    if (run->pages_with_base.contains(page_index)) return true;
+  }
+  return false;
+}
+
+Failure make_declined_error() {
+  declined_reads.Increment();
+  return make_error(ErrorCode::kNotFound, "the newest-version cache lacks the version");
+}
+
+// Returns false if the run's chain starts with a base above query.lsn.
+Result<bool> extract_chain(const Run& run, const Buffer& stored, const KeyQuery& query,
+                           LayerVersions& versions) {
+  const uint32_t page_index = run.header.stripe_id.get_page_index(query.key);
+  ASSIGN_OR_RETURN(versions.buffers.emplace_back(),
+                   run.decode_blocks(run.find_blocks(page_index, page_index), stored));
+  const size_t previous_count = versions.pieces.size();
+  DataBlockReader reader(versions.buffers.back());
+  for (KeyedPiece item; reader.read(item) && item.key <= query.key;) {
+    if (item.key != query.key || item.piece.lsn <= query.after_lsn) continue;
+    if (item.piece.lsn > query.lsn) {
+      if (is_base(item.piece.kind)) return false;
+      break;
+    }
+    versions.pieces.push_back(item.piece);
+  }
+  if (reader.has_failed()) return make_malformed_block_error();
+  std::reverse(versions.pieces.begin() + previous_count, versions.pieces.end());
+  return true;
+}
+
+bool are_pieces_equal(const Piece& left, const Piece& right) {
+  return left.lsn == right.lsn && left.kind == right.kind &&
+         std::ranges::equal(left.payload, right.payload);
+}
+
+// Both chains are finished. `cached` has the pieces above its after_lsn, or a base.
+bool are_chains_equivalent(const PageKey& key, const Chain& cached, const Chain& stored,
+                           Lsn oldest_lsn) {
+  if (!cached.base_piece) {
+    const auto is_compared = [&](const Piece& piece) {
+      return piece.lsn > std::max({cached.after_lsn, stored.after_lsn, oldest_lsn});
+    };
+    return std::ranges::equal(cached.pieces | std::views::filter(is_compared),
+                              stored.pieces | std::views::filter(is_compared), are_pieces_equal);
+  }
+  const Result<ValuePtr> actual = replay_chain(key, cached);
+  const Result<ValuePtr> expected = replay_chain(key, stored);
+  if (!actual || !expected) return actual.has_value() == expected.has_value();
+  const auto get_fields = [&](const Value& value) {
+    return std::make_tuple(std::cref(value.page), value.orphan_delta_lsn, value.is_imported,
+                           std::max(value.history_start_lsn, oldest_lsn));
+  };
+  return get_fields(**actual) == get_fields(**expected);
+}
+
+std::string describe_chain(const PageKey& key, const Chain& chain) {
+  const ValuePtr value = replay_chain(key, chain).value_or(std::make_shared<Value>());
+  return fmt::format(
+      "(after_lsn={} base={} piece_count={} page_crc={:08x} history_start_lsn={} "
+      "orphan_delta_lsn={})",
+      chain.after_lsn, chain.base_piece ? to_string(chain.base_piece->kind) : "none",
+      chain.pieces.size(), value->page_crc, value->history_start_lsn, value->orphan_delta_lsn);
+}
+
+}  // namespace
+
+StripeUpdater& NewestSource::get_updater() {
+  if (!updater_) updater_ = std::make_unique<StripeUpdater>(context_, cache_, identity_, versions_);
+  return *updater_;
+}
+
+CachedStripe* NewestSource::find_valid_stripe(const LayerSet& layers, const KeyQuery& query) {
+  const StripeId id = get_stripe_id(query);
+  CachedStripe* const stripe = cache_.find_stripe(id);
+  // Below oldest_lsn, compaction can have dropped a barrier.
+  if (stripe == nullptr || !layers.is_loaded || stripe->covered_lsn < layers.oldest_lsn ||
+      stripe->get_repair_hash() != compute_repair_hash(layers, id, identity_.stripe_size_pages)) {
+    return nullptr;
+  }
+  return stripe;
+}
+
+Lsn NewestSource::get_covered_lsn(const LayerSet& layers, const KeyQuery& query) {
+  CachedStripe* const stripe = find_valid_stripe(layers, query);
+  // A repair reads a copy of the layers without their quarantine.
+  if (stripe == nullptr || layers.quarantine != versions_.get_layers()->quarantine) return {};
+  if (!visit_needed_runs(*stripe, query, [](const RunPtr&) {})) return {};
+  stripe->is_recently_read = true;
+  return std::min(stripe->covered_lsn, query.lsn);
+}
+
+Task<Result<LayerVersions>> NewestSource::read_versions(KeyQuery query) {
+  return context_.options.newest_cache.compares_answers ? read_and_compare(query)
+                                                        : read_runs(query);
+}
+
+Task<Result<LayerVersions>> NewestSource::read_runs(KeyQuery query) {
+  const CachedStripe* const stripe = find_valid_stripe(*versions_.get_layers(), query);
+  RunList runs;
+  if (stripe == nullptr || stripe->covered_lsn < query.lsn ||
+      !visit_needed_runs(*stripe, query, [&](const RunPtr& run) { runs.push_back(run); })) {
+    co_return make_declined_error();
+  }
+  const uint32_t page_index = get_stripe_id(query).get_page_index(query.key);
+  std::vector<Task<Result<Buffer>>> reads;
+  size_t byte_count = 0;
+  for (const RunPtr& run : runs) {
+    if (run->is_pending()) continue;
+    const std::span<const RunBlock> block = run->find_blocks(page_index, page_index);
+    byte_count += run->get_extent(block).byte_count;
+    reads.push_back(cache_.get_files().read_blocks(*run, block));
+  }
+  if (query.account != nullptr && !query.account->charge_bytes(byte_count))
+    co_return LayerVersions();
+  LayerVersions versions;
+  std::vector<Result<Buffer>> results;
+  if (!reads.empty()) {
+    versions.block_read_count = versions.device_read_count = reads.size();
+    context_.metrics.block_reads.Increment(reads.size());
+    std::optional<MissQueue::Ticket> ticket;
+    if (query.miss_queue != nullptr) ticket.emplace(*query.miss_queue);
+    results = co_await wait_for_all(context_.runtime, std::move(reads));
+    if (ticket) ticket->record_completion();
+  }
+  auto next_result = results.begin();
+  for (const RunPtr& run : runs) {
+    const Result<Buffer> stored =
+        run->is_pending() ? run->get_pending_bytes(run->find_blocks(page_index, page_index))
+                          : std::move(*next_result++);
+    const Result<bool> has_version =
+        stored ? extract_chain(*run, *stored, query, versions) : Failure(stored.error());
+    if (!has_version) cache_.report_unreadable_run(*run, has_version.error());
+    if (!has_version.value_or(false)) co_return make_declined_error();
+  }
+  served_reads.Increment();
+  co_return versions;
+}
+
+Task<Status> NewestSource::compare_with_layers(KeyQuery query, const LayerVersions& cached) {
+  const LayerSetPtr layers = versions_.get_layers();
+  if (query.lsn > versions_.get_position().lsn || find_valid_stripe(*layers, query) == nullptr) {
+    co_return {};
+  }
+  const PageKey key = query.key.get_page_key();
+  Result<Chain> stored = co_await reader_.gather_chain(*layers, key, query.lsn);
+  if (!stored) co_return {};
+  Chain chain{.after_lsn = query.after_lsn, .buffers = cached.buffers};
+  for (const Piece& piece : cached.pieces) chain.add_piece(piece);
+  finish_chain(chain);
+  convert_materialized_copy_to_drop(*layers, query.lsn, *stored);
+  if (chain.base_piece &&
+      !co_await resolve_copy(context_.runtime, reader_, *layers, key, *stored)) {
+    co_return {};
+  }
+  auto compare_chains = [key, chain = std::move(chain), stored = std::move(*stored),
+                         oldest_lsn = layers->oldest_lsn, lsn = query.lsn,
+                         payload_owners = layers->memory_layers]() -> Status {
+    if (are_chains_equivalent(key, chain, stored, oldest_lsn)) return {};
+    return make_error(ErrorCode::kCorruption,
+                      "the newest-version cache differs from the layers: key={} lsn={} "
+                      "oldest_lsn={} cached={} stored={}",
+                      key, lsn, oldest_lsn, describe_chain(key, chain),
+                      describe_chain(key, stored));
+  };
+  co_return co_await run_offloaded(context_.runtime, std::move(compare_chains));
+}
+
+Task<Result<LayerVersions>> NewestSource::read_and_compare(KeyQuery query) {
+  CO_ASSIGN_OR_RETURN(LayerVersions versions, co_await read_runs(query));
+  const Status status = co_await compare_with_layers(query, versions);
+  CHECK(status, "{}", status.error());
+  co_return versions;
+}
+
+Task<> NewestSource::scrub_stripes(ScrubPacer& pacer) {
+  for (auto entry = find_shard_stripes(cache_, identity_).begin();
+       entry != find_shard_stripes(cache_, identity_).end();) {
+    const StripeId id = entry->first;
+    const RunPtr base_run = entry->second.runs.front();
+    const Lsn lsn = std::min(entry->second.covered_lsn, versions_.get_position().lsn);
+    if (const std::vector<RunBlock>& blocks = base_run->blocks; !blocks.empty()) {
+      const RunBlock& block = blocks[context_.runtime.get_random() % blocks.size()];
+      const KeyQuery query{.key = id.get_key(block.first_page_index), .lsn = lsn};
+      if (const Result<LayerVersions> cached = co_await read_runs(query)) {
+        if (const Status status = co_await compare_with_layers(query, *cached); !status) {
+          mismatches.Increment();
+          log_error("newest_cache_mismatch", {{"error", to_string(status.error())}});
+          cache_.remove_stripe(id);
+        }
+      }
+    }
+    co_await pacer.wait_for_budget(2 * kPageSize);
+    entry = cache_.get_stripes().upper_bound(id);
+  }
+}
+
+bool NewestSource::count_uncached_miss(uint32_t device_read_count) {
+  const uint32_t min_count = context_.options.newest_cache.min_excess_read_count;
+  if (device_read_count <= kMaxRunReadCount) return min_count == 0;
+  const TimePoint now = context_.runtime.get_time();
+  if (now >= window_end_time_) {
+    window_end_time_ = now + kExcessReadWindow;
+    excess_read_count_ = 0;
+  }
+  // Until the page cache is full, misses only show that it is cold.
+  if (context_.page_cache.is_nearly_full())
+    excess_read_count_ += device_read_count - kMaxRunReadCount;
+  if (excess_read_count_ >= min_count) {
+    build_end_time_ = now + kBuildPeriod;
+  }
+  return now < build_end_time_;
+}
+
+void NewestSource::record_miss(const KeyQuery& query, uint32_t device_read_count) {
+  if (!cache_.is_loaded() || query.key.get_class() != KeyClass::kPage ||
+      identity_.stripe_size_pages > kMaxCachedStripePages) {
+    return;
+  }
+  const LayerSet& layers = *versions_.get_layers();
+  CachedStripe* const stripe = find_valid_stripe(layers, query);
+  if (stripe == nullptr && !count_uncached_miss(device_read_count)) return;
+  if (stripe != nullptr && !get_updater().is_behind(*stripe)) {
+    if (query.lsn < stripe->covered_lsn || get_covered_lsn(layers, query) != Lsn{}) return;
+    stripe->bypass_read_count += device_read_count;
+    if (stripe->bypass_read_count < kMaxBypassReadsPerPage * identity_.stripe_size_pages) return;
+    cache_.remove_stripe(get_stripe_id(query));
+  }
+  get_updater().request_update(get_stripe_id(query));
+}
+
+void NewestSource::remove_stripe(const PageKey& key) {
+  cache_.remove_stripe(get_stripe_id({.key = make_layer_key(key, identity_.stripe_size_pages)}));
+}
+
+void NewestSource::on_layers_replaced(const LayerSet& previous) {
+  if (previous.memory_layers.empty() || !has_stripes()) return;
+  get_updater().absorb_flushed_layers(previous);
+}
+
+}  // namespace pagestore::storage

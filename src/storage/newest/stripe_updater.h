@@ -1,0 +1,56 @@
+// Keeps the cached stripes of one store's range up to date with its stored layers.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "storage/newest/stripe_scan.h"
+#include "storage/shard_store.h"
+#include "storage/version/version_set.h"
+
+namespace pagestore::storage {
+
+// All of its work is optional: a stripe that it leaves behind only covers a lower LSN.
+class StripeUpdater {
+ public:
+  StripeUpdater(ReadContext& context, NewestCache& cache, const ShardIdentity& identity,
+                const ShardVersionSet& versions)
+      : context_(context), cache_(cache), identity_(identity), versions_(versions) {}
+
+  // Absorbs the in-memory layers of `previous` that stored layers have replaced.
+  void absorb_flushed_layers(const LayerSet& previous);
+  // Returns true if the stored layers have pieces that the stripe will not get by absorption.
+  [[nodiscard]] bool is_behind(const CachedStripe& stripe) const;
+  // Builds the stripe from the stored layers, or catches it up.
+  void request_update(const StripeId& id);
+
+ private:
+  struct FlushedLayer {
+    std::shared_ptr<const MemoryLayer> layer;
+    // The layer has every piece and barrier of the store's range from here to its max_lsn.
+    Lsn after_lsn;
+  };
+
+  Task<> absorb_layers();
+  Task<> absorb_layer(FlushedLayer flushed);
+  Task<> update_stripes();
+  Task<Status> update_stripe(StripeId id);
+  Task<Status> build_stripe(const LayerSet& layers, RunHeader header);
+  Task<Status> catch_up_stripe(const LayerSet& layers, StripeExtension extension);
+
+  ReadContext& context_;
+  NewestCache& cache_;
+  const ShardIdentity& identity_;
+  const ShardVersionSet& versions_;
+  std::deque<FlushedLayer> flushed_layers_;  // The first is being absorbed.
+  std::deque<StripeId> update_queue_;        // The first is being updated.
+  absl::btree_set<StripeId> queued_ids_;
+  TaskGroup tasks_;
+};
+
+// Returns the cached stripes of the shard's range.
+[[nodiscard]] std::ranges::subrange<NewestCache::StripeMap::const_iterator> find_shard_stripes(
+    const NewestCache& cache, const ShardIdentity& identity);
+
+}  // namespace pagestore::storage
