@@ -63,3 +63,18 @@ the commit. Compare only within a group, because the disks differed. The commit 
 
 **The only direct comparison shows almost no gain,** but the disk was 150 us slower in its run with one write. So the expected 0.3 ms is shown only by the bare writers and the simulator.
 The timeout of 1 ms lies between the two measured ones, and was not measured itself. The quorum still takes 330 us more than the median write: the hops to the followers, and the wait for the slowest of three writes.
+
+## Independent test
+
+By a model that did not write the code, in about 20 minutes. It found no lost commit, and one stall.
+
+| Subject | Method | Result |
+|---|---|---|
+| The commit rule with two and four voters, a late or restarted follower, and a failing end; the spin model against `Leader` and `Election` | Reading | No defect. The model has no change of membership, and no run with both a rollback and damage |
+| Unzeroed and recycled segments; torn padding, also in the format of 0.1.0; proposals during a validation on another thread; compression | Reading | No defect |
+| Random faults | `log_fault_test.cc`, 150 new seeds from 770000 | No violation |
+| A writer on a saturated shared disk, after an outage of the store | A new simulated test | **One append waited 976 ms** for the whole excess backlog, although an upload took 200 ms. Splits and new writers queue behind it |
+
+`ArchivePacer` now admits half an object after each advance of the archive. The backlog still shrinks, and an append waits for one upload.
+
+Not tried: new faults on real processes, such as a stalled `durable-end` or unzeroed segments on a nearly full disk.

@@ -34,12 +34,17 @@ Task<> archive_backlog(ReplicaPtr replica) {
 
 }  // namespace
 
-bool should_wait_for_archive(const Replica& replica) {
+bool ArchivePacer::should_wait(const Replica& replica) {
   constexpr Duration kProgressTimeout = 1s;
   const LogEnvironment& environment = replica.get_environment();
+  const uint64_t backlog_bytes = replica.count_unarchived_bytes();
+  if (archived_index_ != replica.get_archived_index()) {
+    archived_index_ = replica.get_archived_index();
+    max_backlog_bytes_ = backlog_bytes + environment.options.archive_object_bytes / 2;
+  }
   return environment.shares_disk_with_archive.value_or(false) &&
          environment.journal.is_disk_limited() &&
-         replica.count_unarchived_bytes() > environment.options.cache_bytes / 2 &&
+         backlog_bytes > std::max(max_backlog_bytes_, environment.options.cache_bytes / 2) &&
          !replica.get_slot(replica.get_archived_index() + 1).cached_payload.expired() &&
          environment.runtime.get_time() < replica.get_archive_time() + kProgressTimeout;
 }

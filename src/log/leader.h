@@ -6,6 +6,7 @@
 #include <map>
 
 #include "log/append_preparation.h"
+#include "log/backlog_archiver.h"
 #include "log/election.h"
 #include "log/follower_stream.h"
 #include "protocol/branch_messages.h"
@@ -168,6 +169,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
   std::list<WaitingAppend*> waiting_appends_;   // Those that hold or await proposal_mutex_.
   TimePoint throttle_time_ = TimePoint::min();  // When an append has last waited for a consumer.
+  ArchivePacer archive_pacer_;
   std::shared_ptr<StagedChunk> staged_chunk_;
   int bulk_revocation_count_ = 0;  // Since the last completed chunk.
   Timer staging_timer_{environment_.runtime};

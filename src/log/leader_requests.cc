@@ -3,7 +3,6 @@
 
 #include "base/metrics.h"
 #include "log/archive_release.h"
-#include "log/backlog_archiver.h"
 #include "log/finding_requests.h"
 #include "log/follower.h"
 #include "log/leader.h"
@@ -88,7 +87,8 @@ Task<Status> Leader::wait_for_consumers(TimePoint deadline) {
     throttled_seconds.Increment(std::chrono::duration<double>(kPollInterval).count());
   }
   const TimePoint archive_deadline = deadline - environment_.options.request_timeout / 2;
-  while (should_wait_for_archive(*replica_) && environment_.runtime.get_time() < archive_deadline) {
+  while (archive_pacer_.should_wait(*replica_) &&
+         environment_.runtime.get_time() < archive_deadline) {
     co_await sleep_for(environment_.runtime, kPollInterval);
   }
   co_return {};

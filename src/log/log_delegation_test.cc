@@ -161,6 +161,31 @@ TEST_F(LogDelegationTest, CompressedEntryThatEveryJournalHasLostIsRepairedFromTh
   EXPECT_GE(repairs.Value() - initial_repair_count, 3);
 }
 
+TEST(SharedDiskTest, BacklogOfAnOutageSlowsTheWriterWithoutStoppingIt) {
+  LogScenario log(
+      {.cache_bytes = 32 * kMiB,
+       .archive_object_bytes = 128 * kKiB,
+       .disk_limit = {
+           .window_duration = 50ms, .min_busy_fraction = 0.5, .min_bytes_per_second = 0}});
+  ObjectStoreState& store = log.simulator.get_object_store_state();
+  store.shares_file_system = true;
+  store.faults.min_latency = store.faults.max_latency = 200ms;
+  for (LogServer& server : log.servers) server.node.get_disk().get_faults() = {2ms, 2ms};
+  store.faults.is_unavailable = true;
+  log.append(750, 40'000);
+  store.faults.is_unavailable = false;
+  log.simulator.run_for(2s);
+
+  Duration max_duration{};
+  for (int index = 0; index < 100; ++index) {
+    const TimePoint start_time = log.simulator.get_time();
+    log.append(1, 40'000);
+    max_duration = std::max(max_duration, log.simulator.get_time() - start_time);
+  }
+  EXPECT_GT(max_duration / 1ms, 20);
+  EXPECT_LT(max_duration / 1ms, 500);
+}
+
 TEST(SharedDiskTest, WriterThatSaturatesTheDiskWaitsOnlyForAWorkingArchive) {
   const Counter& uncached_bytes = get_counter("log_archive_uncached_bytes_total", "");
   for (const bool shares_disk : {false, true}) {
