@@ -102,3 +102,16 @@ The writer's limits are checked once for each batch. At first that let a throttl
 A writer that was throttled in the last second now gets no batches.
 
 The target of 360 MB/s is missed: one run of `whole_log_360.toml` reached 209 MB/s. The threads that validate, route and send waited for CPUs; there is no profile of it.
+
+## Requests that carry only a commit index
+
+A busy log should announce a commit with its next entry. But the delay of 1 ms for such an item started when the *entry* was queued, so a commit of 0.5 ms left it only
+0.5 ms. The delay now starts when the queue last became nonempty; its bound is unchanged.
+
+| 200 simulated appends, about 1 ms apart | Requests without an entry, to each follower |
+|---|---|
+| Delay from the entry | 199 |
+| Delay from the commit | At most 5 |
+
+That halves the requests and replies of such a log. It changes nothing for appends that follow their commits at once or after more than 1 ms. A longer delay would also save the
+timer's wakeups, but shards that stream from a follower would wait for it; I did not try that.

@@ -186,6 +186,23 @@ TEST(SharedDiskTest, BacklogOfAnOutageSlowsTheWriterWithoutStoppingIt) {
   EXPECT_LT(max_duration / 1ms, 500);
 }
 
+TEST(ReplicationTrafficTest, BusyLogSendsItsCommitIndexWithItsNextEntry) {
+  const auto count_replicated_bytes = [](Duration pause) {
+    LogScenario log(LogOptions{});
+    for (LogServer& server : log.servers) server.node.get_disk().get_faults() = {300us, 300us};
+    log.append(1, 100);
+    log.simulator.run_for(1s);
+    const double initial_bytes = replicated_bytes.Value();
+    for (int index = 0; index < 200; ++index) {
+      log.append(1, 100);
+      log.simulator.run_for(pause);
+    }
+    return replicated_bytes.Value() - initial_bytes;
+  };
+  // After a long pause, each commit costs one more item of 128 bytes for each follower.
+  EXPECT_GE(count_replicated_bytes(5ms) - count_replicated_bytes(500us), 195 * 2 * 128);
+}
+
 TEST(SharedDiskTest, WriterThatSaturatesTheDiskWaitsOnlyForAWorkingArchive) {
   const Counter& uncached_bytes = get_counter("log_archive_uncached_bytes_total", "");
   for (const bool shares_disk : {false, true}) {

@@ -44,6 +44,7 @@ Future<Result<FenceRequest::Vote>> PeerLink::fence(FenceRequest::Item item) {
 }
 
 void PeerLink::enqueue(std::shared_ptr<FollowerStream> stream) {
+  if (queue_.empty()) queue_due_time_ = environment_.runtime.get_time() + kCoalescingDelay;
   queue_.push_back(std::move(stream));
   start_sender();
 }
@@ -83,6 +84,10 @@ Task<> PeerLink::run_sender(std::shared_ptr<PeerLink> self) {
     } else if (has_window() || unanswered_request_count_ == 0) {
       co_await sender_signal_.wait_until(
           std::max(runtime.get_time() + kCoalescingDelay, retry_time_));
+      // send_now may have emptied the queue meanwhile; a later item gets its own delay.
+      while (!is_urgent_ && !queue_.empty() && runtime.get_time() < queue_due_time_) {
+        co_await sender_signal_.wait_until(queue_due_time_);
+      }
     } else {
       co_await sender_signal_.wait();
     }

@@ -80,6 +80,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   TimePoint last_timeout_time_ = TimePoint::min();
   bool has_failed_ = false;  // Unlike !is_reachable_, this includes an overloaded peer.
   bool is_sender_running_ = false;
+  TimePoint queue_due_time_;  // When the oldest item of queue_ is sent, unless it is urgent.
   bool is_urgent_ = false;
   TimePoint retry_time_;
   Backoff backoff_;
