@@ -338,3 +338,34 @@ of a machine with a load average of 30 to 200. The checker reported all 20 plant
 - Opening a database by its name waited for the whole outage of etcd or of all controllers, up to 21 s. Open databases were read in 0.05 s meanwhile.
 
 No run had a finding, bit rot or a loss of etcd.
+
+## With partitions, the one-write commit, the newest-version cache and batched frames
+
+A model that had written none of these repeated the check, on 8 cores of a machine with a load average of 65 to 130. The checker reported all 20 planted violations.
+The random schedules have process, network and disk faults, 2 or 3 workers for each shard server, and `--worker-reads=400`, so that shards divide. Direct probes judge ownership by partitions.
+"Forced" runs use the hook that caches every stripe; the cache served at least 80,000 reads in each.
+
+| Commit | Schedule | Faults | Divisions | Appends | Answers | Longest read in a fault | Violations |
+|---|---|---|---|---|---|---|---|
+| 0f5b8efc | Two faults at a time, with more power losses and lost disks of log servers | 27 | 21 | 6,862 | 223,147 | 7.2 s | None |
+| 0f5b8efc | The same, forced | 25 | 22 | 7,152 | 261,908 | 2.2 s | None |
+| 0f5b8efc | 128 MiB for each worker; MinIO and its outages | 31 | 11 | 10,865 | 265,967 | 8.6 s | None |
+| 0f5b8efc | One kill or pause at a time, and splits. One worker; 352,440 further open-loop reads | 10 | 0 | 6,060 | 112,383 | 2.5 s | None |
+| 88c0fc95, with the fix of partial repairs | Four short faults at a time | 88 | 23 | 8,379 | 262,284 | 5.2 s | None |
+| The same | 128 MiB and MinIO, forced | 32 | 10 | 13,685 | 234,405 | 16.3 s | **Retention lagged by over 15 s in 5 of 5 checks** |
+| a3662d99 | As the first | 30 | 27 | 6,255 | 255,935 | 2.9 s | None |
+| a3662d99 | Four short faults, forced | 64 | 20 | 6,559 | 225,572 | 4.5 s | None |
+
+Each run had its own seed, and none is omitted. No answer was wrong, no append was lost, and the checker counted no failed read or append during a fault.
+One merge and one migration were aborted during faults, and three migrations were refused because the shard was already migrating.
+
+The five failed checks are two episodes of one database. The second (two checks) was in a merge of 11 s, which holds retention back by design. In the first, retention of a new database
+advanced 22 s after its import, and 2 s after a migration of 6 s. No merge of that database ran then, and the cause was not established.
+
+A review of the same changes found three defects, each fixed with a test that failed before:
+
+- A `StreamDemand` from a channel without a subscription created a queue of the frame batcher, which kept the channel after it had closed.
+- A layer that a compaction replaced during its upload was removed without the delay for peers, so a secondary fetched it from the object store. Batching only changed the timing of the test that showed it.
+- A [partial repair of a branch's layer](bug-repair-resets-folded-lsn.md) reset `folded_lsn`.
+
+The batcher's order and its assertion rest on `set_mode`, which flushes the channel before any change of a subscriber. Reading the changes of `src/net` and `src/runtime` found no race, lost wakeup or reused buffer; no sanitizer ran.
