@@ -1,4 +1,5 @@
 // The device reads that read-ahead, cached blocks and merges save.
+#include <list>
 #include <numeric>
 
 #include "runtime/concurrency.h"
@@ -176,6 +177,47 @@ TEST_F(MissQueueTest, LongBacklogRefusesFurtherMisses) {
   const Result<ValuePtr> value = try_read(replica, make_key(kMissCount - 1), get_last_lsn());
   ASSERT_FALSE(value);
   EXPECT_EQ(value.error().code, ErrorCode::kOverloaded);
+}
+
+// A busy loop, on which each timer waits for those of the background tasks.
+class LateTimerScheduler final : public Scheduler {
+ public:
+  static constexpr Duration kTimerDelay = 100ms;
+
+  explicit LateTimerScheduler(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  TimePoint get_time() override { return scheduler_.get_time(); }
+  uint64_t get_unix_time_ms() override { return scheduler_.get_unix_time_ms(); }
+  uint64_t get_random() override { return scheduler_.get_random(); }
+  void post(Callback callback) override { scheduler_.post(std::move(callback)); }
+  TimerId start_timer(Duration delay, Callback callback) override {
+    return scheduler_.start_timer(delay + kTimerDelay, std::move(callback));
+  }
+  void post_after_poll(Callback callback) override {
+    scheduler_.post_after_poll(std::move(callback));
+  }
+  void cancel_timer(TimerId id) override { scheduler_.cancel_timer(id); }
+  void offload(Callback /*work*/, Callback /*completion*/) override { FAIL(); }
+
+ private:
+  Scheduler& scheduler_;
+};
+
+TEST_F(MissQueueTest, BacklogDoesNotWaitForTimersOfBackgroundTasks) {
+  LateTimerScheduler scheduler(runtime);
+  MissQueue queue(scheduler);
+  std::list<MissQueue::Ticket> tickets;
+  while (!queue.is_device_busy()) tickets.emplace_back(queue);
+  TaskGroup waiters;
+  const Future<Status> turns = start_task(
+      runtime, waiters, run_concurrently(runtime, kMissCount, kMissCount, [&](size_t /*index*/) {
+        return queue.wait_for_turn(kNoDeadline);
+      }));
+  run_for(1ms);
+  ASSERT_FALSE(turns.is_ready());
+  tickets.clear();
+  run_for(LateTimerScheduler::kTimerDelay);
+  EXPECT_TRUE(turns.is_ready());
 }
 
 TEST(DeviceReadBudgetTest, DelaysOnlyTheReadsBeyondItsBurst) {

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/metrics.h"
+#include "runtime/foreground_yield.h"
 
 namespace pagestore::storage {
 namespace {
@@ -52,7 +53,7 @@ Task<Status> MissQueue::wait_for_turn(TimePoint deadline) {
   // The next waiter resumes from the loop, after the caller has started its device reads.
   const Semaphore::Permit permit = co_await head_mutex_.acquire();
   head_arrival_time_ = arrival_time;
-  if (++turn_count_ % kTurnsBetweenYields == 0) co_await yield_to_io(scheduler_);
+  if (++turn_count_ % kTurnsBetweenYields == 0) co_await yield_in_foreground(scheduler_);
   while (is_device_busy()) co_await reads_finished_.wait_until(progress_time_ + kMaxDelay);
   const TimePoint now = scheduler_.get_time();
   peak_delay_ = std::max(get_recent_delay(now), std::min(now - arrival_time, kMaxPressuredDelay));
