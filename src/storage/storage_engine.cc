@@ -90,13 +90,15 @@ class LayeredEngine final : public StorageEngine {
   }
 
   [[nodiscard]] double get_compaction_pressure(const ShardStore& store) const override {
+    const bool has_newest_cache = get_state(store).is_newest_cache_on();
     const double factor = storage::compute_layer_limit_ratio(
         *get_state(store).get_layers(), get_state(store).identity.range,
-        storage::choose_merge_limits(context_.options, get_state(store).is_newest_cache_on()));
+        storage::choose_merge_limits(context_.options, has_newest_cache));
     const double debt =
         std::clamp((factor - kMinDebtFactor) / (kMaxDebtFactor - kMinDebtFactor), 0.0, 1.0);
     const auto& miss_queue = get_state(store).reader.miss_queue;
-    return kMaxCompactionPressure * std::max(debt, miss_queue ? miss_queue->get_pressure() : 0);
+    return kMaxCompactionPressure *
+           std::max(debt, miss_queue ? miss_queue->get_pressure(has_newest_cache) : 0);
   }
 
  private:

@@ -220,6 +220,20 @@ TEST_F(MissQueueTest, BacklogDoesNotWaitForTimersOfBackgroundTasks) {
   EXPECT_TRUE(turns.is_ready());
 }
 
+TEST_F(MissQueueTest, BacklogOfTwoBlockMissesSlowsWriterOnlyWithNewestCache) {
+  MissQueue queue(runtime);
+  for (size_t count = 0; count < kMissCount; ++count) queue.record_miss(2);
+  std::list<MissQueue::Ticket> tickets;
+  while (!queue.is_device_busy()) tickets.emplace_back(queue);
+  TaskGroup waiters;
+  const Future<Status> turn = start_task(runtime, waiters, queue.wait_for_turn(kNoDeadline));
+  run_for(100ms);
+  tickets.clear();
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return turn.is_ready(); }));
+  EXPECT_EQ(queue.get_pressure(/*has_newest_cache=*/false), 0);
+  EXPECT_GT(queue.get_pressure(/*has_newest_cache=*/true), 0.5);
+}
+
 TEST(DeviceReadBudgetTest, DelaysOnlyTheReadsBeyondItsBurst) {
   const TimePoint start_time = TimePoint() + 1h;
   DeviceReadBudget budget;

@@ -44,8 +44,9 @@ class MissQueue {
 
   void record_miss(size_t device_read_count);
   // Returns a value from 0 to 1 that grows with the recent waits, if most device reads are of
-  // deltas. A slower writer then makes reads cheaper.
-  [[nodiscard]] double get_pressure() const;
+  // deltas. A slower writer then makes reads cheaper. has_newest_cache implies such deltas,
+  // although that cache limits a miss to two device reads.
+  [[nodiscard]] double get_pressure(bool has_newest_cache) const;
 
  private:
   [[nodiscard]] Duration get_recent_delay(TimePoint now) const;
