@@ -18,6 +18,8 @@ class MutexTable {
 
   explicit MutexTable(Scheduler& scheduler) : scheduler_(scheduler) {}
 
+  [[nodiscard]] bool is_locked(const Key& key) const { return mutexes_.contains(key); }
+
   Task<Lock> acquire_lock(Key key) {
     std::shared_ptr<Semaphore> mutex = mutexes_[key].lock();
     if (!mutex) {

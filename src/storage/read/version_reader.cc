@@ -2,6 +2,7 @@
 
 #include "base/error_reason.h"
 #include "base/test_hook.h"
+#include "runtime/foreground_yield.h"
 #include "storage/verification/evidence.h"
 
 namespace pagestore::storage {
@@ -14,6 +15,15 @@ constexpr size_t kStepPieceCount = 1024;
 constexpr size_t kMaxInlinePieceCount = 4096;
 // A shorter replay is not worth a second entry in the page cache.
 constexpr size_t kMinOlderVersionPieceCount = 16;
+
+// Returns how many layers the next round of a chain may read. One layer can fill a step of a long
+// chain, so its rounds start with one, and grow faster the fewer pieces the earlier layers had.
+size_t choose_round_layer_count(const Chain& chain, size_t read_layer_count) {
+  constexpr size_t kMaxGrowthFactor = 8;
+  if (chain.max_piece_count >= kStepPieceCount) return SIZE_MAX;
+  const size_t step_ratio = chain.max_piece_count / (chain.pieces.size() + 1);
+  return 1 + read_layer_count * (std::clamp<size_t>(step_ratio, 2, kMaxGrowthFactor) - 1);
+}
 
 // Reads that have waited in a queue are below a hot page's newest version. Each starts from the
 // result of the previous one, so that they cost no more than current reads.
@@ -354,7 +364,6 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
   if (is_metered) query.account = &account;
   collect_from_memory(layers, key, query.key_hash, lsn, chain);
   uint32_t newer_cost_bytes = 0;  // The highest of the layers that have been read.
-  // One layer can fill a step of a long chain, so a step reads 1, 2, 4 and so on in its rounds.
   size_t read_layer_count = 0;
   ChainSource* const source = chain.accepts_source ? chain_source_ : nullptr;
   bool has_read_source = false;
@@ -369,6 +378,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       source_lsn = source->get_covered_lsn(layers, query);
       CHECK(source_lsn <= lsn, "source_lsn={} lsn={}", source_lsn, lsn);
     }
+    const size_t max_read_count = choose_round_layer_count(chain, read_layer_count);
     size_t probe_count = 0;
     for (bool has_base = false; remaining_count > 0 && !has_base;) {
       const StoredLayerEntry& entry = layers.layers[--remaining_count];
@@ -393,7 +403,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       reads.push_back(
           read_layer(context_, *entry.layer, limit_query(query, entry, chain), std::move(leaf)));
       read_layers.push_back(entry.layer.get());
-      if (chain.max_piece_count < kStepPieceCount && reads.size() > read_layer_count) break;
+      if (reads.size() >= max_read_count) break;
     }
     read_layer_count += reads.size();
     if (probe_count > 0) context_.metrics.layer_probes.Increment(probe_count);
@@ -452,7 +462,8 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
   size_t piece_count = 0;
   do {
     const Lsn step_lsn = parts.empty() ? lsn : parts.back().after_lsn;
-    if (!parts.empty()) co_await yield_to_io(context_.runtime);
+    if (!parts.empty())
+      co_await (is_dependent(key) ? yield_to_io : yield_in_foreground)(context_.runtime);
     Chain& part = parts.emplace_back(chain);
     part.max_piece_count = context_.options.chain_step_piece_count;
     if (const Status status = co_await complete_chain(layers, key, step_lsn, part, nullptr);
@@ -554,7 +565,7 @@ Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, 
   }
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
   for (std::span<const Piece> pieces = chain.pieces; !pieces.empty();) {
-    co_await yield_to_io(context_.runtime);
+    co_await yield_in_foreground(context_.runtime);
     const size_t count = std::min(pieces.size(), kStepPieceCount);
     CO_RETURN_IF_ERROR(apply_pieces(pieces.first(count), *value));
     pieces = pieces.subspan(count);
@@ -627,19 +638,37 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   VersionRead read{key, lsn};
   Chain& chain = read.chain;
-  CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/false, read));
+  // A first attempt would repeat the device reads of the lock's holder, and exhaust the budget.
+  // With a copy, this read can be one that the holder awaits.
+  if (context_.replay_mutexes.is_locked({cache_id_, key}) && layers.get_copies(kMaxLsn).empty())
+      [[unlikely]] {
+    chain = start_chain(layers, key, lsn, read.cached);
+    collect_from_memory(layers, key, compute_key_hash(key), lsn, chain);
+    chain.is_partial |= chain.after_lsn == Lsn{};
+  }
+  if (!chain.is_partial) {
+    CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/false, read));
+  }
   std::optional<StoreKeyMutexes::Lock> lock;
   std::unique_ptr<ChainBudget::Permit> permit;
   if (chain.is_partial) [[unlikely]] {
     chain = {};
     lock.emplace(co_await acquire_replay_lock(key));
+    // The version that an earlier holder has cached usually makes a permit unnecessary.
+    chain.is_partial = find_cached_lsn(layers, key, lsn) <= read.cached.last_lsn;
+    if (!chain.is_partial) {
+      CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/false, read));
+    }
+  }
+  if (chain.is_partial) [[unlikely]] {
+    chain = {};
     permit = co_await context_.chain_budget.acquire_permit();
     CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/true, read));
-    // The source can in turn be a copy of an earlier version of this key.
-    if (chain.barrier && chain.barrier->is_copy()) {
-      permit.reset();
-      lock.reset();
-    }
+  }
+  // The source can in turn be a copy of an earlier version of this key.
+  if (chain.barrier && chain.barrier->is_copy()) {
+    permit.reset();
+    lock.reset();
   }
   if (ValuePtr value = prepare_replay(layers, read)) co_return value;
   if (chain.barrier) {
