@@ -10,7 +10,7 @@ the seed passed, but the slow reads were not of FSM pages.
 **Options.** Reading all layers at once passed seeds 1 to 1,000. If each layer has a whole step of pieces, that multiplies the
 reads and the memory of each step by the number of layers.
 
-**Fix.** The rounds of a step read 1, 2, 4 and so on layers, so at most half of the reads are in vain.
+**Fix.** The rounds of a step read 1, 2, 4 and so on layers, so at most half of the reads are in vain. They [now grow faster](larger-than-memory-overload.md) where the layers have few pieces.
 
 **Test.** Only the seeds: 1 to 1,000 pass. That is weak evidence, because the change also alters the trace. A directed test is missing.
 

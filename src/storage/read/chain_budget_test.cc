@@ -105,6 +105,21 @@ TEST_F(ChainBudgetTest, FinishedChainDoesNotHoldThePiecesOfOtherKeys) {
             2 * (chain.pieces[0].payload.size() + chain.pieces[1].payload.size()));
 }
 
+TEST_F(ChainBudgetTest, ReadsOfLockedUncachedPageWaitWithoutReadingBlocks) {
+  write_pages(kPageCount, 2);
+  flush(replica);
+  run_for(30s);  // For the reads of the verifier.
+  state.reader.erase_cached_value(make_key(0));
+  std::optional lock(cluster.simulator.run_task(state.reader.acquire_replay_lock(make_key(0))));
+  const CounterIncrease block_reads(metrics.block_reads);
+  Future<Status> status = start_task(runtime, tasks, check_page(make_key(0)));
+  run_for(1s);
+  EXPECT_FALSE(status.is_ready());
+  EXPECT_EQ(block_reads.get_value(), 0);
+  lock.reset();
+  EXPECT_TRUE(cluster.simulator.run_task(std::move(status)));
+}
+
 TEST_F(ChainBudgetTest, PermitsExpireOnlyWithoutRenewal) {
   bool should_renew = true;
   ChainBudget budget(runtime, 0, [&] { return should_renew; });
