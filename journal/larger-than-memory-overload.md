@@ -26,7 +26,7 @@ itself. The evidence is in temporary counters and timers around each wait.
 | A. The miss queue yields as foreground work | Not shown: a yield took 3.6 to 8.2 ms before and 3.4 to 6.6 ms after, and over 20 ms in a collapse with either |
 | B. Queued misses slow the writer of a cached store at any block count | Not measured alone |
 | C. The rounds of a step grow up to 8 times, not twice, where layers have few pieces | No collapse in its one run, so no comparable count |
-| D. Readers of a locked, uncached page skip their first attempt, and need no permit once it is cached. Steps yield as foreground work | Permits a second: 10 to 78 before, 1 to 5 after. Refusals: up to 14, and up to 0.5 |
+| D. Readers of a locked, uncached page skip their first attempt, and need no permit once it is cached. Steps yield as foreground work | In single runs, permits a second: 10 to 78 before, 1 to 5 after. Refusals: up to 14, and up to 0.5 |
 
 | Version | GiB | Log, MB/s | Failed reads of 200,000 | Read p99, s |
 |---|---|---|---|---|
@@ -38,6 +38,11 @@ itself. The evidence is in temporary counters and timers around each wait.
 | A and B | 2.5 | | Collapsed to 5,500 reads/s; interrupted | |
 | A to C | 2.5 | 28.5 | 0 | 0.21 |
 | A to D | 2.5 | 19.9 | 0 | 0.19 |
+| Before, at a load average near 40 | 2.5 | 39.2 | 0 | 0.089 |
+| A to D, directly afterwards | 2.5 | 39.2 | 0 | 0.097 |
+
+The last two rows are the only pair under equal conditions: outside a collapse, the changes gain nothing.
+`main.toml --scale 0.25 --duration 15` wrote nothing to the cache.
 
 Costs: a step can read up to seven times the layers of its earlier rounds in vain, and hold their blocks. A read of an uncached page can wait for a long read of
 another version of it. A database with a copy barrier keeps the first attempts.
