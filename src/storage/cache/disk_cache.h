@@ -33,6 +33,7 @@ struct RangeFetch {
 struct FileDamage {
   TimePoint time;
   std::string cause;
+  bool is_outdated = false;  // The object has passed a scrub since its last failure.
 };
 
 // The unverified content of one chunk of a local file. It is short if the file is.
@@ -134,6 +135,7 @@ class DiskCache {
   void mark_damaged(LayerFile& file, const Error& cause);
   // The same for damage that has been known for `age`.
   void restore_damage(LayerFile& file, std::string cause, Duration age);
+  static void mark_damage_outdated(LayerFile& file) { file.damage_->is_outdated = true; }
   // Returns the local chunks in a range that starts at a chunk.
   Task<std::vector<CachedChunk>> read_cached_chunks(LayerFile& file, uint64_t offset,
                                                     size_t byte_count);

@@ -7,6 +7,7 @@
 namespace pagestore::storage {
 
 void DiskCache::mark_damaged(LayerFile& file, const Error& cause) {
+  if (file.damage_ && file.damage_->is_outdated) file.damage_.reset();
   restore_damage(file, to_string(cause), 0s);
 }
 

@@ -106,6 +106,20 @@ TEST_F(RepairTest, ScrubReplacesSharedLayerThatAnotherShardHasRestored) {
   EXPECT_NE(decode_manifest(manifest)->layers.at(0).get_name(), name);
 }
 
+TEST_F(RepairTest, PromotedReplicaReportsNoDamageOfObjectThatHasPassedItsScrub) {
+  const std::string name = write_layer();
+  TestReplica& secondary = cluster.add_replica();
+  expect_values(secondary, kPageCount);
+  for (int pass = 0; pass < 2; ++pass) {
+    flip_bit(name, 100);  // The second call restores the object.
+    scrub(secondary);
+  }
+  cluster.promote(secondary);
+  run_for(1s);
+  scrub(secondary);
+  EXPECT_THAT(get_repair_sources(secondary), ::testing::IsEmpty());
+}
+
 TEST_F(RepairTest, ScrubRewritesMissingLayerFromLocalCopyUnderNewName) {
   const std::string name = write_layer();
   get_objects().erase(name);

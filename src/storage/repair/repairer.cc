@@ -126,6 +126,7 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
   for (const LayerFilePtr& file : layer->files) {
     if (!file->get_damage()) continue;
     damage_time = std::max(damage_time, file->get_damage()->time);
+    if (file->get_damage()->is_outdated) continue;
     context.findings.report_damage(FindingTarget::kStoredLayer, database_id, file->get_name(),
                                    file->get_damage()->cause);
   }

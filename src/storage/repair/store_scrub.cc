@@ -17,10 +17,13 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
   for (size_t index = 0; index < infos.size(); ++index) {
     LayerFile& file = *layer->files[index];
     if (!has_layer(state, layer)) break;
+    if (!file.is_uploaded()) continue;
+    const bool was_damaged = file.get_damage() != nullptr;
     // The stored objects are the primary's concern.
-    if (!file.is_uploaded() || (!state.versions.is_primary() && !file.has_local_bytes())) continue;
+    if (!state.versions.is_primary() && !file.has_local_bytes() && !was_damaged) continue;
     const Status status =
         co_await verify_stored_file(state.context, file, infos[index], pacer, FileCheck::kScrub);
+    if (status && was_damaged) DiskCache::mark_damage_outdated(file);
     if (!status) CO_RETURN_IF_ERROR(co_await start_file_repair(state, layer, file, status.error()));
   }
   co_return {};
