@@ -21,3 +21,9 @@ trace of seed 12.
 ## Tests
 
 `CacheScrubTest.DeletesCachedFileOfShardThatHasLeft`.
+
+## The open descriptor
+
+The first guess was the cause of a later failure of the same test. A cached file had been removed, and scrubs read it through its open descriptor
+until the limit of open files closed that. A scrub now reopens each cached file, at the cost of one `open`.
+The test is `RepairTest.ScrubFindsRemovedCachedFileThatIsStillOpen`.

@@ -26,6 +26,7 @@ void DiskCache::report_refetch(const LayerFile& file, uint64_t offset) {
 Task<std::vector<CachedChunk>> DiskCache::read_cached_chunks(LayerFile& file, uint64_t offset,
                                                              size_t byte_count) {
   file.check_time_ = runtime_.get_time();
+  if (offset == 0) close_file(file);  // An open descriptor hides the removal of its path.
   std::vector<CachedChunk> chunks;
   const uint64_t end = offset + byte_count;
   for (uint64_t start = offset; start < end; start += options_.fetch_chunk_bytes) {

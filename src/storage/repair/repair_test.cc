@@ -10,6 +10,8 @@ using ::testing::HasSubstr;
 
 constexpr BlockNumber kPageCount = 40;
 
+Task<Status> remove_file(Disk& disk, std::string path) { co_return co_await disk.remove(path); }
+
 class RepairTest : public StoreFixture {
  protected:
   using StoreFixture::StoreFixture;
@@ -118,6 +120,17 @@ TEST_F(RepairTest, PromotedReplicaReportsNoDamageOfObjectThatHasPassedItsScrub) 
   run_for(1s);
   scrub(secondary);
   EXPECT_THAT(get_repair_sources(secondary), ::testing::IsEmpty());
+}
+
+TEST_F(RepairTest, ScrubFindsRemovedCachedFileThatIsStillOpen) {
+  write_layer();
+  scrub(primary);
+  SimulatedDisk& disk = primary.node.get_disk();
+  for (const std::string& path : disk.get_file_paths()) {
+    if (path.ends_with(".layer")) ASSERT_TRUE(cluster.simulator.run_task(remove_file(disk, path)));
+  }
+  scrub(primary);
+  EXPECT_THAT(get_repair_sources(primary), ::testing::ElementsAre("cached_layer:object_store"));
 }
 
 TEST_F(RepairTest, ScrubRewritesMissingLayerFromLocalCopyUnderNewName) {
