@@ -20,3 +20,8 @@ advances. A pass also waits up to 1 s for attachments, and evicts no cached file
 ## Test and cost
 
 `tests/faults/test_scrub_returning_shard.py`. The unattached shard takes the same path, and has no test of its own. Message type 335, and 24 bytes for each scrubbed shard.
+
+## A worker without the route
+
+The corruption test later had a worker that received no route for several seconds after a change of primary. Eight repetitions took 1.1 s, so the command
+failed with "data is still moving". Repetitions after the first now wait with a backoff of 200 ms to 4 s.

@@ -157,6 +157,7 @@ Task<Status> repeat_passes(Runtime& runtime, RpcEndpoint& endpoint, ScrubRequest
 Task<Status> scrub_moved_data(Runtime& runtime, RpcEndpoint& endpoint, Client& client,
                               ScrubRequest request, ScrubOwners owners,
                               std::vector<WorkerScrubResult>& results) {
+  Backoff backoff(runtime, 200ms, 4s);
   for (int repetition_count = 0;; ++repetition_count) {
     CO_ASSIGN_OR_RETURN(ScrubOwners new_owners,
                         co_await fetch_owners(runtime, client, request.database_id));
@@ -176,6 +177,8 @@ Task<Status> scrub_moved_data(Runtime& runtime, RpcEndpoint& endpoint, Client& c
                            "repetition_count={}",
                            plan.front().worker.node_name, repetition_count);
     }
+    // A worker can lack the route for longer than several passes over a small database take.
+    if (repetition_count > 0) co_await backoff.sleep();
     const auto repeat_on_worker = [&](size_t index) {
       return repeat_passes(runtime, endpoint, request, plan[index], results);
     };
