@@ -36,3 +36,27 @@ Four assertions went with the import's former file filter and have no replacemen
 `test_backup_from_before_a_log_release_loses_no_database[True]` failed 5 of 16 concurrent runs, and 1 of 16 with 15caa1a. Both causes are inferred from the code. In three,
 the recovery succeeded, because the first pointer copy was not collected yet; the test now removes superseded copies. In two, `scrub` returned while the backup that
 replaces an outdated one was still running; it now waits. All 20 runs then passed.
+
+### After a11b5e12
+
+A model that wrote none of these changes read each modified test, and ran none.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LoadBalancerTest`, all 8 cases | Sets `max_partition_count = 1` | **Weaker, and not restored.** The assertions are the same, but no longer apply to the default options. `PartitionTest` has one split for load with partitions. It lacks the moving hot spot, short bursts, the merge of cold children, read replicas and rebalancing |
+| Python tests that start a cluster without `--workers` | d9cac1ad raises the default to at most 8 workers, and `Cluster.start` passes `--workers=2` on 16 or more cores | The same clusters as before, so **these tests do not cover the new default** |
+| `FaultInjector::fail_disk` | Half of the faults go to the unreliable log server, because no seed of `RunsExerciseEveryBackgroundMechanism` had a failed journal write any longer | **Stricter for that server, weaker for the others, and not restored:** each gets half as many disk failures. An additional fault for the log server would keep both |
+| `StorageModelTest` | A run can continue as a branch, except with `kObjectDamage`. After that, `merge_shards` saves the merged shard's manifest (19b00472, after seed 17 failed), and `ObjectDamage` spares barrier files that precede the branch's own log (ff3c6fbe) | As strict until a run's first branch, and **weaker after it,** with the same number of seeds. The saved manifest agrees with `MergeCoordinator`, which saves a backup. The second exemption avoids a real limit: a shard stops if it loses a barrier file that no log reproduces |
+| `BackpressureTest` | The writer's window is 120 KiB instead of 256 KiB, for the former rate with one write for each commit | The same assertions, with **little margin:** by the author's report, a window of 128 KiB or a latency of 20 ms each fails one case. The cause was not checked |
+
+These are as strict as before:
+
+| Test | Reason |
+|---|---|
+| `LeaderWhoseFollowersAnswerLateAsksForNoSuccessor` | One write of 800 ms replaces two of 400 ms |
+| `ServerPollsOnlyAtHighLoad` | The same five assertions, with hysteresis, around the new thresholds |
+| `RecorderTest` | Only raises the map's version when it seals a shard |
+| `CheckerDetectsCorruptPageWithValidCrc`, and the model's planted defects | Only the new comparison of the newest-version cache is off, so the former check must still find each defect |
+| `test_lost_control_page_fails_no_other_page` | Also removes the cache's intact copy of the page |
+| `ReleaseRepeatsItsReadBackAfterReadsHaveTimedOut` | The same steps, shared with two new cases |
+| `CompactionPolicyTest`, `MergePlannerTest` | The same limits without a newest-version cache. Their bounds on rewritten bytes are not tested with that cache's limits |
