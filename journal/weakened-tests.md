@@ -39,7 +39,7 @@ replaces an outdated one was still running; it now waits. All 20 runs then passe
 
 ### After a11b5e12
 
-A model that wrote none of these changes read each modified test, and ran none.
+A model that wrote none of these changes read them, and ran no test. It skipped most files that only gained lines.
 
 | Test | Change | Verdict |
 |---|---|---|
