@@ -110,3 +110,4 @@ Its first alarm (seed 7035 with outages) was false: equal pages, but an earlier 
 Only read, not tested: the disk and memory budgets, and the rebuild of a key followed by a merge of shards. Not run: sanitizers.
 One suspicion remains without a test: a manifest that is rebuilt from an older backup forgets the later rebuilds of keys,
 so a stripe from before such a rebuild, if it still exists, would match the repair hash again.
+A second reading speaks against it: that rebuild adds the findings of the later log again, so those keys are quarantined and rebuilt again, which changes the hash.
