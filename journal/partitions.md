@@ -95,3 +95,9 @@ These defects were fixed. The first three have a test in `partition_test.cc` tha
 
 Unchanged: a migration of a split's right child to a third server is refused while the child's own move runs, as without partitions.
 Not tried: a map near its limit of partitions, and the full rate of `whole_log.toml`.
+
+## Workers of a local cluster
+
+On 32 cores the default went from 2 to 8 and then to 4. Two cannot hold `whole_log.toml`. In seven runs of that and `main.toml` on a slow disk, the four with 8 workers had a write amplification of 1.6 to 1.9 and mean
+device writes of 2.3 to 2.9 ms; the three with 4 had 0.8 to 1.1 and 1.0 to 1.5 ms. Apart from two runs with over 6 cores of steal, the split read p99 was 6 to 45 ms with 8, and 4.9 ms twice with 4.
+The likely cause, which is not shown: each of 8 workers has half the memory, so its flushes are smaller and are merged more often.

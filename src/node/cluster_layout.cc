@@ -234,9 +234,9 @@ Status ClusterLayout::apply_options(const LocalClusterOptions& options) {
   const uint32_t default_server_count = get_core_count() >= 8 ? 4 : 2;
   const uint64_t memory_mib = options.shard_server_memory_mib.value_or(
       compute_default_memory_mib(options.shard_server_count.value_or(default_server_count)));
-  // A busy shard uses up to 8 workers of one server, and an idle worker uses no core.
+  // Four servers share the cores and the disk. See journal/partitions.md for the cost of more.
   const auto large_worker_count = static_cast<uint32_t>(std::clamp<uint64_t>(
-      std::min<uint64_t>(get_core_count() / 4, memory_mib / kMinDefaultWorkerMemoryMib), 2, 8));
+      std::min<uint64_t>(get_core_count() / 8, memory_mib / kMinDefaultWorkerMemoryMib), 2, 8));
   for (const NodeGroup& group : std::vector<NodeGroup>{
            {kEtcdRole, "etcd", "--etcd-members", options.etcd_member_count},
            {to_string(NodeRole::kController), "controller", "--controllers",
