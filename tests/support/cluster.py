@@ -119,7 +119,7 @@ class Cluster:
 
     def start(self, *options: object) -> None:
         """Runs `cluster up` with options. A new shard server gets at most 2 workers by default."""
-        is_new = not (self.directory / "data").exists()
+        is_new = not (self.directory / "cluster.json").exists()
         has_worker_count = any(str(option).startswith("--workers") for option in options)
         if is_new and not has_worker_count and len(os.sched_getaffinity(0)) >= 16:
             options += ("--workers=2",)
