@@ -111,3 +111,6 @@ Only read, not tested: the disk and memory budgets, and the rebuild of a key fol
 One suspicion remains without a test: a manifest that is rebuilt from an older backup forgets the later rebuilds of keys,
 so a stripe from before such a rebuild, if it still exists, would match the repair hash again.
 A second reading speaks against it: that rebuild adds the findings of the later log again, so those keys are quarantined and rebuilt again, which changes the hash.
+
+The markers leave one wrong answer open, found by reading: a store that is reverted by copying over it keeps the later markers, so the cache files of the abandoned history stay valid.
+I first excluded that in the fault model, which is no fix. Binding the files to the generation that `metadata recover` starts should end it; that is not built.
