@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "client/insert_lsn_reader.h"
+#include "protocol/route_copy_messages.h"
 #include "simulation/simulator.h"
 
 namespace pagestore {
@@ -34,6 +35,8 @@ class ScriptedServer {
     endpoint_->handle_request<AwaitRouteRequest>(tasks_, [this](const auto& request, const auto&) {
       return await_route(request.known_revision);
     });
+    endpoint_->handle_request<GetRouteCopyRequest>(
+        tasks_, [this](auto, const auto&) { return reply_with<DatabaseRoute>(route_); });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with<LogStatus>(LogStatus{}); });
     endpoint_->handle_request<ReplaceWriterRequest>(tasks_, [](auto, const auto&) {
@@ -99,7 +102,8 @@ class ScriptedServer {
     ++running_count_;
     co_await sleep_for(node.get_runtime(), read_duration);
     --running_count_;
-    co_return std::vector<KeyResult<ForkSize>>{ForkSize{true, 1}};
+    co_return GetSizesRequest::Response{std::vector<KeyResult<ForkSize>>{ForkSize{true, 1}},
+                                        route_.log.epoch, route_.revision};
   }
 
   const DatabaseRoute& route_;

@@ -98,8 +98,13 @@ ReadTarget Database::make_target(const ShardInfo& shard, Lsn lsn, Lsn not_modifi
 template <typename T>
 Result<T> Database::unwrap_response(Result<ReadResponse<T>> response) {
   if (!response) return Failure(std::move(response.error()));
-  auto* refusal = std::get_if<Refusal>(&*response);
-  if (refusal == nullptr) return std::get<T>(std::move(*response));
+  auto* refusal = std::get_if<Refusal>(&response->result);
+  if (refusal == nullptr) {
+    // A nested client shares the route of its server, which only the controller may replace.
+    if (!context_.is_nested)
+      routes_.record_version({response->route_epoch, response->route_revision});
+    return std::get<T>(std::move(response->result));
+  }
   ++refusal_count_;
   if (refusal->map) {
     routes_.update_map(std::move(*refusal->map));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/route_copy_messages.h"
+
 namespace pagestore {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr int kRefreshIntervalDivisor = 8;
 constexpr Duration kMaxRefreshInterval = 250ms;
 constexpr size_t kMaxRefreshCount = 32;
 constexpr Duration kConfirmationTimeout = 2s;
+constexpr Duration kServerFetchInterval = 50ms;
+constexpr Duration kServerFetchTimeout = 2s;
 
 Task<> notify_when_ready(Future<Status> future, Signal& finished) {
   std::ignore = co_await future;
@@ -35,9 +39,7 @@ Status RouteCache::check_readable(Lsn lsn) const {
 
 void RouteCache::update_route(DatabaseRoute route) {
   if (route.get_version() <= route_.get_version()) return update_map(std::move(route.map));
-  const uint64_t map_version = route_.map.version;
-  if (route.map.version < map_version) route.map = std::move(route_.map);
-  if (route.map.version > map_version) map_change_time_ = runtime_.get_time();
+  if (route.map.version < route_.map.version) route.map = std::move(route_.map);
   route_ = std::move(route);
   refresh_series_time_ = runtime_.get_time();
   connect_to_staged_shards();
@@ -46,7 +48,6 @@ void RouteCache::update_route(DatabaseRoute route) {
 void RouteCache::update_map(ShardMap map) {
   if (map.version <= route_.map.version) return;
   route_.map = std::move(map);
-  map_change_time_ = runtime_.get_time();
   connect_to_staged_shards();
   if (std::ranges::any_of(route_.map.shards, [&](const ShardInfo& shard) {
         return shard.state == ShardState::kActive && route_.find_placement(shard.id) == nullptr;
@@ -77,7 +78,26 @@ void RouteCache::request_refresh() {
 Task<> RouteCache::refresh() {
   // Callers may hold references into the route, so it must not change within their call.
   co_await yield_to_io(runtime_);
-  apply_fetched_route(co_await fetch_route_(route_.get_version()));
+  Result<DatabaseRoute> route = co_await fetch_route_(route_.get_version());
+  const std::vector<LogMember>& members = route_.log.members;
+  if (!route && route.error().code == ErrorCode::kNotLeader && !members.empty()) {
+    request_server_route(members[log_fetch_count_++ % members.size()].location.address);
+  }
+  apply_fetched_route(std::move(route));
+}
+
+void RouteCache::request_server_route(const Address& address) {
+  const TimePoint now = runtime_.get_time();
+  if (now < next_server_fetch_time_) return;
+  next_server_fetch_time_ = now + kServerFetchInterval;
+  server_fetch_tasks_.spawn(fetch_server_route(address));
+}
+
+Task<> RouteCache::fetch_server_route(Address address) {
+  co_await yield_to_io(runtime_);
+  Result<DatabaseRoute> route = co_await endpoint_.call(
+      address, GetRouteCopyRequest{route_.database_id}, kServerFetchTimeout);
+  if (route && route->database_id == route_.database_id) update_route(std::move(*route));
 }
 
 Task<Status> RouteCache::fetch_current_route() {

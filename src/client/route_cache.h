@@ -14,7 +14,8 @@ namespace pagestore {
 // because acknowledgements and refusals carry it without the controller.
 class RouteCache {
  public:
-  // Returns a route, if possible one with a revision above the argument.
+  // Returns a route, if possible one with a revision above the argument. kNotLeader means that no
+  // controller answers.
   using Fetcher = absl::AnyInvocable<Task<Result<DatabaseRoute>>(DatabaseRoute::Version)>;
   using AddressList = absl::InlinedVector<const Address*, 3>;
 
@@ -34,13 +35,18 @@ class RouteCache {
   // a new read as too old, because a recovery of the metadata can lower the retention LSN.
   Task<> confirm_route(TimePoint deadline);
 
-  // Returns when the map last got a higher version, or TimePoint::min().
-  [[nodiscard]] TimePoint get_map_change_time() const { return map_change_time_; }
   // Both keep whatever is newer, and connect to the servers of staged shards.
   void update_route(DatabaseRoute route);
   void update_map(ShardMap map);
   // Fetches the route in the background, at a bounded rate.
   void request_refresh();
+  // Records the version in a read's reply. If that is newer than the route, fetch_if_outdated then
+  // fetches the route in the background from address, the server that has replied.
+  void record_version(DatabaseRoute::Version version) { reply_version_ = version; }
+  void fetch_if_outdated(const Address& address) {
+    if (reply_version_ > route_.get_version()) [[unlikely]]
+      request_server_route(address);
+  }
 
   // Returns the replicas of a shard, the primary first. For a shard that the route does not place
   // yet, returns those of its nearest placed ancestor and its initial address. May be empty.
@@ -49,6 +55,8 @@ class RouteCache {
 
  private:
   Task<> refresh();
+  void request_server_route(const Address& address);
+  Task<> fetch_server_route(Address address);
   void apply_fetched_route(Result<DatabaseRoute> route);
   Task<Status> fetch_current_route();
   void connect_to_staged_shards();
@@ -58,10 +66,13 @@ class RouteCache {
   DatabaseRoute route_;
   Fetcher fetch_route_;
   bool is_deleted_ = false;
-  TimePoint map_change_time_ = TimePoint::min();
+  DatabaseRoute::Version reply_version_;
+  TimePoint next_server_fetch_time_ = TimePoint::min();
+  size_t log_fetch_count_ = 0;  // Selects the log member that is asked next.
   TimePoint next_refresh_time_ = TimePoint::min();
   TimePoint refresh_series_time_;  // Since then, refreshes have been requested without a pause.
   TaskGroup refresh_tasks_;
+  TaskGroup server_fetch_tasks_;
   std::unique_ptr<CoalescedOperation> confirmation_;  // Null until the first confirm_route.
 };
 

@@ -84,6 +84,9 @@ Task<Result<DatabaseRoute>> RouteFetcher::ask_all_seeds(GetRouteRequest request,
   if (!broadcast.is_decided || !controller_index_) {
     controller_index_ = broadcast.lowest_answering_index;
   }
+  if (!is_answer(route)) {
+    route.error().code = controller_index_ ? ErrorCode::kUnavailable : ErrorCode::kNotLeader;
+  }
   co_return route;
 }
 

@@ -18,6 +18,7 @@ class RouteFetcher {
       : scheduler_(scheduler), endpoint_(endpoint), seed_addresses_(seed_addresses) {}
 
   // Returns kUnavailable at once if no request is due. An empty known_version is always due.
+  // Returns kNotLeader if no seed answers.
   Task<Result<DatabaseRoute>> fetch_route(GetRouteRequest request,
                                           DatabaseRoute::Version known_version);
 

@@ -19,7 +19,6 @@ Result<Call::Step> ShardCall::plan_step(TimePoint now) {
   if (!start_time_) {
     start_time_ = now;
     next_hedge_time_ = now + context_.get_overdue_delay();
-    caller_.count_call(now);
     if (const Address* address = find_sharing_secondary(now)) {
       return start_attempt(*address, Purpose::kEarlyFailover, now);
     }
@@ -194,6 +193,7 @@ void ShardCall::leave_queue() {
 
 bool ShardCall::accept_response(size_t attempt_index) {
   const Attempt& winner = attempts_[attempt_index];
+  context_.routes.fetch_if_outdated(winner.address);
   if (ShardCaller::Replica* replica = caller_.find_replica(target_.shard_id, winner.address)) {
     replica->refusal.reset();
     if (attempts_.size() > 1) replica->lost_race_count = 0;

@@ -5,12 +5,7 @@
 namespace pagestore {
 namespace {
 
-// Periodic refreshes are at least this many calls and this much time apart.
-constexpr uint64_t kCallsPerRefresh = 512;
-constexpr Duration kRefreshInterval = 2s;
 constexpr Duration kDivertedRefreshInterval = 100ms;
-// A split's right child usually gets another primary within this time, and no reply announces that.
-constexpr Duration kChildMoveDuration = 5s;
 constexpr uint64_t kResumedCallsPerYield = 32;
 
 constexpr Duration kMinTrialInterval = 1ms;
@@ -79,18 +74,8 @@ bool ShardCaller::count_resumed_call() {
   return ++resumed_call_count_ % kResumedCallsPerYield == 0;
 }
 
-void ShardCaller::count_call(TimePoint now) {
-  if (++call_count_ % kCallsPerRefresh != 0) return;
-  const bool expects_move = now < context_.routes.get_map_change_time() + kChildMoveDuration;
-  refresh_route(now, expects_move ? kDivertedRefreshInterval : kRefreshInterval);
-}
-
 void ShardCaller::count_diverted_call(TimePoint now) {
-  refresh_route(now, kDivertedRefreshInterval);
-}
-
-void ShardCaller::refresh_route(TimePoint now, Duration min_interval) {
-  if (now < last_refresh_time_ + min_interval) return;
+  if (now < last_refresh_time_ + kDivertedRefreshInterval) return;
   last_refresh_time_ = now;
   context_.routes.request_refresh();
 }

@@ -62,9 +62,7 @@ class ShardCaller {
   }
   // Returns true for one of every few blocked calls that resume, which then lets the loop poll.
   [[nodiscard]] bool count_resumed_call();
-  // Refreshes the route of a busy database periodically, because no error announces a new replica.
-  void count_call(TimePoint now);
-  // Does so more often, while reads avoid a replica.
+  // Refreshes the route periodically while reads avoid a replica.
   void count_diverted_call(TimePoint now);
 
  private:
@@ -73,12 +71,9 @@ class ShardCaller {
     std::shared_ptr<BlockedCalls> blocked_calls = std::make_shared<BlockedCalls>();
   };
 
-  void refresh_route(TimePoint now, Duration min_interval);
-
   CallContext& context_;
   absl::node_hash_map<ShardId, Shard> shards_;
   ReadSharing sharing_;
-  uint64_t call_count_ = 0;
   uint64_t resumed_call_count_ = 0;
   TimePoint last_refresh_time_ = TimePoint::min();
 };

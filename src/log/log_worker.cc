@@ -20,6 +20,7 @@
 #include "protocol/audit_messages.h"
 #include "protocol/candidate_messages.h"
 #include "protocol/log_release_messages.h"
+#include "protocol/route_copy_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
 
@@ -48,7 +49,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
     register_handlers<ReadLeaseRequest, ReadFindingRequest>();
     register_handlers<AppendFindingRequest, ReadStoredLogRequest, SetFirstLogIndexRequest>();
-    register_handlers<PrepareBranchRequest>();
+    register_handlers<PrepareBranchRequest, GetRouteCopyRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
@@ -189,6 +190,11 @@ class LogWorkerImpl final : public LogWorker {
                                     .recovering_log_count = request.counts_recovering_logs
                                                                 ? table_.count_recovering_replicas()
                                                                 : 0};
+  }
+
+  Task<Result<DatabaseRoute>> handle(GetRouteCopyRequest request) {
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
+    co_return replica->decode_full_route();
   }
 
   Task<Result<OpenWriterRequest::Response>> handle(OpenWriterRequest request) {

@@ -51,6 +51,7 @@ Replica::Replica(LogEnvironment& environment, DatabaseId database_id, RecoveredL
 }
 
 void Replica::set_route(DatabaseRoute route) {
+  encoded_route_ = Buffer::copy_from(encode(route));
   route.shards = {};
   if (get_committed_state().map) route.map.shards = {};
   route_ = std::make_unique<DatabaseRoute>(std::move(route));

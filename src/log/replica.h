@@ -48,6 +48,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // Null unless the worker is a member. Its map is kept only while the log has none.
   [[nodiscard]] const DatabaseRoute* find_route() const { return route_.get(); }
   void set_route(DatabaseRoute route);
+  // Also has the shards and the map. Requires that the worker is a member.
+  Result<DatabaseRoute> decode_full_route() const { return decode<DatabaseRoute>(encoded_route_); }
   // Returns member as the route lists it now, which may be with another address.
   [[nodiscard]] LogMember resolve_member(const LogMember& member) const;
 
@@ -169,6 +171,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   LogEnvironment& environment_;
   DatabaseId database_id_;
   std::unique_ptr<DatabaseRoute> route_;
+  Buffer encoded_route_;
   uint64_t promised_epoch_ = 0;
   InstanceId instance_id_;
   bool is_recovering_ = true;

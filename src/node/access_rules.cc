@@ -23,6 +23,7 @@
 #include "protocol/progress_relay_messages.h"
 #include "protocol/read_lease_messages.h"
 #include "protocol/retention_messages.h"
+#include "protocol/route_copy_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
@@ -104,8 +105,8 @@ void add_rules(AccessRules& rules, ScopeSet scopes) {
 AccessRules create_rules() {
   using enum Scope;
   AccessRules rules;
-  add_rules<GetRouteRequest, AwaitRouteRequest, GetLogStatusRequest, GetShardStatusRequest>(
-      rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<GetRouteRequest, AwaitRouteRequest, GetLogStatusRequest, GetShardStatusRequest,
+            GetRouteCopyRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<GetPagesRequest, GetSizesRequest, GetFsmUpdatesRequest, ExplainRequest,
             ListForksRequest, ReadLogRequest, LeaseLsnRequest, HoldLeaseRequest>(rules, {kRead});
   add_rules<OpenWriterRequest, ReplaceWriterRequest, AppendRequest, AppendPartRequest,

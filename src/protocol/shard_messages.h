@@ -40,7 +40,13 @@ struct Refusal {
 };
 
 template <typename T>
-using ReadResponse = std::variant<T, Refusal>;
+struct ReadResponse {
+  std::variant<T, Refusal> result;
+  // The DatabaseRoute::Version of the server's route, which GetRouteRequest returns. 0 in a
+  // refusal.
+  uint64_t route_epoch = 0;
+  uint64_t route_revision = 0;
+};
 
 // One key's failure does not affect the others of its request.
 template <typename T>

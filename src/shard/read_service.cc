@@ -220,6 +220,12 @@ Status finish_results(const ReadSource& source, const Request& request,
   return source.replica->get_read_lease().check_reply(source.lease);
 }
 
+template <typename T>
+ReadResponse<T> make_response(ShardReplica& replica, T result) {
+  const auto [epoch, revision] = replica.get_database().get_route().get_version();
+  return {std::move(result), epoch, revision};
+}
+
 template <typename Request>
 ReadScheduler::FlowId get_flow_id(const Request& request, const ReadSource& source) {
   return {request.target.database_id, request.keys.size() > kMaxPointKeyCount, source.is_delayed};
@@ -507,12 +513,12 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     auto results = co_await canceller.run_until(deadline, std::move(read));
     if (results) {
       CO_RETURN_IF_ERROR(finish_results(source, request, *results));
-      co_return Response(std::move(*results));
+      co_return make_response(replica, std::move(*results));
     }
     if (results.error().code != ErrorCode::kUnavailable) co_return Failure(results.error());
     // As the error of the request, this would tell the client to avoid the replica.
-    co_return Response(
-        std::vector<KeyResult<typename Request::Item>>(request.keys.size(), results.error()));
+    co_return make_response(replica, std::vector<KeyResult<typename Request::Item>>(
+                                         request.keys.size(), results.error()));
   }
   trace_read(TraceEvent::kReadStarted, request);
   auto read = read_item(source, request, request.keys.front());
@@ -521,7 +527,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   results.push_back(make_key_result(co_await canceller.run_until(deadline, std::move(read))));
   CO_RETURN_IF_ERROR(finish_results(source, request, results));
   trace_read(TraceEvent::kReadFinished, request);
-  co_return Response(std::move(results));
+  co_return make_response(replica, std::move(results));
 }
 
 Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksRequest request,
@@ -537,7 +543,7 @@ Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksReques
     defer_pending_finding(replica, std::nullopt, fork_ids.error());
     co_return Failure(defer_damage_to_primary(replica, make_read_error(fork_ids.error())));
   }
-  co_return Response(std::move(*fork_ids));
+  co_return make_response(replica, std::move(*fork_ids));
 }
 
 }  // namespace pagestore

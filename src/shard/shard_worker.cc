@@ -7,6 +7,7 @@
 #include "net/rpc_handlers.h"
 #include "protocol/controller_messages.h"
 #include "protocol/manifest_copy_messages.h"
+#include "protocol/route_copy_messages.h"
 #include "router/frame_transfer.h"
 #include "shard/activity_meter.h"
 #include "shard/cache_eraser.h"
@@ -62,6 +63,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<UpdateRoutesRequest>(&DefaultShardWorker::update_routes);
     handle_request<PingRequest>(&DefaultShardWorker::answer_ping);
     handle_request<GetRouteRequest>(&DefaultShardWorker::get_route);
+    handle_request<GetRouteCopyRequest>(&DefaultShardWorker::get_route_copy);
     handle_request<GetShardStatusRequest>(&DefaultShardWorker::get_shard_status);
     handle_request<FindManifestCopiesRequest>(&DefaultShardWorker::find_manifest_copies);
     handle_request<FlushShardRequest>(&DefaultShardWorker::flush_shard);
@@ -158,6 +160,14 @@ class DefaultShardWorker : public ShardWorker {
     }
     co_return make_error(ErrorCode::kNotLeader, "{} has no route of database '{}'",
                          context_.node.name, request.name);
+  }
+
+  Task<Result<DatabaseRoute>> get_route_copy(GetRouteCopyRequest request) {
+    if (const HostedDatabase* database = replicas_.find_database(request.database_id)) {
+      co_return database->get_route();
+    }
+    co_return make_error(ErrorCode::kUnavailable, "{} has no route of database_id={}",
+                         context_.node.name, request.database_id);
   }
 
   // Lets a closed replica replay its tail first, so that it is as current as an open one.

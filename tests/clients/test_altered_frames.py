@@ -40,9 +40,11 @@ def test_wrong_page_is_detected(cluster, lsn, defect):
             return GetPages(dataclasses.replace(request.target, lsn=lsn - 8), request.keys)
         return request
 
-    def alter_reply(pages):
-        is_changed = active_defect == "changed_byte"
-        return [PageReply(b"\xff" * 8192, pages[0].crc)] if is_changed else pages
+    def alter_reply(response):
+        if active_defect != "changed_byte":
+            return response
+        page = PageReply(b"\xff" * 8192, response.result[0].crc)
+        return dataclasses.replace(response, result=[page])
 
     with (
         FrameProxy(cluster, GetPages, alter_request, alter_reply) as proxy,

@@ -23,7 +23,14 @@ class FsmSlotUpdate:
 
 
 @dataclass(frozen=True)
-class GetFsmUpdates(Request[list[list[FsmSlotUpdate] | Error] | Refusal], frame_type=302):
+class FsmUpdatesResponse:
+    result: list[list[FsmSlotUpdate] | Error] | Refusal
+    route_epoch: int
+    route_revision: int
+
+
+@dataclass(frozen=True)
+class GetFsmUpdates(Request[FsmUpdatesResponse], frame_type=302):
     target: ReadTarget
     keys: list[PageKey]
     after_lsn: int
@@ -43,7 +50,14 @@ class VersionDescription:
 
 
 @dataclass(frozen=True)
-class Explain(Request[list[list[VersionDescription] | Error] | Refusal], frame_type=303):
+class ExplainResponse:
+    result: list[list[VersionDescription] | Error] | Refusal
+    route_epoch: int
+    route_revision: int
+
+
+@dataclass(frozen=True)
+class Explain(Request[ExplainResponse], frame_type=303):
     target: ReadTarget
     keys: list[PageKey]
 
@@ -73,7 +87,7 @@ def test_histories_of_many_keys_are_refused_within_the_memory_budget(
 
         def send_request(key_count):
             request = make_request(target, [make_key(0)] * key_count)
-            return pool.send_request(node.address, request)
+            return pool.send_request(node.address, request).result
 
         (history,) = send_request(1)
         assert len(history) > 100

@@ -54,6 +54,7 @@ def test_recorded_frames_are_reencoded_exactly():
         values.append(decode_payload(value_type, frame.payload))
         payload = encode_payload(value_type, values[-1])
         assert encode_frame(dataclasses.replace(frame, payload=payload)) == content
+    values = [getattr(value, "result", value) for value in values]
     assert {type(value) for value in values} >= {*REQUEST_CLASSES.values(), Error, Refusal}
     pages = [
         verify_page(request.target, key, item)

@@ -151,7 +151,7 @@ def test_deposed_replica_refuses_a_page_that_its_replacement_has_failed(
     def is_refused():
         with contextlib.closing(ConnectionPool(credentials)) as pool:
             try:
-                (reply,) = pool.send_request(node.address, GetPages(target, [key]))
+                (reply,) = pool.send_request(node.address, GetPages(target, [key])).result
             except PagestoreError as error:
                 return "has no read lease" in str(error)
         return isinstance(reply, Error)

@@ -60,7 +60,7 @@ class FailedPageFixture : public SmallClusterFixture {
         {route.database_id, shard->id, shard->range, route.map.version, read_lsn}, {key}};
     const auto response = co_await endpoint->call(address, request, 6s);
     if (!response) co_return std::string(get_error_name(response.error().code));
-    const auto* const results = std::get_if<std::vector<KeyResult<PageReply>>>(&*response);
+    const auto* const results = std::get_if<std::vector<KeyResult<PageReply>>>(&response->result);
     if (results == nullptr) co_return "wrong shard";
     const Error* const error = std::get_if<Error>(&results->front());
     co_return error != nullptr ? std::string(get_error_name(error->code)) : "page";

@@ -135,7 +135,7 @@ TEST_F(ReadHintTest, RewindAfterAdmissionServesNoOlderPage) {
                                  .skips_range_check = true},
                                 std::vector(kMaxPagesPerRead, kChangedKey)};
   const auto response = wait_for(endpoint->call(shard.get_address(), request, 3s));
-  for (const auto& result : std::get<std::vector<KeyResult<PageReply>>>(response)) {
+  for (const auto& result : std::get<std::vector<KeyResult<PageReply>>>(response.result)) {
     ASSERT_TRUE(std::holds_alternative<Error>(result));
     EXPECT_TRUE(std::get<Error>(result).message.starts_with("LSN is not ingested"));
   }

@@ -33,10 +33,10 @@ template <typename Request, typename Item = typename Request::Item>
 Result<std::vector<Item>> unwrap_only_item(const Request& request,
                                            Result<typename Request::Response> response) {
   if (!response) return Failure(response.error());
-  if (const auto* refusal = std::get_if<Refusal>(&*response)) {
+  if (const auto* refusal = std::get_if<Refusal>(&response->result)) {
     return Failure(Error{ErrorCode::kWrongShard, refusal->message});
   }
-  const std::vector<KeyResult<Item>>& results = std::get<0>(*response);
+  const std::vector<KeyResult<Item>>& results = std::get<0>(response->result);
   if (results.size() != 1) {
     return make_error(ErrorCode::kCorruption, "one key got {} results", results.size());
   }

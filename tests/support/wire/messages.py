@@ -125,7 +125,14 @@ class PageReply:
 
 
 @dataclass(frozen=True)
-class GetPages(Request[list[PageReply | Error] | Refusal], frame_type=300):
+class PagesResponse:
+    result: list[PageReply | Error] | Refusal
+    route_epoch: int
+    route_revision: int
+
+
+@dataclass(frozen=True)
+class GetPages(Request[PagesResponse], frame_type=300):
     target: ReadTarget
     keys: list[PageKey]
 
@@ -137,6 +144,13 @@ class ForkSize:
 
 
 @dataclass(frozen=True)
-class GetSizes(Request[list[ForkSize | Error] | Refusal], frame_type=301):
+class SizesResponse:
+    result: list[ForkSize | Error] | Refusal
+    route_epoch: int
+    route_revision: int
+
+
+@dataclass(frozen=True)
+class GetSizes(Request[SizesResponse], frame_type=301):
     target: ReadTarget
     keys: list[PageKey]
