@@ -5,3 +5,11 @@ than normal, a branch with 18 shards, most of them with a warm replica, and one 
 
 The cause is not traced. The seed passes at 6d1a0153, which changes the queue of misses and the chain budget, but that can be a shifted trace and not a fix. A guess: the warm replicas that the overload has added
 keep the servers saturated, since placement reserves no capacity for them.
+
+## A second seed
+
+Seed 151 failed in the same way, without a branch, once replies carried the route's version: 11,135 ms. In 10 s after the overload, the shard servers received 3,434 reads of pages, 22 requests for a route,
+and 21,407 `ReadCachedRange` requests, of which nearly all failed. Each missing block was asked of up to three peers whose caches were as small and as busy.
+
+`ReplicaPeers` now asks a peer only once in 20 ms after 32 consecutive misses, until it has a hit. That alone shifts the seed's trace before the overload, which proves nothing. So the limit was switched on at seven
+points during and after the overload. The requests in 3 s fell from 8,905 to between 2,355 and 4,130. Four of the runs passed, and three took 8.9 to 9.8 s. Those requests are thus one cause and not the only one, and the bug stays open.

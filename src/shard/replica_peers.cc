@@ -14,6 +14,9 @@ constexpr Duration kPeerTimeout = 2s;
 constexpr Duration kSilenceCheckInterval = 5ms;
 // A prefetch or a merge can wait for a busy peer, and so saves the object store a request.
 constexpr Duration kMaxBackgroundOutage = 200ms;
+// A peer whose cache has none of the ranges is asked rarely, since each request costs it CPU time.
+constexpr size_t kMaxMissCount = 32;
+constexpr Duration kTrialInterval = 20ms;
 
 Task<Result<Buffer>> await_reply(Future<Result<Buffer>> reply) { co_return co_await reply; }
 
@@ -77,12 +80,18 @@ std::vector<Address> ReplicaPeers::list_holders(const std::string& object_name) 
 }
 
 Task<Result<Buffer>> ReplicaPeers::read_range(ReadCachedRangeRequest request, bool is_urgent) {
-  for (Address& address : list_holders(request.name)) {
+  for (const Address& address : list_holders(request.name)) {
+    if (MissSeries& series = miss_series_[address]; series.count >= kMaxMissCount) {
+      if (context_.runtime.get_time() < series.next_trial_time) continue;
+      series.next_trial_time = context_.runtime.get_time() + kTrialInterval;
+    }
     Result<Buffer> bytes =
-        co_await call_peer(std::move(address), request, is_urgent ? 0s : kMaxBackgroundOutage);
+        co_await call_peer(address, request, is_urgent ? 0s : kMaxBackgroundOutage);
     if (bytes && bytes->size() >= request.min_bytes && bytes->size() <= request.max_bytes) {
+      miss_series_.erase(address);
       co_return bytes;
     }
+    if (!bytes && bytes.error().code == ErrorCode::kNotFound) ++miss_series_[address].count;
   }
   co_return make_error(ErrorCode::kNotFound, "no peer has object={} at offset={}", request.name,
                        request.offset);

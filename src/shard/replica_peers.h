@@ -25,6 +25,11 @@ class ReplicaPeers final : public PeerSource {
     TimePoint expiry_time = TimePoint::max();
   };
 
+  struct MissSeries {
+    size_t count = 0;
+    TimePoint next_trial_time = TimePoint::min();
+  };
+
   // Returns the present peers first, and among those the primaries.
   [[nodiscard]] std::vector<Address> list_holders(const std::string& object_name) const;
   Task<Result<Buffer>> call_peer(Address address, const ReadCachedRangeRequest& request,
@@ -36,6 +41,7 @@ class ReplicaPeers final : public PeerSource {
   const WorkerContext& context_;
   PeerMonitor monitor_;
   absl::btree_map<DatabaseId, std::vector<Peer>> peers_;
+  absl::btree_map<Address, MissSeries> miss_series_;  // Since the last hit of each peer.
   TimePoint next_removal_time_;
 };
 
