@@ -50,7 +50,7 @@ Task<LocalEntries> read_local_entries(Replica& replica, uint64_t first_index, ui
   std::vector<JournalLocation> locations;
   std::vector<bool> cached_flags;
   for (uint64_t index = first_index; index <= last_index; ++index) {
-    const Replica::Slot& slot = replica.get_slot(index);
+    const EntrySlot slot = replica.get_slot(index);
     const auto payload = slot.cached_payload.lock();
     entries.push_back({replica.get_summary(index), payload ? *payload : Buffer()});
     cached_flags.push_back(payload != nullptr);
@@ -108,13 +108,12 @@ Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_
 
 Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
   const LogPosition position = summary.get_position();
-  const Replica::Slot* slot = replica.find_slot(position);
-  if (slot == nullptr) {
+  if (!replica.has_entry(position)) {
     co_return make_error(ErrorCode::kUnavailable, "position={} left the journal during the read",
                          position);
   }
   // The first read may have failed only because the entry moved, or for a transient cause.
-  const size_t byte_count = slot->payload_bytes;
+  const size_t byte_count = replica.get_slot(position.index).payload_bytes;
   const auto [entries, has_io_error] =
       co_await read_local_entries(replica, position.index, position.index);
   if (!entries.front().payload.empty()) co_return entries.front().payload;
@@ -129,7 +128,7 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
     co_return payload;
   }
   log_error("journal_entry_unreadable", {{"error", payload.error().message}});
-  if (replica.find_slot(position) != nullptr) {
+  if (replica.has_entry(position)) {
     if (position.index <= replica.get_archived_index()) {
       // It may have been released. Without it, a follower that needs it gets a snapshot.
       replica.trim(position.index);
@@ -150,7 +149,7 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
 Semaphore& select_catch_up_permits(const Replica& replica, uint64_t first_index) {
   LogEnvironment& environment = replica.get_environment();
   const LogOptions& options = environment.options;
-  const Replica::Slot& slot = replica.get_slot(first_index);
+  const EntrySlot slot = replica.get_slot(first_index);
   const uint64_t recent_segment_count = options.retained_journal_bytes / 4 / options.segment_bytes;
   const bool is_recent = !slot.is_copy && !slot.location.empty() &&
                          slot.location.front().segment_sequence + recent_segment_count >=
@@ -320,11 +319,11 @@ Task<Result<Buffer>> read_payload_for_peer(ReplicaPtr replica, LogPosition posit
   if (position.index <= replica->get_base_index()) {
     co_return co_await read_archived_payload(*replica, position);
   }
-  if (replica->find_slot(position) == nullptr) {
+  if (!replica->has_entry(position)) {
     co_return make_error(ErrorCode::kNotFound, "the log lacks position={}", position);
   }
   // The second read is for a payload that was corrupt in the cache.
-  for (int attempt = 0; attempt < 2 && replica->find_slot(position) != nullptr; ++attempt) {
+  for (int attempt = 0; attempt < 2 && replica->has_entry(position); ++attempt) {
     const auto [entries, has_io_error] =
         co_await read_local_entries(*replica, position.index, position.index);
     if (!entries.front().payload.empty()) co_return entries.front().payload;

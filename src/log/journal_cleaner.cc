@@ -60,8 +60,9 @@ Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t la
         co_await read_journal_entries(replica, first_index + payloads.size(), last_index));
     last_position = entries.back().summary.get_position();
     for (StoredEntry& entry : entries) {
-      const Replica::Slot* slot = replica->find_slot(entry.summary.get_position());
-      if (slot != nullptr && slot->cached_payload.expired()) {
+      const LogPosition& position = entry.summary.get_position();
+      if (replica->has_entry(position) &&
+          replica->get_slot(position.index).cached_payload.expired()) {
         uncached_upload_bytes.Increment(static_cast<double>(entry.payload.size()));
       }
       payloads.push_back(std::move(entry.payload));

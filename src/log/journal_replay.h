@@ -21,7 +21,7 @@ class JournalReplay : public JournalVisitor {
  private:
   struct PartialLog {
     StateChange base;
-    absl::btree_map<uint64_t, RecoveredLog::Entry> entries;
+    RecoveredEntries entries;
     // The end of the log according to its last record that is not a copy.
     LogPosition last_position;
     size_t preceding_damage_count = 0;  // Before that record.

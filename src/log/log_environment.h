@@ -102,7 +102,7 @@ struct LogEnvironment {
   // must not wait behind those cursors.
   Semaphore recent_catch_up_permits{runtime, kMaxConcurrentCatchUpReads};
   Semaphore archive_read_permits{runtime, kMaxConcurrentArchiveReads};
-  size_t entry_count = 0;  // In the journal, over all logs.
+  size_t entry_count = 0;  // In the journal, over all logs, as SlotIndex counts them.
   size_t waiting_append_bytes = 0;
   TimePoint link_relief_end_time = TimePoint::min();
   // The highest rate of replication to one peer since is_link_limited became true; 0 if unknown.

@@ -181,6 +181,23 @@ TEST(LogWorkerTest, ObjectStoreOutageEndsInBackpressure) {
   log.expect_complete_log(2);
 }
 
+TEST(LogWorkerTest, OutageOfTheStoreIndexesFiveTimesTheEntryLimitAcrossARestart) {
+  LogOptions options = make_tiny_log_options();
+  options.max_entry_count = 500;
+  LogScenario log(options);
+  log.simulator.get_object_store_state().faults.is_unavailable = true;
+  log.append(2500, 200);
+  for (size_t index = 0; index < 3; ++index) log.restart(index);
+  log.appoint(1);
+  log.append(10, 200);
+  log.expect_complete_log(2);
+
+  log.simulator.get_object_store_state().faults.is_unavailable = false;
+  log.simulator.run_for(30s);
+  log.expect_complete_log(0);
+  EXPECT_GT(log.servers[0].worker->get_trimmed_index(kDatabaseId), 2400);
+}
+
 TEST(LogWorkerTest, ReleaseRespectsIndexAndRetentionLsn) {
   LogScenario log;
   log.append(200, 3000);

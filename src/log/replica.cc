@@ -1,6 +1,7 @@
 #include "log/replica.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 #include "base/metrics.h"
@@ -24,6 +25,8 @@ void report_corrupt_payload(DatabaseId database_id, uint64_t index) {
   log_error("cached_entry_corrupt", {{"database_id", database_id}, {"index", index}});
 }
 
+uint64_t get_slot_epoch(const EntrySlot& slot) { return slot.state.tail.position.epoch; }
+
 InstanceId make_instance_id(Scheduler& scheduler) { return InstanceId{scheduler.get_random() | 1}; }
 
 }  // namespace
@@ -34,19 +37,22 @@ Replica::Replica(LogEnvironment& environment, DatabaseId database_id, RecoveredL
       instance_id_(make_instance_id(environment.runtime)),
       is_incomplete_(recovered.is_incomplete),
       base_(apply_state_change(recovered.base)),
+      slots_(get_base_index(), environment.entry_count),
       archived_index_(get_base_index()),
       commit_index_(get_base_index()),
-      synced_index_(get_base_index() + recovered.entries.size()),
+      synced_index_(recovered.last_index),
       checkpoint_segment_(recovered.checkpoint_segment),
       archive_mutex_(environment.runtime, 1) {
-  for (RecoveredLog::Entry& entry : recovered.entries) {
+  while (get_last_index() < recovered.last_index) {
+    RecoveredEntry entry = recovered.entries.find_entry(get_last_index() + 1).value();
     uint64_t payload_bytes = 0;
     for (const JournalExtent& extent : entry.location) payload_bytes += extent.byte_count;
-    Slot& slot = push_slot(entry.record.summary, payload_bytes);
+    EntrySlot& slot = push_slot(entry.record.summary, payload_bytes);
     slot.is_copy = entry.record.is_copy;
     slot.location = std::move(entry.location);
     commit_index_ = std::max(commit_index_, entry.record.commit_index);
     archived_index_ = std::max(archived_index_, entry.record.archived_index);
+    slots_.pack_old_slots(commit_index_);
   }
 }
 
@@ -100,29 +106,31 @@ void Replica::record_read_success(const LogPosition& position) {
 }
 
 bool Replica::has_unreadable_entry() const {
-  return read_errors_ && find_slot(read_errors_->position) != nullptr &&
+  return read_errors_ && has_entry(read_errors_->position) &&
          read_errors_->last_time >= read_errors_->first_time + kReadErrorTimeout &&
          environment_.runtime.get_time() < read_errors_->last_time + kReadErrorTimeout;
 }
 
-const LogState& Replica::get_state(uint64_t index) const {
-  return index == get_base_index() ? base_ : get_slot(index).state;
+LogState Replica::get_state(uint64_t index) const {
+  return index == get_base_index() ? base_ : slots_.read_slot(index, &EntrySlot::state);
 }
 
-const Replica::Slot& Replica::get_slot(uint64_t index) const {
-  CHECK(index > get_base_index() && index <= get_last_index(),
-        "index={} base_index={} last_index={}", index, get_base_index(), get_last_index());
-  return slots_[index - get_base_index() - 1];
+const LogState& Replica::get_recent_state(uint64_t index) const {
+  return index == get_base_index() ? base_ : slots_.get_recent_slot(index).state;
+}
+
+EntrySlot Replica::get_slot(uint64_t index) const {
+  return slots_.read_slot(index, std::identity());
 }
 
 EntrySummary Replica::get_summary(uint64_t index) const {
-  const Slot& slot = get_slot(index);
-  const LogState& previous = get_state(index - 1);
+  const EntrySlot slot = get_slot(index);
+  const LogState previous = get_state(index - 1);
   return {make_state_change(slot.state, previous), previous.tail.position.epoch, slot.payload_crc};
 }
 
 Buffer Replica::get_cached_payload(uint64_t index) const {
-  const Slot& slot = get_slot(index);
+  const EntrySlot slot = get_slot(index);
   const auto payload = slot.cached_payload.lock();
   if (!payload) return {};
   if (compute_crc32c(*payload) == slot.payload_crc) [[likely]]
@@ -133,20 +141,21 @@ Buffer Replica::get_cached_payload(uint64_t index) const {
 
 void Replica::drop_corrupt_payload(const LogPosition& position) {
   report_corrupt_payload(database_id_, position.index);
-  if (find_slot(position) == nullptr) return;
-  slots_[position.index - get_base_index() - 1].cached_payload.reset();
+  if (!has_entry(position)) return;
+  slots_.get_mutable_slot(position.index).cached_payload.reset();
 }
 
-const Replica::Slot* Replica::find_slot(const LogPosition& position) const {
-  if (position.index <= get_base_index() || position.index > get_last_index()) return nullptr;
-  const Slot& slot = get_slot(position.index);
-  return slot.state.tail.position.epoch == position.epoch ? &slot : nullptr;
+bool Replica::has_entry(const LogPosition& position) const {
+  return position.index > get_base_index() && position.index <= get_last_index() &&
+         slots_.read_slot(position.index, get_slot_epoch) == position.epoch;
 }
 
 uint64_t Replica::count_bytes(uint64_t after_index, uint64_t last_index) const {
   if (after_index >= last_index) return 0;
-  const Slot& first = get_slot(after_index + 1);
-  return get_slot(last_index).cumulative_bytes - first.cumulative_bytes + first.payload_bytes;
+  return slots_.read_slot(last_index, &EntrySlot::cumulative_bytes) -
+         slots_.read_slot(after_index + 1, [](const EntrySlot& slot) {
+           return slot.cumulative_bytes - slot.payload_bytes;
+         });
 }
 
 uint64_t Replica::find_batch_end(uint64_t first_index, uint64_t last_index,
@@ -189,9 +198,10 @@ FenceRequest::Vote Replica::make_vote() const {
 
 // Returns the base index if there is none after it.
 uint64_t Replica::find_last_index_up_to_epoch(uint64_t epoch) const {
+  const auto indexes = std::views::iota(get_base_index() + 1, get_last_index() + 1);
   const auto end = std::ranges::partition_point(
-      slots_, [&](const Slot& slot) { return slot.state.tail.position.epoch <= epoch; });
-  return get_base_index() + (end - slots_.begin());
+      indexes, [&](uint64_t index) { return slots_.read_slot(index, get_slot_epoch) <= epoch; });
+  return end == indexes.end() ? get_last_index() : *end - 1;
 }
 
 LogOutline Replica::make_outline() const {
@@ -219,44 +229,42 @@ uint64_t Replica::find_common_index(const LogOutline& other) const {
 
 bool Replica::contains(const LogPosition& position) const {
   if (environment_.defects.skips_previous_entry_check) return position.index <= get_last_index();
-  return position.index <= get_base_index() || find_slot(position) != nullptr;
+  return position.index <= get_base_index() || has_entry(position);
 }
 
-Replica::Slot& Replica::push_slot(const EntrySummary& summary, uint64_t payload_bytes) {
-  const uint64_t preceding_bytes = slots_.empty() ? 0 : slots_.back().cumulative_bytes;
-  ++environment_.entry_count;
-  return slots_.emplace_back(Slot{.state = apply_state_change(summary.change, get_last_state()),
-                                  .payload_crc = summary.payload_crc,
-                                  .payload_bytes = payload_bytes,
-                                  .cumulative_bytes = preceding_bytes + payload_bytes});
+EntrySlot& Replica::push_slot(const EntrySummary& summary, uint64_t payload_bytes) {
+  return slots_.push_slot({.state = apply_state_change(summary.change, get_last_state()),
+                           .payload_crc = summary.payload_crc,
+                           .payload_bytes = payload_bytes});
 }
 
 void Replica::store_entry(const StoredEntry& entry) {
   const LogPosition& position = entry.summary.get_position();
-  if (position.index <= commit_index_ || find_slot(position) != nullptr) return;
+  if (position.index <= commit_index_ || has_entry(position)) return;
   CHECK(position.index <= get_last_index() + 1, "position={} last_index={}", position,
         get_last_index());
   truncate(position.index - 1);
+  slots_.pack_old_slots(commit_index_);
   write_entry(push_slot(entry.summary, entry.payload.size()), entry.summary, entry.payload, false);
 }
 
 void Replica::announce_entry(const Buffer& payload) {
   if (environment_.observer == nullptr) return;
   LogEntryPtr entry = decode_entry(payload).value_or(nullptr);
-  if (!entry || find_slot(entry->position) == nullptr) return;
+  if (!entry || !has_entry(entry->position)) return;
   entry = apply_legacy_hint_logging(entry, get_state(entry->position.index).tail.cursor);
   if (entry->position.index > commit_index_) announced_entries_[entry->position.index] = entry;
   environment_.observer->on_append(database_id_, entry);
 }
 
 void Replica::rewrite_entry(const LogPosition& position, Buffer payload) {
-  if (find_slot(position) == nullptr) return;
-  Slot& slot = slots_[position.index - get_base_index() - 1];
+  if (!has_entry(position)) return;
+  EntrySlot& slot = slots_.get_mutable_slot(position.index);
   if (slot.location.empty()) return;
   write_entry(slot, get_summary(position.index), std::move(payload), true);
 }
 
-void Replica::write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool is_copy) {
+void Replica::write_entry(EntrySlot& slot, EntrySummary summary, Buffer payload, bool is_copy) {
   const uint64_t index = summary.get_position().index;
   auto pinned =
       is_copy ? std::make_shared<const Buffer>(payload) : environment_.cache.insert(payload);
@@ -274,8 +282,9 @@ void Replica::write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool
 
 void Replica::mark_synced(uint64_t index, Journal::Ticket ticket, JournalLocation location) {
   if (index <= get_base_index() || index > get_last_index()) return;
-  Slot& slot = slots_[index - get_base_index() - 1];
-  if (slot.ticket != ticket) return;
+  if (slots_.read_slot(index, &EntrySlot::ticket) != ticket) return;
+  EntrySlot& slot = slots_.get_mutable_slot(index);
+  slot.ticket = 0;
   slot.location = std::move(location);
   if (index <= synced_index_) return;
   synced_index_ = index;
@@ -283,14 +292,15 @@ void Replica::mark_synced(uint64_t index, Journal::Ticket ticket, JournalLocatio
 }
 
 void Replica::truncate(uint64_t last_index) {
-  for (; get_last_index() > last_index; slots_.pop_back()) --environment_.entry_count;
+  slots_.truncate_slots(last_index);
   synced_index_ = std::min(synced_index_, last_index);
   announced_entries_.erase(announced_entries_.upper_bound(last_index), announced_entries_.end());
 }
 
 void Replica::reset(LogState base) {
-  truncate(get_base_index());
   base_ = std::move(base);
+  slots_.reset_slots(get_base_index());
+  announced_entries_.clear();
   archived_index_ = commit_index_ = get_base_index();
   synced_index_ = 0;
 }
@@ -346,10 +356,9 @@ void Replica::advance_archived_index(uint64_t index) {
 
 void Replica::trim(uint64_t index) {
   CHECK(index <= archived_index_, "index={} archived_index={}", index, archived_index_);
-  for (; get_base_index() < index; slots_.pop_front()) {
-    base_ = std::move(slots_.front().state);
-    --environment_.entry_count;
-  }
+  if (index <= get_base_index()) return;
+  base_ = get_state(index);
+  slots_.trim_slots(index);
 }
 
 void Replica::write_checkpoint() {
@@ -368,17 +377,8 @@ void Replica::write_checkpoint() {
       });
 }
 
-// Apart from copies, entries are in journal order.
 uint64_t Replica::find_last_index_in_segment(uint64_t sequence) const {
-  uint64_t last_index = get_base_index();
-  for (const Slot& slot : slots_) {
-    if (!slot.location.empty() && slot.location.front().segment_sequence <= sequence) {
-      last_index = slot.state.tail.position.index;
-    } else if (!slot.is_copy) {
-      break;
-    }
-  }
-  return last_index;
+  return slots_.find_last_index_in_segment(sequence);
 }
 
 bool Replica::has_checkpoint_in_segment(uint64_t sequence) const {

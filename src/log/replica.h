@@ -1,44 +1,19 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "log/log_environment.h"
 #include "log/payload_format.h"
+#include "log/recovered_log.h"
 #include "log/replication_messages.h"
+#include "log/slot_index.h"
 
 namespace pagestore {
-
-// The result of replaying the journal records of one log.
-struct RecoveredLog {
-  struct Entry {
-    EntryRecord record;
-    JournalLocation location;
-    bool is_payload_suspect = false;
-  };
-
-  StateChange base;
-  std::vector<Entry> entries;  // Consecutive, starting after base.
-  bool is_incomplete = false;
-  uint64_t checkpoint_segment = 0;  // 0 without a checkpoint.
-};
 
 // One worker's copy of one log: the state at a base index, up to which everything is committed and
 // archived, and the entries after it, which are in the journal. Performs no network I/O.
 class Replica : public std::enable_shared_from_this<Replica> {
  public:
-  struct Slot {
-    LogState state;
-    uint32_t payload_crc = 0;
-    bool is_copy = false;
-    uint64_t payload_bytes = 0;
-    uint64_t cumulative_bytes = 0;  // Of the payloads up to this one, from an arbitrary origin.
-    Journal::Ticket ticket = 0;     // Of the newest record.
-    JournalLocation location;       // Empty until the entry is synced.
-    // Never expires before the entry is synced. Read it with get_cached_payload.
-    std::weak_ptr<const Buffer> cached_payload;
-  };
-
   // The replica starts as recovering.
   Replica(LogEnvironment& environment, DatabaseId database_id, RecoveredLog recovered);
 
@@ -76,7 +51,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] bool has_unreadable_entry() const;
 
   [[nodiscard]] uint64_t get_base_index() const { return base_.tail.position.index; }
-  [[nodiscard]] uint64_t get_last_index() const { return get_base_index() + slots_.size(); }
+  [[nodiscard]] uint64_t get_last_index() const { return slots_.get_last_index(); }
   [[nodiscard]] uint64_t get_commit_index() const { return commit_index_; }
   [[nodiscard]] uint64_t get_archived_index() const { return archived_index_; }
   // Returns when the archived index last advanced.
@@ -84,18 +59,22 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] uint64_t get_synced_index() const { return synced_index_; }
   [[nodiscard]] Journal::Ticket get_last_ticket() const { return last_ticket_; }
   // index is between the base index and the last index.
-  [[nodiscard]] const LogState& get_state(uint64_t index) const;
-  [[nodiscard]] const LogState& get_last_state() const { return get_state(get_last_index()); }
-  [[nodiscard]] const LogState& get_committed_state() const { return get_state(commit_index_); }
+  [[nodiscard]] LogState get_state(uint64_t index) const;
+  [[nodiscard]] const LogState& get_last_state() const {
+    return get_recent_state(get_last_index());
+  }
+  [[nodiscard]] const LogState& get_committed_state() const {
+    return get_recent_state(commit_index_);
+  }
   // index is above the base index.
-  [[nodiscard]] const Slot& get_slot(uint64_t index) const;
+  [[nodiscard]] EntrySlot get_slot(uint64_t index) const;
   [[nodiscard]] EntrySummary get_summary(uint64_t index) const;
   // Returns an empty buffer unless the payload is in memory and matches its CRC.
   [[nodiscard]] Buffer get_cached_payload(uint64_t index) const;
   // For a cached payload that has failed its CRC.
   void drop_corrupt_payload(const LogPosition& position);
-  // Returns nullptr unless the journal has the entry at position.
-  [[nodiscard]] const Slot* find_slot(const LogPosition& position) const;
+  // Returns true if the journal has the entry at position.
+  [[nodiscard]] bool has_entry(const LogPosition& position) const;
   // Returns the payload bytes of the entries in (after_index, last_index].
   [[nodiscard]] uint64_t count_bytes(uint64_t after_index, uint64_t last_index) const;
   [[nodiscard]] uint64_t count_unarchived_bytes() const {
@@ -159,8 +138,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
     TimePoint last_time;
   };
 
-  Slot& push_slot(const EntrySummary& summary, uint64_t payload_bytes);
-  void write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool is_copy);
+  // index is at least the commit index.
+  [[nodiscard]] const LogState& get_recent_state(uint64_t index) const;
+  EntrySlot& push_slot(const EntrySummary& summary, uint64_t payload_bytes);
+  void write_entry(EntrySlot& slot, EntrySummary summary, Buffer payload, bool is_copy);
   void mark_synced(uint64_t index, Journal::Ticket ticket, JournalLocation location);
   void truncate(uint64_t last_index);
   void reset(LogState base);
@@ -181,7 +162,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::optional<ReadErrors> read_errors_;
 
   LogState base_;
-  std::deque<Slot> slots_;
+  SlotIndex slots_;
   // base index <= archived_index_ <= commit_index_ <= last index.
   uint64_t archived_index_;
   uint64_t commit_index_;

@@ -59,9 +59,8 @@ Task<> ReplicaTable::recover_journal() {
   has_journal_damage_ = replay.has_damage();
   while (auto recovered = replay.take_log()) {
     auto& [database_id, log] = *recovered;
-    for (const RecoveredLog::Entry& entry : log.entries) {
-      if (!entry.is_payload_suspect) continue;
-      suspect_entries_.emplace_back(database_id, entry.record.summary.get_position());
+    for (const LogPosition& position : log.suspect_positions) {
+      suspect_entries_.emplace_back(database_id, position);
     }
     const auto replica = std::make_shared<Replica>(environment_, database_id, std::move(log));
     // The flag must outlast the damaged segment.
@@ -105,7 +104,7 @@ Task<> ReplicaTable::repair_suspect_entries() {
   while (!suspect_entries_.empty()) {
     for (const auto& [database_id, position] : std::exchange(suspect_entries_, {})) {
       const ReplicaPtr replica = find_member_replica(database_id);
-      if (!replica || replica->find_slot(position) == nullptr) continue;
+      if (!replica || !replica->has_entry(position)) continue;
       if (!co_await read_journal_entries(replica, position.index, position.index)) {
         suspect_entries_.emplace_back(database_id, position);
       }

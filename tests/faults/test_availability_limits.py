@@ -63,7 +63,6 @@ append_interval_ms = 0.1
 """
 
 
-@open_bug("bug-unarchived-entries-exhaust-log-memory", is_race=True)
 def test_small_appends_continue_while_the_journal_has_space(start_cluster):
     cluster = start_cluster(*SIZE_OPTIONS, "--log-server-options=memory-mib=128")
     block_archive_uploads(cluster)
@@ -76,7 +75,7 @@ def test_small_appends_continue_while_the_journal_has_space(start_cluster):
     def sum_metric(metric_name):
         return sum(cluster.read_metrics(name).get(f"pagestore_{metric_name}", 0) for name in names)
 
-    # The limit is 84,000 entries. This count also has repeated appends.
+    # Unpacked slots would end at 84,000 entries. This count also has repeated appends.
     wait_for_promise(lambda: sum_metric("log_append_seconds_count") > 80_000, "80,000 appends", 180)
     expected_bytes = 1.2 * sum_metric("log_appended_bytes_total")
     wait_for_promise(
