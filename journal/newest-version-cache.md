@@ -112,5 +112,10 @@ One suspicion remains without a test: a manifest that is rebuilt from an older b
 so a stripe from before such a rebuild, if it still exists, would match the repair hash again.
 A second reading speaks against it: that rebuild adds the findings of the later log again, so those keys are quarantined and rebuilt again, which changes the hash.
 
-The markers leave one wrong answer open, found by reading: a store that is reverted by copying over it keeps the later markers, so the cache files of the abandoned history stay valid.
-I first excluded that in the fault model, which is no fix. Binding the files to the generation that `metadata recover` starts should end it; that is not built.
+## Markers in etcd
+
+Markers in the object store left one wrong answer, found by reading: a store that is reverted by copying over it keeps the later markers, so the cache files of the abandoned history stayed valid.
+I first excluded that in the fault model, which is no fix. My second idea was the generation that `metadata recover` starts, but the table above already rejects it: not every revert needs a recovery.
+
+The markers are now keys in etcd, one for each series. etcd is replaced whole or rebuilt empty, so no revert keeps a later one. An active worker writes one key in 5 s instead of making two requests to the object store,
+and a restart during an outage of that store has its cache at once. The cost: caches are cold after `metadata recover`. An erased disk leaves one key of 60 bytes for each of its series.

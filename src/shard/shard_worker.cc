@@ -39,11 +39,16 @@ WorkerContext replace_endpoint(const WorkerContext& context, RpcEndpoint& endpoi
           node,    worker_index, data_directory, history_guard};
 }
 
+std::unique_ptr<StorageEngine> create_engine(const WorkerContext& context, StorageOptions options) {
+  options.metadata_store = &context.metadata_store;
+  return StorageEngine::create(context.runtime, context.object_store, std::move(options));
+}
+
 class DefaultShardWorker : public ShardWorker {
  public:
   DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options)
       : context_(context),
-        engine_(StorageEngine::create(context.runtime, context.object_store, options.storage)),
+        engine_(create_engine(context, options.storage)),
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
         replica_context_{

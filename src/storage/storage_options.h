@@ -7,6 +7,8 @@
 
 namespace pagestore {
 
+class MetadataStore;
+
 // In-memory layers may exceed write_buffer_bytes by this fraction while the writers slow down.
 constexpr double kMaxWriteBufferExcess = 0.25;
 
@@ -115,6 +117,8 @@ struct StorageOptions {
   Duration idle_timeout = 5min;  // Until an unused shard releases its manifest.
 
   NewestCacheOptions newest_cache;
+  // Holds the markers of that cache's files. If it is null, no file outlasts its process.
+  MetadataStore* metadata_store = nullptr;
 };
 
 }  // namespace pagestore

@@ -1,10 +1,12 @@
 """Damaged and outdated files of the newest-version cache, compared with stock recovery."""
 
+import base64
 import random
 import shutil
 
 import pytest
 
+from tests.faults.recovering import call_etcd, encode_key
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.support.cluster import Cluster, wait_until
@@ -19,6 +21,7 @@ def cluster(tmp_path_factory):
         cluster.activate_hook("force.storage.newest_cache")
         cluster.start(
             *("--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=512"),
+            "--plaintext",
             "--controller-options=collection-interval=1",
         )
         yield cluster
@@ -30,11 +33,12 @@ def list_run_files(cluster):
 
 def wait_for_markers(cluster):
     file_ids = [int(path.stem.split("-")[1], 16) for path in list_run_files(cluster)]
+    prefix = "pagestore/cache-markers"
+    request = {"key": encode_key(prefix + "/"), "range_end": encode_key(prefix + "0")}
 
     def are_confirmed():
-        markers = [
-            int(path.name) for path in cluster.directory.glob("objects/cache-markers/[0-9]*")
-        ]
+        response = call_etcd(cluster, "range", [request])
+        markers = [int(base64.b64decode(entry["value"])) for entry in response.get("kvs", [])]
         return all(any(0 <= m - file_id < 2**24 for m in markers) for file_id in file_ids)
 
     wait_until(are_confirmed, "a marker confirms each run file")
@@ -67,7 +71,10 @@ def insert_cached_rows(database, server, text):
     return lsn
 
 
-def test_reverted_cluster_uses_no_file_of_its_abandoned_history(cluster, start_server, tmp_path):
+@pytest.mark.parametrize("keeps_later_objects", [False, True])
+def test_reverted_cluster_uses_no_file_of_its_abandoned_history(
+    cluster, start_server, tmp_path, keeps_later_objects
+):
     server = start_server({"autovacuum": "off"})
     database = import_empty_table(cluster, server)
     database.append(server.mark_lsn())
@@ -90,8 +97,9 @@ def test_reverted_cluster_uses_no_file_of_its_abandoned_history(cluster, start_s
     server.stop()
     cluster.stop()
     for index, directory in enumerate(reverted_directories):
-        shutil.rmtree(directory)
-        shutil.move(tmp_path / str(index), directory)
+        if not (keeps_later_objects and directory == cluster.directory / "objects"):
+            shutil.rmtree(directory)
+        shutil.copytree(tmp_path / str(index), directory, dirs_exist_ok=True)
     cluster.run("metadata", "recover", "--force")
     cluster.start()
 

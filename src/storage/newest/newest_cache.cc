@@ -255,7 +255,7 @@ Task<> NewestCache::load_files() {
   auto listing = co_await runtime_.get_disk().list_directory(files_.get_directory());
   const std::vector<std::string> names = listing ? std::move(*listing) : std::vector<std::string>();
   std::vector<RunPtr> delta_runs;
-  std::set<uint64_t> markers;
+  RunMarkers::ConfirmedIds markers;
   if (!names.empty()) markers = co_await files_.list_markers();
   // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto load_file = [&](size_t index) -> Task<Status> {

@@ -103,7 +103,7 @@ class NewestCache {
   CacheContext& context_;
   Runtime& runtime_ = context_.runtime;
   const StorageOptions& options_ = context_.options;
-  RunFiles files_{runtime_, context_.object_store, options_};
+  RunFiles files_{runtime_, options_};
   Signal stripe_written_{runtime_};
   StripeMap stripes_;
   Usage usage_;

@@ -61,11 +61,8 @@ class NewestCacheTest : public StoreFixture {
     wait_for_markers();
   }
   void wait_for_markers() { run_for(6s); }
-  size_t count_markers() {
-    return std::ranges::count_if(get_objects(), [](const auto& object) {
-      return object.first.starts_with("cache-markers/");
-    });
-  }
+  MetadataStoreState& get_etcd() { return cluster.simulator.get_metadata_store_state(); }
+  size_t count_markers() { return get_etcd().entries.size(); }
   void restart_primary() {
     restart(primary, /*wipes_disk=*/false);
     run_for(100ms);
@@ -153,25 +150,25 @@ TEST_F(NewestCacheTest, RestartKeepsTheFilesAndCatchesUp) {
   EXPECT_EQ(list_run_files(), paths);
 }
 
-TEST_F(NewestCacheTest, RestartKeepsOnlyTheFilesFromBeforeARevertedObjectStore) {
+TEST_F(NewestCacheTest, RestartKeepsOnlyTheFilesFromBeforeARevertedEtcd) {
   write_layers(6);
   read(primary, make_key(0), get_last_lsn());
   wait_for_markers();
   const std::vector<std::string> paths = list_run_files();
   ASSERT_EQ(paths.size(), 1);
-  const auto objects = get_objects();
+  const auto entries = get_etcd().entries;
   read_pages(primary);
   wait_for_markers();
   ASSERT_EQ(list_run_files().size(), kStripeCount);
   EXPECT_EQ(count_markers(), 1);
-  get_objects() = objects;
+  get_etcd().entries = entries;
   restart_primary();
   EXPECT_EQ(list_run_files(), paths);
 }
 
-TEST_F(NewestCacheTest, RestartDuringAnOutageOfTheObjectStoreKeepsTheFiles) {
+TEST_F(NewestCacheTest, RestartDuringAnOutageOfEtcdKeepsTheFiles) {
   fill_cache();
-  ServiceFaults& faults = cluster.simulator.get_object_store_state().faults;
+  ServiceFaults& faults = get_etcd().faults;
   faults.is_unavailable = true;
   restart_primary();
   run_for(1min);

@@ -111,7 +111,8 @@ Task<Result<Buffer>> RunFiles::read_blocks(const Run& run,
   co_return co_await read_extent(*handle, extent.offset, extent.byte_count);
 }
 
-Task<Result<RunPtr>> RunFiles::read_index(std::string path, const std::set<uint64_t>& markers) {
+Task<Result<RunPtr>> RunFiles::read_index(std::string path,
+                                          const RunMarkers::ConfirmedIds& markers) {
   CO_ASSIGN_OR_RETURN(const FilePtr handle, co_await open_file(path));
   CO_ASSIGN_OR_RETURN(const uint64_t file_bytes, co_await handle->get_size());
   const auto read_end = [&](uint64_t byte_count) {
@@ -137,7 +138,8 @@ Task<Result<RunPtr>> RunFiles::read_index(std::string path, const std::set<uint6
   co_return run;
 }
 
-Task<Result<RunPtr>> RunFiles::load_run(std::string local_name, const std::set<uint64_t>& markers) {
+Task<Result<RunPtr>> RunFiles::load_run(std::string local_name,
+                                        const RunMarkers::ConfirmedIds& markers) {
   const std::string path = fmt::format("{}/{}", directory_, local_name);
   const Result<RunPtr> run = co_await read_index(path, markers);
   if (!run) std::ignore = co_await runtime_.get_disk().remove(path);

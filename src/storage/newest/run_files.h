@@ -18,20 +18,20 @@ class RunFiles {
  public:
   class Writer;
 
-  RunFiles(Runtime& runtime, ObjectStore& object_store, const StorageOptions& options)
+  RunFiles(Runtime& runtime, const StorageOptions& options)
       : runtime_(runtime),
         options_(options),
         directory_(options.cache_directory + "-newest"),
-        markers_(runtime, object_store) {}
+        markers_(runtime, options.metadata_store) {}
 
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
   // Returns DatabaseId::kNone if local_name, an entry of the directory, is not that of a run.
   [[nodiscard]] static DatabaseId parse_local_name(std::string_view local_name);
 
-  Task<std::set<uint64_t>> list_markers() { return markers_.list_markers(); }
+  Task<RunMarkers::ConfirmedIds> list_markers() { return markers_.list_markers(); }
   // Returns the run in a file of an earlier process. Removes the file if it has no intact index, or
   // if none of `markers` confirms it.
-  Task<Result<RunPtr>> load_run(std::string local_name, const std::set<uint64_t>& markers);
+  Task<Result<RunPtr>> load_run(std::string local_name, const RunMarkers::ConfirmedIds& markers);
   // Returns the input of Run::decode_blocks. The caller keeps run alive.
   Task<Result<Buffer>> read_blocks(const Run& run, std::span<const RunBlock> selected_blocks);
   void remove_file(DatabaseId database_id, uint64_t file_id);
@@ -50,7 +50,7 @@ class RunFiles {
   // Has no effect if the file has been removed.
   void keep_open(uint64_t file_id, FilePtr handle);
   Task<Result<Buffer>> read_extent(File& file, uint64_t offset, size_t byte_count) const;
-  Task<Result<RunPtr>> read_index(std::string path, const std::set<uint64_t>& markers);
+  Task<Result<RunPtr>> read_index(std::string path, const RunMarkers::ConfirmedIds& markers);
 
   Runtime& runtime_;
   const StorageOptions& options_;

@@ -33,9 +33,11 @@ TEST(RunFilesTest, SkewedWritesToALargeStripeSurviveMergesRewritesAndRestarts) {
   Simulator simulator(1);
   SimulatedNode& node = simulator.add_node("node");
   RandomSource& random = simulator.get_random_source();
-  CacheContext context(
-      node.get_runtime(), node.get_object_store(),
-      {.cache_directory = "cache", .page_cache_bytes = 128 * kKiB, .uses_direct_io = true});
+  CacheContext context(node.get_runtime(), node.get_object_store(),
+                       {.cache_directory = "cache",
+                        .page_cache_bytes = 128 * kKiB,
+                        .uses_direct_io = true,
+                        .metadata_store = &node.get_metadata_store()});
   std::optional<NewestCache> cache(std::in_place, context);
   const StripeId id{kDatabaseId, make_layer_key(make_key(0), kPageCount)};
   std::vector<Value> expected(kPageCount);

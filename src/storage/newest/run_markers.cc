@@ -1,45 +1,40 @@
 #include "storage/newest/run_markers.h"
 
 #include "base/parse_number.h"
+#include "metadata/metadata_store.h"
 
 namespace pagestore::storage {
 namespace {
 
-constexpr std::string_view kMarkerPrefix = "cache-markers/";
+constexpr std::string_view kMarkerPrefix = "pagestore/cache-markers/";
 constexpr uint64_t kSeriesLength = uint64_t{1} << 24;
-// Limits the requests to the object store. A restart discards the files of this last interval.
+// Limits the writes to etcd. A restart discards the files of this last interval.
 constexpr Duration kUpdateInterval = 5s;
 constexpr Duration kListRetryInterval = 1s;
 
-std::string make_marker_name(uint64_t file_id) {
-  return fmt::format("{}{}", kMarkerPrefix, file_id);
-}
-
 }  // namespace
 
-Task<std::set<uint64_t>> RunMarkers::list_markers() {
-  Result<std::vector<ObjectInfo>> objects;
+Task<RunMarkers::ConfirmedIds> RunMarkers::list_markers() {
+  ConfirmedIds markers;
+  if (metadata_store_ == nullptr) co_return markers;
+  Result<Snapshot> snapshot;
   while (true) {
-    objects = co_await object_store_.list_unconfirmed(std::string(kMarkerPrefix));
-    if (objects) break;
+    snapshot = co_await metadata_store_->list(std::string(kMarkerPrefix));
+    if (snapshot) break;
     co_await sleep_for(scheduler_, kListRetryInterval);
   }
-  std::set<uint64_t> markers;
-  for (const ObjectInfo& object : *objects) {
-    markers.insert(parse_number<uint64_t>(object.name.substr(kMarkerPrefix.size())).value_or(0));
+  for (const KeyValue& entry : snapshot->entries) {
+    const uint64_t file_id = parse_number<uint64_t>(entry.value).value_or(0);
+    markers.emplace(file_id / kSeriesLength, file_id);
   }
   co_return markers;
 }
 
-bool RunMarkers::adopt_file_id(uint64_t file_id, const std::set<uint64_t>& markers) {
-  const uint64_t series_id = file_id / kSeriesLength;
-  std::set<uint64_t> own_markers(markers.lower_bound(series_id * kSeriesLength),
-                                 markers.upper_bound(file_id | (kSeriesLength - 1)));
-  if (own_markers.empty() || *own_markers.rbegin() < file_id) return false;
-  const uint64_t last_id = *own_markers.rbegin();
-  const auto [entry, is_new] =
-      series_.try_emplace(series_id, Series{0, last_id, last_id, std::move(own_markers)});
-  ++entry->second.file_count;
+bool RunMarkers::adopt_file_id(uint64_t file_id, const ConfirmedIds& markers) {
+  const auto marker = markers.find(file_id / kSeriesLength);
+  if (marker == markers.end() || marker->second < file_id) return false;
+  const auto [series_id, last_id] = *marker;
+  ++series_.try_emplace(series_id, Series{0, last_id, last_id}).first->second.file_count;
   return true;
 }
 
@@ -59,6 +54,7 @@ void RunMarkers::release_file_id(uint64_t file_id) {
 }
 
 void RunMarkers::request_update() {
+  if (metadata_store_ == nullptr) return;
   needs_update_ = true;
   if (!std::exchange(is_updating_, true)) tasks_.spawn(update_markers());
 }
@@ -78,18 +74,14 @@ Task<> RunMarkers::update_markers() {
 
 Task<Status> RunMarkers::update_series(uint64_t series_id) {
   Series& series = series_.at(series_id);
-  if (series.file_count == 0) {
-    series.confirmed_file_id = 0;
-  } else if (const uint64_t file_id = series.last_file_id; file_id > series.confirmed_file_id) {
-    series.markers.insert(file_id);
-    CO_RETURN_IF_ERROR(co_await object_store_.put(make_marker_name(file_id), Buffer()));
-    series.confirmed_file_id = file_id;
-  }
-  while (!series.markers.empty() && *series.markers.begin() != series.confirmed_file_id) {
-    CO_RETURN_IF_ERROR(co_await object_store_.remove(make_marker_name(*series.markers.begin())));
-    series.markers.erase(series.markers.begin());
-  }
-  if (series.file_count == 0 && series.markers.empty()) series_.erase(series_id);
+  const uint64_t file_id = series.file_count == 0 ? 0 : series.last_file_id;
+  if (file_id != 0 && file_id == series.confirmed_file_id) co_return {};
+  Transaction transaction{.writes = {{.key = fmt::format("{}{}", kMarkerPrefix, series_id)}}};
+  if (file_id != 0) transaction.writes.front().value = std::to_string(file_id);
+  series.confirmed_file_id = 0;  // A failed transaction can take effect.
+  CO_RETURN_IF_ERROR(co_await metadata_store_->commit(std::move(transaction)));
+  series.confirmed_file_id = file_id;
+  if (file_id == 0 && series.file_count == 0) series_.erase(series_id);
   co_return {};
 }
 

@@ -264,8 +264,11 @@ inline void TestReplica::start() {
   for (const auto& replica : cluster_.replicas) {
     if (&replica->node == &node && replica->engine) engine = replica->engine;
   }
-  if (!engine)
-    engine = StorageEngine::create(node.get_runtime(), node.get_object_store(), cluster_.options);
+  if (!engine) {
+    StorageOptions options = cluster_.options;
+    options.metadata_store = &node.get_metadata_store();
+    engine = StorageEngine::create(node.get_runtime(), node.get_object_store(), options);
+  }
   store = engine->open_store(identity, cluster_.shards[identity.shard_id].pointer, *this);
   store->set_retention(cluster_.retention_lsn, cluster_.target_lsn);
 }
