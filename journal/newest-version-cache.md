@@ -119,3 +119,7 @@ I first excluded that in the fault model, which is no fix. My second idea was th
 
 The markers are now keys in etcd, one for each series. etcd is replaced whole or rebuilt empty, so no revert keeps a later one. An active worker writes one key in 5 s instead of making two requests to the object store,
 and a restart during an outage of that store has its cache at once. The cost: caches are cold after `metadata recover`. An erased disk leaves one key of 60 bytes for each of its series.
+
+The new test still read the abandoned pages after that change, so my reading had found only half of the bug. The store also keeps the later backups, layers and archive objects, and `metadata recover` accepted them although the log ended before them.
+It now refuses a log that is shorter than its archive or a pointer. Only the recovery checks that. If no cluster backup is newer than the reverted etcd, nothing forces a recovery; the later archive objects then go unnoticed,
+as after any rollback of a log's majority. A check in each election would make a restart depend on the object store.

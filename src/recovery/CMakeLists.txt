@@ -1,1 +1,1 @@
-add_component(recovery LIBRARIES pagestore_metadata pagestore_storage)
+add_component(recovery LIBRARIES pagestore_log pagestore_storage)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/archive.h"
 #include "storage/format/manifest.h"
 
 namespace pagestore::recovery {
@@ -55,11 +56,39 @@ Status check_layers_are_kept(DatabaseId database_id, const DatabaseBackup::Shard
   return {};
 }
 
+// New entries would take the indexes of those objects, which would then pass as their copies.
+Task<Status> check_log_covers_objects(Scheduler& scheduler, ObjectStore& object_store,
+                                      const std::vector<LogCopy>& copies,
+                                      const DatabasePlan& plan) {
+  if (!has_enough_copies(copies)) co_return {};  // It elects no leader.
+  const LogOptions options;
+  Archive archive(scheduler, object_store, options);
+  CO_ASSIGN_OR_RETURN(const auto ranges,
+                      co_await archive.list_objects(plan.record.id, std::nullopt));
+  uint64_t stored_index = 0;
+  for (const auto& range : ranges) stored_index = std::max(stored_index, range.last_index);
+  for (const PointerRecord& record : plan.pointers) {
+    stored_index = std::max(stored_index, record.pointer.position.index);
+  }
+  const uint64_t last_index =
+      std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.last_position.index;
+  if (stored_index <= last_index) co_return {};
+  co_return make_error(
+      ErrorCode::kCorruption,
+      "cannot recover database_id={}: its log disks are rolled back to last_index={}, but the "
+      "object store has index={}; restore the newer disks, erase the log disks and use "
+      "--from-archive, or revert the store too, which deletes its later objects",
+      plan.record.id, last_index, stored_index);
+}
+
 }  // namespace
 
-Task<Status> check_backup_is_current(ObjectStore& object_store, const DatabaseSources& sources,
-                                     const DatabasePlan& plan) {
-  if (!sources.backup || plan.pointers.empty()) co_return {};
+Task<Status> check_backup_is_current(Scheduler& scheduler, ObjectStore& object_store,
+                                     const DatabaseSources& sources, const DatabasePlan& plan) {
+  if (plan.pointers.empty()) co_return {};
+  CO_RETURN_IF_ERROR(
+      co_await check_log_covers_objects(scheduler, object_store, sources.copies, plan));
+  if (!sources.backup) co_return {};
   CO_RETURN_IF_ERROR(check_log_follows_pointers(sources.copies, plan));
   const DatabaseId database_id = plan.record.id;
   CO_ASSIGN_OR_RETURN(const auto objects,

@@ -110,7 +110,7 @@ Task<Result<ClusterPlan>> plan_cluster(Runtime& runtime, MetadataStore& store,
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       runtime, plan.databases.size(), kConcurrentLoadCount, [&](size_t index) {
         const DatabasePlan& database = plan.databases[index];
-        return check_backup_is_current(object_store,
+        return check_backup_is_current(runtime, object_store,
                                        plan.inventory.databases.at(database.record.id), database);
       }));
   co_return plan;

@@ -100,6 +100,12 @@ def test_reverted_cluster_uses_no_file_of_its_abandoned_history(
         if not (keeps_later_objects and directory == cluster.directory / "objects"):
             shutil.rmtree(directory)
         shutil.copytree(tmp_path / str(index), directory, dirs_exist_ok=True)
+    if keeps_later_objects:
+        with pytest.raises(RuntimeError, match="log disks are rolled back"):
+            cluster.run("metadata", "recover", "--force")
+        for prefix in ("databases", "metadata"):
+            shutil.rmtree(cluster.directory / "objects" / prefix)
+            shutil.copytree(tmp_path / "0" / prefix, cluster.directory / "objects" / prefix)
     cluster.run("metadata", "recover", "--force")
     cluster.start()
 
