@@ -431,14 +431,24 @@ components:
     Nodes:
       type: object
       additionalProperties: false
-      required: [nodes]
+      required: [nodes, controllers, active_version]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        controllers:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, version]
+            properties:
+              name: {type: string}
+              version: {type: integer}
+        active_version: {type: integer}
     Node:
       type: object
       additionalProperties: false
       required: [name, role, zone, address, worker_count, incarnation, is_up, is_draining,
-        is_lost, replica_count, leader_count, pending_move_count]
+        is_lost, replica_count, leader_count, pending_move_count, version]
       properties:
         name: {type: string}
         role: {enum: [log-server, shard-server]}
@@ -451,6 +461,7 @@ components:
         is_lost: {type: boolean}
         replica_count: {type: integer}
         leader_count: {type: integer}
+        version: {type: integer, description: "Of the program of its last start"}
         pending_move_count: {type: integer, description: "What a drain still has to move"}
     DatabasePage:
       type: object

@@ -157,7 +157,7 @@ Task<Result<Json>> handle_retention(ApiCall& call) {
   if constexpr (std::same_as<Request, SetRetentionRequest>) {
     call.input.require("retention_seconds");
     call.input.read_integer("retention_seconds", request.retention_seconds);
-  } else if constexpr (std::same_as<Request, ReleaseHeldLeaseRequest>) {
+  } else if constexpr (std::same_as<Request, ReleaseLeaseRequest>) {
     call.input.require("lsn");
     call.input.read_parsed("lsn", request.lsn, parse_lsn);
     call.input.read_text("holder", request.holder);
@@ -261,8 +261,7 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"POST", "/v1/databases/{database}/rename", kClusterAdmin, handle_rename_database},
     {"GET", "/v1/databases/{database}/replicas", kAnyScope, handle_list_replicas},
     {"POST", "/v1/databases/{database}/leases", {Scope::kRead}, handle_create_lease},
-    {"DELETE", "/v1/databases/{database}/leases", kAdmin,
-     handle_retention<ReleaseHeldLeaseRequest>},
+    {"DELETE", "/v1/databases/{database}/leases", kAdmin, handle_retention<ReleaseLeaseRequest>},
     {"GET", "/v1/databases/{database}/retention", kAnyScope, handle_retention<GetRetentionRequest>},
     {"POST", "/v1/databases/{database}/retention", kAdmin, handle_retention<SetRetentionRequest>},
     {"POST", "/v1/databases/{database}/shards/{shard}/split", kAdmin, handle_split_shard},

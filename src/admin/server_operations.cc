@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "metadata/records.h"
+#include "protocol/version_messages.h"
 
 namespace pagestore {
 
@@ -23,6 +24,7 @@ Json describe_server(const ServerSummary& server, const std::vector<ServerSummar
           {"address", server.address},
           {"worker_count", server.worker_count},
           {"incarnation", server.incarnation},
+          {"version", server.version},
           {"is_up", server.is_up},
           {"is_draining", server.is_draining},
           {"is_lost", server.is_lost},
@@ -37,7 +39,15 @@ Task<Result<Json>> list_servers(AdminSession session) {
   Json servers = Json::array();
   for (const ServerSummary& server : summaries)
     servers.push_back(describe_server(server, summaries));
-  co_return Json{{"nodes", servers}};
+  CO_ASSIGN_OR_RETURN(const ClusterVersions versions,
+                      co_await session.client.call_controller(GetVersionsRequest{}));
+  Json controllers = Json::array();
+  for (const auto& [name, version] : versions.controllers) {
+    controllers.push_back({{"name", name}, {"version", version}});
+  }
+  co_return Json{{"nodes", servers},
+                 {"controllers", controllers},
+                 {"active_version", versions.active_version}};
 }
 
 }  // namespace pagestore

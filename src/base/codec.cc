@@ -55,14 +55,22 @@ Result<VersionedBuffer> remove_version_tag(const Buffer& bytes) {
   }
   const uint64_t version = reader.read_varint();
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed version tag");
-  if (version > kCurrentVersion) {
+  if (version > get_program_version()) {
     return make_error(ErrorCode::kUnsupportedFormat,
                       "written by a later release: version={} supported_version={}", version,
-                      kCurrentVersion);
+                      get_program_version());
   }
   const size_t byte_count = reader.get_remaining().size();
   return VersionedBuffer{bytes.get_slice(bytes.size() - byte_count, byte_count),
                          static_cast<uint32_t>(version)};
+}
+
+Format select_stored_format(Format format, uint32_t active_version) {
+  if (format.version <= kFirstRollingVersion) return format;
+  CHECK(format.previous_version >= format.first_version && format.previous_version < format.version,
+        "magic={} version={} needs a previous_version", format.magic, format.version);
+  if (format.version > active_version) format.version = format.previous_version;
+  return format;
 }
 
 Buffer add_envelope(Format format, ByteSpan content) {

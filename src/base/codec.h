@@ -305,7 +305,7 @@ void append_version_tag(Bytes& output, uint32_t version);
 Result<VersionedBuffer> remove_version_tag(const Buffer& bytes);
 
 template <typename T>
-[[nodiscard]] Buffer encode_tagged(const T& value, uint32_t version = kCurrentVersion) {
+[[nodiscard]] Buffer encode_tagged(const T& value, uint32_t version = get_active_version()) {
   Bytes output;
   append_version_tag(output, version);
   append_encoded(output, value, version);
@@ -324,7 +324,12 @@ struct Format {
   std::string_view magic;
   uint32_t version = 0;
   uint32_t first_version = version;  // The oldest one that differs only by Since fields.
+  uint32_t previous_version = 0;     // Is stored until `version` is active.
 };
+
+// Returns format with the version in which it is stored at active_version.
+[[nodiscard]] Format select_stored_format(Format format,
+                                          uint32_t active_version = get_active_version());
 
 // Returns magic, version, CRC-32C of content, content.
 [[nodiscard]] Buffer add_envelope(Format format, ByteSpan content);
@@ -342,7 +347,8 @@ template <typename T>
   constexpr uint32_t kFieldVersion = codec_internal::find_newest_field_version<T>();
   CHECK(kFieldVersion <= format.version, "magic={} version={} would omit a field of version={}",
         format.magic, format.version, kFieldVersion);
-  return add_envelope(format, encode(value, format.version));
+  const Format stored_format = select_stored_format(format);
+  return add_envelope(stored_format, encode(value, stored_format.version));
 }
 
 template <typename T>

@@ -101,7 +101,7 @@ TEST(CodecTest, FlippedBitOfAnyVersionIsCorruption) {
   for (uint32_t version = 1; version <= 8; ++version) {
     const Format format{"TEST", version};
     for (size_t bit_index = 0; bit_index < 32; ++bit_index) {
-      Bytes damaged(encode_versioned(format, make_sample()));
+      Bytes damaged(add_envelope(format, encode(make_sample())));
       damaged[kVersionOffset + bit_index / 8] ^= 1 << bit_index % 8;
       EXPECT_EQ(remove_envelope(format, std::move(damaged)).error().code, ErrorCode::kCorruption)
           << "version=" << version << " bit_index=" << bit_index;

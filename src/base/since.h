@@ -5,9 +5,9 @@
 #include <cstdint>
 #include <utility>
 
-namespace pagestore {
+#include "base/version.h"
 
-constexpr uint32_t kCurrentVersion = 6;
+namespace pagestore {
 
 // A field that only the encodings of kVersion and later contain. In earlier data it is T{}.
 template <uint32_t kVersion, typename T>

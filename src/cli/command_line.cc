@@ -29,6 +29,7 @@ const std::map<std::string, std::string> kGroupDescriptions{
     {"page", "Read pages and fork sizes"},
     {"shard", "Split and move shards"},
     {"token", "Create tokens and rotate their keys"},
+    {"version", "Finish a rolling upgrade"},
     {"wal", "Append PostgreSQL WAL"},
 };
 

@@ -13,6 +13,7 @@
 #include "cli/shard_table.h"
 #include "cli/stop_signal.h"
 #include "cli/text_table.h"
+#include "net/cluster_binding.h"
 
 namespace pagestore {
 namespace {
@@ -120,6 +121,7 @@ class CreateCommand final : public ClientCommand {
                                : context.client.create_database(request_);
     CO_ASSIGN_OR_RETURN(const auto database, co_await creation);
     if (has_import) {
+      set_active_version(get_cluster_version(context.endpoint));  // For the files of the backup.
       Task<Status> task = backup
                               ? import_base_backup(context.runtime, *database, std::move(*backup))
                               : import_from_server(context.runtime, *database, *source_conninfo_);

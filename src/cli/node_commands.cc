@@ -1,4 +1,4 @@
-// node list, drain, undrain, mark-lost, remove and wait.
+// node list, drain, undrain, mark-lost, remove and wait; version activate.
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -7,6 +7,7 @@
 #include "cli/print_text.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
+#include "protocol/version_messages.h"
 
 namespace pagestore {
 namespace {
@@ -15,7 +16,7 @@ constexpr Duration kMaxDrainStall = 15min;
 
 std::string format_server_table(const Json& servers) {
   return format_table(servers, {"name", "role", "zone", "address", "is_up", "is_draining",
-                                "is_lost", "replica_count", "leader_count"});
+                                "is_lost", "replica_count", "leader_count", "version"});
 }
 
 // Uses its own client, because an operation_timeout can only extend a client's retry_timeout.
@@ -38,9 +39,33 @@ class ListCommand final : public ClientCommand {
  private:
   Task<Status> run_with_client(ClientContext& context) override {
     CO_ASSIGN_OR_RETURN(const Json document, co_await list_servers(context));
-    context.options.print_result(document, format_server_table(document["nodes"]));
+    std::string text = format_server_table(document["nodes"]) + "\n";
+    for (const Json& controller : document["controllers"]) {
+      text += fmt::format("controller {}: version {}\n", controller["name"].get<std::string>(),
+                          controller["version"].get<uint32_t>());
+    }
+    text += fmt::format("active version {}\n", document["active_version"].get<uint32_t>());
+    context.options.print_result(document, text);
     co_return {};
   }
+};
+
+class ActivateCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("VERSION", request_.version,
+                             "The version of all nodes in `node list`");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_RETURN_IF_ERROR(co_await context.client.call_controller(request_));
+    context.options.print_result(Json{{"active_version", request_.version}},
+                                 fmt::format("active version {}\n", request_.version));
+    co_return {};
+  }
+
+  ActivateVersionRequest request_;
 };
 
 template <ServerAction kAction>
@@ -138,6 +163,8 @@ const CommandRegistration<ConfirmCommand<ServerAction::kRemove>> kRemoveRegistra
     "node remove", "Remove a stopped controller, or a stopped server that has no replicas");
 const CommandRegistration<ConfirmCommand<ServerAction::kAwaitReady>> kWaitRegistration(
     "node wait", "Return when a server is up and its logs have all their members");
+const CommandRegistration<ActivateCommand> kActivateRegistration(
+    "version activate", "Finish an upgrade of all nodes, which then cannot be rolled back");
 const CommandRegistration<ListCommand> kListRegistration(
     "node list", "List the log and shard servers as the controller sees them");
 const CommandRegistration<ChangeCommand<ServerAction::kDrain>> kDrainRegistration(

@@ -8,17 +8,14 @@
 namespace pagestore {
 namespace {
 
-std::string format_retention(const LeaseListing& listing) {
-  const RetentionStatus& status = listing.status;
+std::string format_retention(const RetentionStatus& status) {
   std::string text = fmt::format("retention {} s, retention LSN {}\n", status.retention_seconds,
                                  status.retention_lsn);
-  for (size_t index = 0; index < status.leases.size(); ++index) {
-    const RetentionStatus::Lease& lease = status.leases[index];
-    const std::string& holder = listing.holders[index];
+  for (const RetentionStatus::Lease& lease : status.leases) {
     const auto unix_time = static_cast<int64_t>(lease.expiry_unix_time_ms / 1000);
     text +=
         fmt::format("lease of LSN {} until {}{}\n", lease.lsn, postgres::make_timestamp(unix_time),
-                    holder.empty() ? "" : ", holder " + holder);
+                    lease.holder.empty() ? "" : ", holder " + lease.holder);
   }
   return text;
 }
@@ -30,7 +27,7 @@ class RetentionCommand final : public DatabaseCommand {
     if constexpr (std::same_as<Request, SetRetentionRequest>) {
       arguments.add_required_option("--retention", "SECONDS", request_.retention_seconds,
                                     "How long old page versions stay readable");
-    } else if constexpr (std::same_as<Request, ReleaseHeldLeaseRequest>) {
+    } else if constexpr (std::same_as<Request, ReleaseLeaseRequest>) {
       arguments.add_required_option("--lsn", "LSN", request_.lsn, "The LSN of the lease");
       arguments.add_option(
           "--holder", "HOLDER", request_.holder,
@@ -40,9 +37,9 @@ class RetentionCommand final : public DatabaseCommand {
 
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     request_.database_id = database.get_route().database_id;
-    CO_ASSIGN_OR_RETURN(const auto listing,
+    CO_ASSIGN_OR_RETURN(const auto status,
                         co_await send_retention_request(context.client, request_));
-    context.options.print_result(describe_retention(listing), format_retention(listing));
+    context.options.print_result(describe_retention(status), format_retention(status));
     co_return {};
   }
 
@@ -53,7 +50,7 @@ const CommandRegistration<RetentionCommand<GetRetentionRequest>> kGetRegistratio
     "database retention", "Print the retention window and the leases");
 const CommandRegistration<RetentionCommand<SetRetentionRequest>> kSetRegistration(
     "database set-retention", "Change the retention window");
-const CommandRegistration<RetentionCommand<ReleaseHeldLeaseRequest>> kReleaseRegistration(
+const CommandRegistration<RetentionCommand<ReleaseLeaseRequest>> kReleaseRegistration(
     "database release-lease", "End the lease of an LSN");
 
 }  // namespace

@@ -139,9 +139,9 @@ ResultTask SnapshotReader::read_under_lease(Read read) {
 }
 
 Task<Status> SnapshotReader::request_lease() {
-  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(HoldLeaseRequest{
-      database_.get_route().database_id, lsn_, static_cast<uint64_t>(durations_.lease / 1s),
-      lease_holder_, renews_lease_}));
+  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(
+      LeaseLsnRequest{database_.get_route().database_id, lsn_,
+                      static_cast<uint64_t>(durations_.lease / 1s), lease_holder_, renews_lease_}));
   co_return {};
 }
 

@@ -28,13 +28,13 @@ Task<Result<std::unique_ptr<Database>>> Client::create_database(CreateDatabaseRe
 Task<Result<std::unique_ptr<Database>>> Client::create_database_for_import(
     CreateDatabaseRequest request) {
   request.request_token = runtime_.get_random();
-  Result<DatabaseRoute> route =
-      co_await call_controller(CreateDatabaseForImportRequest{request}, 4 * timeout_);
+  request.starts_with_import = true;
+  Result<DatabaseRoute> route = co_await call_controller(request, 4 * timeout_);
   if (route) co_return make_database(std::move(*route));
   if (!is_transient(route.error().code)) co_return Failure(route.error());
   ControllerCall lookup(runtime_, endpoint_, peers_, seeds_, {std::min(timeout_, kLookupTimeout)});
-  const CreateDatabaseForImportRequest lookup_request{std::move(request), /*is_lookup=*/true};
-  const Result<DatabaseRoute> created = co_await lookup.run(lookup_request);
+  request.is_lookup = true;
+  const Result<DatabaseRoute> created = co_await lookup.run(request);
   if (created) co_return Failure(co_await cancel_import(created->database_id, route.error()));
   if (created.error().code != ErrorCode::kNotFound) {
     route.error().message +=

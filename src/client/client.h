@@ -28,7 +28,7 @@ class Client {
 
   // request_token is set by these calls.
   Task<Result<std::unique_ptr<Database>>> create_database(CreateDatabaseRequest request);
-  // See CreateDatabaseForImportRequest. Deletes a database that does not start in time.
+  // Sets starts_with_import. Deletes a database that does not start in time.
   Task<Result<std::unique_ptr<Database>>> create_database_for_import(CreateDatabaseRequest request);
   Task<Result<std::unique_ptr<Database>>> create_branch(CreateBranchRequest request);
   // Deletes the database of a failed import. Returns cause, extended by the outcome.

@@ -28,20 +28,16 @@ class ScriptedServer {
     CHECK(endpoint_->listen(address));
     endpoint_->handle_request<GetSizesRequest>(
         tasks_, [this](const auto& request, const auto&) { return read_sizes(request.target); });
-    endpoint_->handle_request<GetRouteRequest>(tasks_, [this](auto, const auto&) {
-      ++route_request_count;
-      return reply_with<DatabaseRoute>(route_);
-    });
-    endpoint_->handle_request<AwaitRouteRequest>(tasks_, [this](const auto& request, const auto&) {
+    endpoint_->handle_request<GetRouteRequest>(tasks_, [this](const auto& request, const auto&) {
       return await_route(request.known_revision);
     });
     endpoint_->handle_request<GetRouteCopyRequest>(
         tasks_, [this](auto, const auto&) { return reply_with<DatabaseRoute>(route_); });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with<LogStatus>(LogStatus{}); });
-    endpoint_->handle_request<ReplaceWriterRequest>(tasks_, [](auto, const auto&) {
-      return reply_with<ReplaceWriterRequest::Response>(
-          ReplaceWriterRequest::Response{.is_opened = true});
+    endpoint_->handle_request<OpenWriterRequest>(tasks_, [](auto, const auto&) {
+      return reply_with<OpenWriterRequest::Response>(
+          OpenWriterRequest::Response{.is_opened = true});
     });
     endpoint_->handle_request<CompressibleAppendRequest>(tasks_, [](const auto&, const auto&) {
       return reply_with<CompressibleAppendRequest::Response>({});
@@ -81,7 +77,7 @@ class ScriptedServer {
   Task<Result<DatabaseRoute>> await_route(uint64_t known_revision) {
     ++route_request_count;
     Runtime& runtime = node.get_runtime();
-    const TimePoint deadline = runtime.get_time() + AwaitRouteRequest::kMaxWait;
+    const TimePoint deadline = runtime.get_time() + GetRouteRequest::kMaxWait;
     while (route_.revision == known_revision && runtime.get_time() < deadline) {
       co_await sleep_for(runtime, 20ms);
     }

@@ -434,20 +434,19 @@ Task<Result<typename Request::Response>> Database::call_leader(Request request) 
 Task<Result<std::unique_ptr<Writer>>> Database::open_writer(
     std::optional<uint64_t> replaced_epoch) {
   const TimePoint deadline = runtime_.get_time() + timeout_;
-  ReplaceWriterRequest::Response response;
+  OpenWriterRequest::Response response;
   while (!response.is_opened) {
-    const ReplaceWriterRequest request{get_route().database_id,
-                                       replaced_epoch.value_or(response.writer.writer_epoch)};
+    const OpenWriterRequest request{get_route().database_id,
+                                    replaced_epoch.value_or(response.writer_epoch)};
     CO_ASSIGN_OR_RETURN(response, co_await LeaderCall(context_, deadline).run(request));
     if (replaced_epoch && !response.is_opened) {
       co_return make_error(ErrorCode::kFenced, "the log has writer_epoch={}, not replaced_epoch={}",
-                           response.writer.writer_epoch, *replaced_epoch);
+                           response.writer_epoch, *replaced_epoch);
     }
   }
-  OpenWriterRequest::Response& opened = response.writer;
-  routes_.update_map(std::move(opened.map));
-  co_return std::make_unique<Writer>(runtime_, endpoint_, routes_, opened.writer_epoch,
-                                     opened.cursor, timeout_);
+  routes_.update_map(std::move(response.map));
+  co_return std::make_unique<Writer>(runtime_, endpoint_, routes_, response.writer_epoch,
+                                     response.cursor, timeout_);
 }
 
 Task<Result<EmptyResponse>> Database::announce_writer() {

@@ -59,8 +59,8 @@ Task<Result<DatabaseRoute>> RouteFetcher::await_change(GetRouteRequest request,
   };
   Result<DatabaseRoute> route = co_await receive_route(
       index, endpoint_.call(seed_addresses_[index],
-                            AwaitRouteRequest{request.name, request.database_id, known_revision},
-                            AwaitRouteRequest::kMaxWait + get_reply_timeout(index)));
+                            GetRouteRequest{request.name, request.database_id, known_revision},
+                            GetRouteRequest::kMaxWait + get_reply_timeout(index)));
   if (!is_answer(route) && controller_index_ == index) controller_index_.reset();
   co_return route;
 }

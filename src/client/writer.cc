@@ -34,11 +34,13 @@ AppendPartRequest make_part(const DatabaseRoute& route, const AppendEntry& entry
            is_last ? chunk.digests : Buffer()}};
 }
 
-Future<std::optional<Buffer>> start_compression(Scheduler& scheduler, const AppendEntry& entry) {
+Future<std::optional<Buffer>> start_compression(Scheduler& scheduler, const AppendEntry& entry,
+                                                uint32_t version) {
   const Promise<std::optional<Buffer>> promise(scheduler);
   const auto frames = std::make_shared<std::optional<Buffer>>();
-  scheduler.offload_urgently([frames, entry] { *frames = compress_entry(encode(entry)); },
-                             [frames, promise] { promise.set_value(std::move(*frames)); });
+  scheduler.offload_urgently(
+      [frames, entry, version] { *frames = compress_entry(encode(entry, version)); },
+      [frames, promise] { promise.set_value(std::move(*frames)); });
   return promise.get_future();
 }
 
@@ -101,11 +103,14 @@ void Writer::send_waiting_appends() {
           send_parts(pending.entry, pending.staged_bytes, attempt_, channel_));
     }
     const DatabaseRoute& route = routes_.get_route();
-    CompressibleAppendRequest request{route.database_id, route.map.version, pending.entry};
+    CompressibleAppendRequest request{route.database_id, route.map.version, pending.entry,
+                                      channel_->get_version()};
     if (pending.compressed_entry) {
       request.entry = *pending.compressed_entry;
+      request.entry_version = pending.compressed_version;
     } else if (compresses_ && pending.byte_count < kMinOffloadedBytes) {
-      if (auto frames = compress_entry(encode(pending.entry))) request.entry = std::move(*frames);
+      if (auto frames = compress_entry(encode(pending.entry, request.entry_version)))
+        request.entry = std::move(*frames);
     }
     response_tasks_.spawn(receive_response(pending.entry.sequence, attempt_,
                                            channel_->call(request, kMaxRequestTimeout)));
@@ -115,7 +120,8 @@ void Writer::send_waiting_appends() {
 // The loop also serves reads, which would wait 2 microseconds for each KiB.
 Task<> Writer::compress_and_send(AppendEntry entry) {
   is_compressing_ = true;
-  std::optional<Buffer> frames = co_await start_compression(runtime_, entry);
+  const uint32_t version = channel_->get_version();
+  std::optional<Buffer> frames = co_await start_compression(runtime_, entry, version);
   is_compressing_ = false;
   // Meanwhile the append can have failed, or an earlier attempt can have saved it.
   if (!pending_.empty() && entry.sequence >= pending_.front().entry.sequence &&
@@ -123,6 +129,7 @@ Task<> Writer::compress_and_send(AppendEntry entry) {
     PendingAppend& pending = pending_[entry.sequence - pending_.front().entry.sequence];
     pending.is_compression_done = true;
     pending.compressed_entry = std::move(frames);
+    pending.compressed_version = version;
   }
   send_waiting_appends();
 }

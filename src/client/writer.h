@@ -38,6 +38,7 @@ class Writer {
     size_t staged_bytes = 0;  // The parts that the leader has confirmed.
     bool is_compression_done = false;
     std::optional<Buffer> compressed_entry;  // Absent if compression saves too little.
+    uint32_t compressed_version = 0;
   };
 
   void send_waiting_appends();

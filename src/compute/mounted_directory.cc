@@ -151,8 +151,8 @@ Lsn MountedDirectory::select_leased_lsn(Lsn max_lsn) {
 
 Task<Status> MountedDirectory::request_lease(Lsn lsn, Duration duration) {
   CO_RETURN_IF_ERROR(co_await context_.client.call_controller(
-      HoldLeaseRequest{context_.database.get_route().database_id, lsn,
-                       static_cast<uint64_t>(duration / 1s), kLeaseHolder, /*is_renewed=*/true}));
+      LeaseLsnRequest{context_.database.get_route().database_id, lsn,
+                      static_cast<uint64_t>(duration / 1s), kLeaseHolder, /*is_renewed=*/true}));
   co_return {};
 }
 

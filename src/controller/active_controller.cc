@@ -255,14 +255,8 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
   if (request.database_id == DatabaseId::kNone) {
     CO_RETURN_IF_ERROR(co_await confirm_database_name(worker_, route));
   }
-  co_return route;
-}
-
-Task<Result<DatabaseRoute>> ActiveController::handle_request(AwaitRouteRequest request) {
-  CO_ASSIGN_OR_RETURN(DatabaseRoute route,
-                      co_await handle_request(GetRouteRequest{request.name, request.database_id}));
   if (route.revision != request.known_revision) co_return route;
-  const TimePoint deadline = context_.runtime.get_time() + AwaitRouteRequest::kMaxWait;
+  const TimePoint deadline = context_.runtime.get_time() + GetRouteRequest::kMaxWait;
   if (!co_await publisher_.wait_for_publication(route.database_id, deadline)) co_return route;
   co_return catalog_.get_route(route.database_id);
 }
@@ -301,18 +295,10 @@ Task<Result<std::vector<ServerSummary>>> ActiveController::handle_request(
 }
 
 Task<Result<DatabaseRoute>> ActiveController::handle_request(CreateDatabaseRequest request) {
-  return lifecycle_.create_database(std::move(request));
-}
-
-Task<Result<DatabaseRoute>> ActiveController::handle_request(
-    CreateDatabaseForImportRequest request) {
-  if (!request.is_lookup) {
-    co_return co_await lifecycle_.create_database(std::move(request.creation),
-                                                  /*starts_with_import=*/true);
-  }
-  const DatabaseRecord* database = catalog_.find_database(request.creation.name);
-  if (database == nullptr || database->creation_token != request.creation.request_token) {
-    co_return make_missing_database_error(request.creation.name);
+  if (!request.is_lookup) co_return co_await lifecycle_.create_database(std::move(request));
+  const DatabaseRecord* database = catalog_.find_database(request.name);
+  if (database == nullptr || database->creation_token != request.request_token) {
+    co_return make_missing_database_error(request.name);
   }
   co_return catalog_.get_route(database->id);
 }
@@ -347,11 +333,6 @@ Task<Result<MergeShardsRequest::Response>> ActiveController::handle_request(
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(LeaseLsnRequest request) {
-  return handle_request(
-      HoldLeaseRequest{request.database_id, request.lsn, request.duration_seconds});
-}
-
-Task<Result<EmptyResponse>> ActiveController::handle_request(HoldLeaseRequest request) {
   sequencer_.invalidate_sequences(make_change_subject(request));
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   co_return co_await retention_.lease_lsn(request);
@@ -368,15 +349,6 @@ Task<Result<RetentionStatus>> ActiveController::handle_request(SetRetentionReque
 }
 
 Task<Result<RetentionStatus>> ActiveController::handle_request(ReleaseLeaseRequest request) {
-  return handle_request(ReleaseHeldLeaseRequest{request.database_id, request.lsn});
-}
-
-Task<Result<LeaseListing>> ActiveController::handle_request(ListLeasesRequest request) {
-  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
-  co_return retention_.list_leases(request.database_id);
-}
-
-Task<Result<RetentionStatus>> ActiveController::handle_request(ReleaseHeldLeaseRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   co_return co_await retention_.release_lease(request);
 }

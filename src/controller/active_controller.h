@@ -19,6 +19,7 @@
 #include "controller/shard_migrator.h"
 #include "controller/split_coordinator.h"
 #include "controller/status_reporter.h"
+#include "controller/version_activation.h"
 #include "controller/warm_replica_policy.h"
 #include "controller/worker_mover.h"
 #include "controller/writer_search.h"
@@ -40,7 +41,6 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   [[nodiscard]] TaskGroup& get_tasks() { return tasks_; }
 
   Task<Result<DatabaseRoute>> handle_request(CreateDatabaseRequest request);
-  Task<Result<DatabaseRoute>> handle_request(CreateDatabaseForImportRequest request);
   Task<Result<Validation>> handle_request(AcceptDatabaseRequest request) {
     return validator_.accept_database(request);
   }
@@ -52,7 +52,6 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
     return finding_sharer_.share_finding(std::move(request));
   }
   Task<Result<DatabaseRoute>> handle_request(GetRouteRequest request);
-  Task<Result<DatabaseRoute>> handle_request(AwaitRouteRequest request);
   Task<Result<SplitShardRequest::Response>> handle_request(SplitShardRequest request);
   Task<Result<MergeShardsRequest::Response>> handle_request(MergeShardsRequest request);
   Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request);
@@ -60,9 +59,6 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<RetentionStatus>> handle_request(GetRetentionRequest request);
   Task<Result<RetentionStatus>> handle_request(SetRetentionRequest request);
   Task<Result<RetentionStatus>> handle_request(ReleaseLeaseRequest request);
-  Task<Result<EmptyResponse>> handle_request(HoldLeaseRequest request);
-  Task<Result<RetentionStatus>> handle_request(ReleaseHeldLeaseRequest request);
-  Task<Result<LeaseListing>> handle_request(ListLeasesRequest request);
   Task<Result<std::vector<DatabaseRoute>>> handle_request(GetWorkerRoutesRequest request);
   Task<Result<std::vector<DatabaseSummary>>> handle_request(ListDatabasesRequest request);
   Task<Result<GetWriterStatusRequest::Response>> handle_request(GetWriterStatusRequest request) {
@@ -70,6 +66,12 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   }
   Task<Result<VerifyBackupsRequest::Response>> handle_request(VerifyBackupsRequest request) {
     return backup_scrubber_.verify_backups(request);
+  }
+  Task<Result<ClusterVersions>> handle_request(GetVersionsRequest /*request*/) {
+    return load_versions(context_);
+  }
+  Task<Result<EmptyResponse>> handle_request(ActivateVersionRequest request) {
+    return activate_version(context_, backups_, request.version);
   }
   Task<Result<std::vector<ServerSummary>>> handle_request(ListServersRequest request);
   Task<Result<EmptyResponse>> handle_request(ChangeServerRequest request);

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "controller/manifest_repair.h"
 #include "integrity/finding_log.h"
+#include "metadata/cluster_version.h"
 #include "metadata/generation_objects.h"
 #include "metadata/history_guard.h"
 #include "metadata/lost_disks.h"
@@ -156,6 +157,7 @@ Task<Status> BackupWriter::store_cluster() {
   if (saved_server_digest_ != server_digest) saved_server_digest_.reset();
   if (!has_recorded_backup_name_) {
     CO_RETURN_IF_ERROR(co_await store_generation(context_.object_store, backup.position.term));
+    CO_RETURN_IF_ERROR(co_await store_version_object(context_.object_store, get_active_version()));
   }
   CO_RETURN_IF_ERROR(co_await save_lost_disks(store, context_.object_store));
   CO_RETURN_IF_ERROR(

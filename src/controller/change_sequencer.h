@@ -49,9 +49,7 @@ class ChangeSequencer {
 }
 
 [[nodiscard]] std::string make_change_subject(const auto& request) {
-  if constexpr (requires { request.creation; }) {
-    return make_name_subject(request.creation.name);
-  } else if constexpr (requires { request.name; }) {
+  if constexpr (requires { request.name; }) {
     return make_name_subject(request.name);
   } else if constexpr (requires { request.new_name; }) {
     return fmt::format("rename/{}", request.database_id);
@@ -61,8 +59,6 @@ class ChangeSequencer {
     return fmt::format("shard/{}/{}", request.database_id, request.shard_id);
   } else if constexpr (requires { request.holder; }) {
     return fmt::format("lease/{}/{}/{}", request.database_id, request.lsn, request.holder);
-  } else if constexpr (requires { request.lsn; }) {
-    return make_change_subject(ReleaseHeldLeaseRequest{request.database_id, request.lsn});
   } else {
     return fmt::format("retention/{}", request.database_id);
   }

@@ -32,16 +32,13 @@ class ElectedController final : public Controller {
                      DeleteDatabaseRequest, LeaseLsnRequest, GetWorkerRoutesRequest,
                      ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
                      MigrateShardRequest>();
-    forward_requests<CreateDatabaseForImportRequest, AcceptDatabaseRequest>();
+    forward_requests<AcceptDatabaseRequest>();
     forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
-    forward_requests<AwaitRouteRequest, GetRetentionRequest, SetRetentionRequest,
-                     ReleaseLeaseRequest>();
-    forward_requests<HoldLeaseRequest, ReleaseHeldLeaseRequest, ListLeasesRequest>();
-    forward_requests<
-        OrderedRequest<CreateDatabaseRequest>, OrderedRequest<CreateDatabaseForImportRequest>,
-        OrderedRequest<ChangeServerRequest>, OrderedRequest<SetRetentionRequest>,
-        OrderedRequest<ReleaseLeaseRequest>, OrderedRequest<ReleaseHeldLeaseRequest>>();
+    forward_requests<GetRetentionRequest, SetRetentionRequest, ReleaseLeaseRequest>();
+    forward_requests<OrderedRequest<CreateDatabaseRequest>, OrderedRequest<ChangeServerRequest>,
+                     OrderedRequest<SetRetentionRequest>, OrderedRequest<ReleaseLeaseRequest>>();
     forward_requests<OrderedRequest<LeaseLsnRequest>, OrderedRequest<MigrateShardRequest>>();
+    forward_requests<GetVersionsRequest, ActivateVersionRequest>();
     forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
     forward_requests<CreateBranchRequest, OrderedRequest<CreateBranchRequest>,
                      RenameDatabaseRequest, OrderedRequest<RenameDatabaseRequest>,

@@ -102,20 +102,19 @@ Status DatabaseLifecycle::place_database(DatabaseRecord& database) const {
   return {};
 }
 
-Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseRequest request,
-                                                               bool starts_with_import) {
+Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseRequest request) {
   CO_RETURN_IF_ERROR(validate_database_name(request.name));
   CO_RETURN_IF_ERROR(validate_retention_seconds(request.retention_seconds));
   CO_ASSIGN_OR_RETURN(ShardMap map,
                       make_initial_map(request.shard_count, request.stripe_size_pages));
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
   const Status status = co_await context_.writer.create_database(
-      request.name,
-      [this, request, starts_with_import, map = std::move(map)](CatalogWriter::DatabaseEdit& edit) {
+      request.name, [this, request, map = std::move(map)](CatalogWriter::DatabaseEdit& edit) {
         edit.record.creation_token = request.request_token;
         edit.record.map = map;
-        edit.record.starts_with_import = starts_with_import;
-        if (!starts_with_import) edit.record.validation = Validation{ValidationState::kValid};
+        edit.record.starts_with_import = request.starts_with_import;
+        if (!request.starts_with_import)
+          edit.record.validation = Validation{ValidationState::kValid};
         edit.record.retention.window_seconds = request.retention_seconds;
         return place_database(edit.record);
       });

@@ -18,8 +18,7 @@ class DatabaseLifecycle {
                     SharedObjects& shared_objects)
       : context_(context), backups_(backups), shared_objects_(shared_objects) {}
 
-  Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request,
-                                              bool starts_with_import = false);
+  Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request);
   Task<Result<EmptyResponse>> delete_database(DeleteDatabaseRequest request);
 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);

@@ -191,15 +191,15 @@ TEST_F(FleetTest, AwaitedRouteIsAnsweredAtItsChange) {
   start_fleet(3, 3);
   create_databases(1);
   const DatabaseRoute route = *call_controller(GetRouteRequest{"d0"});
-  const AwaitRouteRequest request{.name = "d0", .known_revision = route.revision};
+  const GetRouteRequest request{.name = "d0", .known_revision = route.revision};
   const TimePoint start_time = simulator_.get_time();
   EXPECT_EQ(call_controller(request).value().revision, route.revision);
-  EXPECT_GE(simulator_.get_time(), start_time + AwaitRouteRequest::kMaxWait);
+  EXPECT_GE(simulator_.get_time(), start_time + GetRouteRequest::kMaxWait);
   for (MockServer& mock : mocks_) {
     if (mock.get_node().get_name() == route.log.leader_name) mock.get_node().pause();
   }
   EXPECT_GT(call_controller(request).value().log.epoch, route.log.epoch);
-  EXPECT_LT(simulator_.get_time(), start_time + AwaitRouteRequest::kMaxWait + 500ms);
+  EXPECT_LT(simulator_.get_time(), start_time + GetRouteRequest::kMaxWait + 500ms);
 }
 
 TEST_F(FleetTest, LeaderThatRecoversWhileItsRepairIsQueuedIsNotReplaced) {

@@ -46,7 +46,7 @@ TEST_F(LeaseClockTest, ExtensionOfLeaseFromFutureClockHasItsWholeDuration) {
 
 TEST_F(LeaseClockTest, RunningHolderCanRenewItsLeaseAfterAnOutage) {
   EXPECT_SUCCESS(call_controller(
-      HoldLeaseRequest{get_database_id(), lease_lsn_, 20, kCommandLeaseHolder, true}));
+      LeaseLsnRequest{get_database_id(), lease_lsn_, 20, kCommandLeaseHolder, true}));
   EXPECT_TRUE(is_retained_after(15s));
   kill_node("c1");
   EXPECT_TRUE(is_retained_after(14s));

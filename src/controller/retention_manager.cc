@@ -89,7 +89,7 @@ RetentionManager::RetentionManager(const TermContext& context, BackupWriter& bac
   tasks_.spawn(dispatch_rounds());
 }
 
-Task<Result<EmptyResponse>> RetentionManager::lease_lsn(HoldLeaseRequest request) {
+Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request) {
   if (request.duration_seconds > kMaxLeaseSeconds) {
     co_return make_error(ErrorCode::kInvalidArgument, "duration_seconds={} is above {}",
                          request.duration_seconds, kMaxLeaseSeconds);
@@ -113,24 +113,18 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(HoldLeaseRequest request
   co_return EmptyResponse{};
 }
 
-Result<LeaseListing> RetentionManager::list_leases(DatabaseId database_id) const {
+Result<RetentionStatus> RetentionManager::get_status(DatabaseId database_id) const {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) return make_missing_database_error(database_id);
-  LeaseListing listing{{database->retention.window_seconds, database->retention.lsn}};
+  RetentionStatus status{database->retention.window_seconds, database->retention.lsn};
   std::vector<LeaseRecord> leases = database->leases;
   std::ranges::sort(leases, {},
                     [](const auto& lease) { return std::tie(lease.lsn, lease.holder); });
   for (const LeaseRecord& lease : leases) {
     if (lease.expiry_unix_time_ms <= context_.runtime.get_unix_time_ms()) continue;
-    listing.status.leases.push_back({lease.lsn, lease.expiry_unix_time_ms});
-    listing.holders.push_back(lease.holder);
+    status.leases.push_back({lease.lsn, lease.expiry_unix_time_ms, lease.holder});
   }
-  return listing;
-}
-
-Result<RetentionStatus> RetentionManager::get_status(DatabaseId database_id) const {
-  ASSIGN_OR_RETURN(LeaseListing listing, list_leases(database_id));
-  return std::move(listing.status);
+  return status;
 }
 
 Task<Result<RetentionStatus>> RetentionManager::set_retention(SetRetentionRequest request) {
@@ -140,7 +134,7 @@ Task<Result<RetentionStatus>> RetentionManager::set_retention(SetRetentionReques
   });
 }
 
-Task<Result<RetentionStatus>> RetentionManager::release_lease(ReleaseHeldLeaseRequest request) {
+Task<Result<RetentionStatus>> RetentionManager::release_lease(ReleaseLeaseRequest request) {
   co_return co_await change_record(request.database_id, [this, request](DatabaseRecord& database) {
     end_lease(database, request.lsn, request.holder, context_.runtime.get_unix_time_ms(),
               get_lease_expiry(context_));

@@ -16,11 +16,10 @@ class RetentionManager {
   RetentionManager(const TermContext& context, BackupWriter& backups,
                    const BranchFamilies& families, SharedObjects& shared_objects);
 
-  Task<Result<EmptyResponse>> lease_lsn(HoldLeaseRequest request);
-  Result<LeaseListing> list_leases(DatabaseId database_id) const;
+  Task<Result<EmptyResponse>> lease_lsn(LeaseLsnRequest request);
   Result<RetentionStatus> get_status(DatabaseId database_id) const;
   Task<Result<RetentionStatus>> set_retention(SetRetentionRequest request);
-  Task<Result<RetentionStatus>> release_lease(ReleaseHeldLeaseRequest request);
+  Task<Result<RetentionStatus>> release_lease(ReleaseLeaseRequest request);
 
   // Notes that the database's log has grown to commit_lsn or, without one, that a shard has
   // published.

@@ -280,7 +280,8 @@ std::vector<ServerSummary> ServerRegistry::list_servers() const {
                          .is_lost = server.record.is_lost,
                          .replica_count = static_cast<uint64_t>(usage.replica_count),
                          .leader_count = static_cast<uint64_t>(usage.leader_count),
-                         .worker_addresses = node.worker_addresses});
+                         .worker_addresses = node.worker_addresses,
+                         .version = *node.version});
   }
   return summaries;
 }

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hook.h"
 #include "controller/reachability.h"
+#include "metadata/cluster_version.h"
 #include "metadata/recovery_records.h"
 #include "protocol/admin_messages.h"
 
@@ -83,13 +84,19 @@ Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& option
         !co_await is_holder_gone(context, options, current->record, silence)) {
       continue;
     }
+    // A controller that was removed while it was paused can have missed an activation.
+    const auto has_same_version = co_await adopt_cluster_version(context.metadata_store);
+    if (!has_same_version) {
+      report_write_failure(runtime, has_same_version.error(), report_time);
+      continue;
+    }
     const TermRecord record{.node_name = context.node.name,
                             .incarnation = context.node.incarnation,
                             .term = current->record.term + 1,
                             .last_database_id = current->record.last_database_id,
                             .term_id = runtime.get_random() | 1};
     const Result<uint64_t> revision = co_await context.metadata_store.commit(
-        {{{kTermKey, seen_revision}, {kRecoveryKey, 0}},
+        {{{kTermKey, seen_revision}, {kRecoveryKey, 0}, *has_same_version},
          {{kTermKey, encode_record(record)},
           {make_ended_term_key(current->record.term), encode_record(current->record)}}});
     if (revision) co_return Term(context, record, *revision);

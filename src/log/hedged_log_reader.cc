@@ -37,10 +37,11 @@ Task<ReadResult> HedgedLogReader::read_entries(ReplicaPtr replica, ReadLogReques
   tasks.spawn(read_and_notify(replica, request, own_result, signal));
   const bool is_delayed = runtime.get_time() >= undelayed_end_time_;
   if (!own_result && is_delayed) co_await signal.wait_until(runtime.get_time() + kHedgeDelay);
+  request.skips_peers = true;
   for (const LogMember& peer : get_peers(*replica)) {
     if (own_result && (*own_result || own_result->error().code == ErrorCode::kLsnTooOld)) break;
     ReadResult entries = co_await environment.context.endpoint.call(
-        peer.location.address, ReadStoredLogRequest{request},
+        peer.location.address, request,
         environment.get_peer_timeout(
             std::min<size_t>(request.max_bytes, environment.options.archive_object_bytes)));
     if (!entries || entries->empty()) continue;

@@ -38,7 +38,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
 
   // leader_requests.cc
   // Without replaced_epoch, it replaces any writer.
-  Task<Result<ReplaceWriterRequest::Response>> open_writer(std::optional<uint64_t> replaced_epoch);
+  Task<Result<OpenWriterRequest::Response>> open_writer(std::optional<uint64_t> replaced_epoch);
   // With part, the content is a WalChunk as in AppendPartRequest.
   Task<Result<AppendRequest::Response>> append(AppendRequest request,
                                                std::optional<ChunkPart> part = std::nullopt,

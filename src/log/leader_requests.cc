@@ -94,7 +94,7 @@ Task<Status> Leader::wait_for_consumers(TimePoint deadline) {
   co_return {};
 }
 
-Task<Result<ReplaceWriterRequest::Response>> Leader::open_writer(
+Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
     std::optional<uint64_t> replaced_epoch) {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
@@ -114,8 +114,8 @@ Task<Result<ReplaceWriterRequest::Response>> Leader::open_writer(
   }
   // An uncommitted epoch could be issued again, and a late request would then replace that writer.
   CO_RETURN_IF_ERROR(co_await wait_for_commit(state.tail.position.index));
-  co_return ReplaceWriterRequest::Response{
-      is_opened, {state.tail.writer_epoch, state.tail.cursor, *state.map}};
+  co_return OpenWriterRequest::Response{is_opened, state.tail.writer_epoch, state.tail.cursor,
+                                        *state.map};
 }
 
 Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,

@@ -95,7 +95,7 @@ TEST(LogProgressTest, ReadOfRecentEntriesDoesNotWaitForReadsOfOldEntries) {
   faults.min_latency = faults.max_latency = 20ms;
   const Address address = log.servers[0].get_address();
   const auto make_read = [](uint64_t first_index) {
-    return ReadStoredLogRequest{{kDatabaseId, first_index, 1}};
+    return ReadLogRequest{kDatabaseId, first_index, 1, /*skips_peers=*/true};
   };
   for (int read_count = 0; read_count < 2000; ++read_count) {
     std::ignore = log.endpoint->call(address, make_read(5), 60s);

@@ -57,7 +57,8 @@ class ArchiveScrub {
 
   // Returns at least one entry, from the journal or the archive of this replica or of a peer.
   Task<Result<std::vector<LogEntry>>> read_entries(uint64_t first_index) {
-    const ReadLogRequest request{database_id_, first_index, ScrubPacer::kStepBytes};
+    const ReadLogRequest request{database_id_, first_index, ScrubPacer::kStepBytes,
+                                 /*skips_peers=*/true};
     std::vector<LogEntry> entries;
     const auto local = co_await read_committed_entries(replica_, first_index, request.max_bytes);
     for (const LogEntryPtr& entry : local.value_or(std::vector<LogEntryPtr>())) {
@@ -66,8 +67,7 @@ class ArchiveScrub {
     for (const LogMember& peer : get_peers(*replica_)) {
       if (!entries.empty()) break;
       auto response = co_await environment_.context.endpoint.call(
-          peer.location.address, ReadStoredLogRequest{request},
-          environment_.get_peer_timeout(request.max_bytes));
+          peer.location.address, request, environment_.get_peer_timeout(request.max_bytes));
       if (response) entries = std::move(*response);
     }
     if (!entries.empty()) co_return entries;

@@ -48,10 +48,10 @@ class LogWorkerImpl final : public LogWorker {
                       FetchPayloadRequest, GetLogTrafficRequest>();
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
     register_handlers<ReadLeaseRequest, ReadFindingRequest>();
-    register_handlers<AppendFindingRequest, ReadStoredLogRequest, SetFirstLogIndexRequest>();
+    register_handlers<AppendFindingRequest, SetFirstLogIndexRequest>();
     register_handlers<PrepareBranchRequest, GetRouteCopyRequest>();
-    register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
-                             AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
+    register_writer_handlers<OpenWriterRequest, AnnounceWriterRequest, AppendRequest,
+                             AppendPartRequest, CompressibleAppendRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
     environment_.on_log_left = [this](DatabaseId database_id) {
       archive_verifier_.remove_log(database_id);
@@ -199,12 +199,6 @@ class LogWorkerImpl final : public LogWorker {
 
   Task<Result<OpenWriterRequest::Response>> handle(OpenWriterRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
-    CO_ASSIGN_OR_RETURN(auto response, co_await leader->open_writer(std::nullopt));
-    co_return std::move(response.writer);
-  }
-
-  Task<Result<ReplaceWriterRequest::Response>> handle(ReplaceWriterRequest request) {
-    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->open_writer(request.replaced_epoch);
   }
 
@@ -244,8 +238,9 @@ class LogWorkerImpl final : public LogWorker {
     CompressedAppend compressed;
     if (const auto* frames = std::get_if<Buffer>(&request.entry)) {
       CO_ASSIGN_OR_RETURN(compressed, decompress_append(*frames));
-      CO_ASSIGN_OR_RETURN(request.entry,
-                          decode<AppendEntry>(compressed.encoding, kMaxRequestElementCount));
+      CO_ASSIGN_OR_RETURN(
+          request.entry,
+          decode<AppendEntry>(compressed.encoding, kMaxRequestElementCount, request.entry_version));
     }
     AppendRequest append{request.database_id, request.map_version,
                          std::get<AppendEntry>(std::move(request.entry))};
@@ -324,17 +319,8 @@ class LogWorkerImpl final : public LogWorker {
 
   Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request) {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
-    CO_ASSIGN_OR_RETURN(auto entries, co_await hedged_reader_.read_entries(replica, request));
-    for (LogEntry& entry : entries) {
-      if (entry.has_finding()) entry.body = MembershipEntry{};
-    }
-    co_return entries;
-  }
-
-  Task<Result<ReadLogRequest::Response>> handle(ReadStoredLogRequest stored_request) {
-    const ReadLogRequest& request = stored_request.range;
-    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
-    co_return co_await read_own_entries(replica, request);
+    if (request.skips_peers) co_return co_await read_own_entries(replica, request);
+    co_return co_await hedged_reader_.read_entries(replica, request);
   }
 
   Task<Result<EmptyResponse>> handle(CheckCandidateRequest request) {

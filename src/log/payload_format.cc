@@ -47,10 +47,12 @@ Result<Buffer> decompress_payload(const Buffer& payload) {
 
 std::optional<Buffer> reproduce_payload(const Buffer& payload, uint32_t expected_crc) {
   if (compute_crc32c(payload) == expected_crc) return payload;
-  const Result<LogEntry> entry = decode_tagged<LogEntry>(payload);
+  const Result<VersionedBuffer> content = remove_version_tag(payload);
+  if (!content) return std::nullopt;
+  const Result<LogEntry> entry = decode_content<LogEntry>(*content);
   const auto* append = entry ? std::get_if<AppendEntry>(&entry->body) : nullptr;
   if (append == nullptr) return std::nullopt;
-  const Buffer encoding = encode(*append);
+  const Buffer encoding = encode(*append, content->version);
   const CompressedAppend writer_form{encoding, compress_entry(encoding).value_or(Buffer())};
   for (const CompressedAppend& form : {writer_form, CompressedAppend{}}) {
     Buffer candidate = compress_payload(payload, form);

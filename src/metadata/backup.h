@@ -14,9 +14,8 @@
 namespace pagestore {
 
 struct ClusterBackup {
-  // The fields are those of version 1. `metadata recover` of earlier releases erases etcd, and
-  // refuses version 6 before that.
-  static constexpr Format kFormat{"PSCB", 6, 1};
+  // `metadata recover` of releases with version 1 erases etcd, and refuses a later one before that.
+  static constexpr Format kFormat{"PSCB", 7, /*first_version=*/1};
 
   std::string cluster_uuid;
   HistoryPosition position;

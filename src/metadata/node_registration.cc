@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "metadata/backup.h"
+#include "metadata/cluster_version.h"
 #include "metadata/generation_objects.h"
 #include "metadata/lost_disks.h"
 #include "metadata/record_file.h"
@@ -74,9 +75,11 @@ Task<Result<Stored<ClusterRecord>>> load_cluster(Runtime& runtime, MetadataStore
   if (object_store != nullptr)
     CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, *object_store));
   cluster.record.uuid = generate_uuid(runtime);
-  CO_ASSIGN_OR_RETURN(
-      cluster.revision,
-      co_await store.commit({{{kClusterKey, 0}}, {{kClusterKey, encode_record(cluster.record)}}}));
+  CO_ASSIGN_OR_RETURN(cluster.revision,
+                      co_await store.commit(
+                          {{{kClusterKey, 0}},
+                           {{kClusterKey, encode_record(cluster.record)},
+                            {kVersionKey, encode_record(VersionRecord{get_program_version()})}}}));
   co_return cluster;
 }
 
@@ -198,6 +201,7 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
   CO_ASSIGN_OR_RETURN(const auto cluster,
                       co_await load_cluster(runtime, store, registration.object_store, !identity));
   const std::string& uuid = cluster.record.uuid;
+  CO_ASSIGN_OR_RETURN(const auto has_same_version, co_await adopt_cluster_version(store));
   CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
   CO_ASSIGN_OR_RETURN(const auto previous, co_await load_record<NodeRecord>(store, key));
   if (previous.revision != 0 && previous.record.role != registration.role) {
@@ -227,9 +231,11 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
       .disk_uuid = identity->disk_uuid,
       .incarnation =
           std::max(previous.record.incarnation, get_generation_base(term.record.term)) + 1,
-      .worker_addresses = registration.worker_addresses};
-  Transaction transaction{{{key, previous.revision}, {kClusterKey, cluster.revision}},
-                          {{key, encode_record(node)}, {kRegistrationKey, node.name}}};
+      .worker_addresses = registration.worker_addresses,
+      .version = get_program_version()};
+  Transaction transaction{
+      {{key, previous.revision}, {kClusterKey, cluster.revision}, has_same_version},
+      {{key, encode_record(node)}, {kRegistrationKey, node.name}}};
   if (node.disk_uuid != previous.record.disk_uuid) {
     CO_RETURN_IF_ERROR(co_await exclude_lost_disks(store, node, transaction));
   }
@@ -303,9 +309,14 @@ Task<> maintain_controller_registration(WorkerContext& context) {
     }
     const auto cluster = co_await load_record<ClusterRecord>(store, kClusterKey);
     if (!cluster || cluster->record.uuid != context.node.cluster_uuid) continue;
+    const auto has_same_version = co_await adopt_cluster_version(store);
+    if (!has_same_version) continue;
     // The next iteration repeats a failed write.
     std::ignore = co_await store.commit(
-        {{{key, stored->revision}, {kClusterKey, cluster->revision}, {kRecoveryKey, 0}},
+        {{{key, stored->revision},
+          {kClusterKey, cluster->revision},
+          {kRecoveryKey, 0},
+          *has_same_version},
          {{key, context.node.encoded_record}, {kRegistrationKey, context.node.name}}});
   }
 }

@@ -5,6 +5,10 @@
 namespace pagestore {
 namespace {
 
+static_assert(ClusterRecord::kFormat.version <= kFirstRollingVersion &&
+                  TermRecord::kFormat.version <= kFirstRollingVersion,
+              "transactions compare these encodings, so an activation must not change them");
+
 // Version N of Record has only its first field_counts[N - 1] fields. The others get their defaults.
 template <typename Record>
 Result<Record> decode_extended_value(

@@ -26,7 +26,7 @@ struct ClusterRecord {
 
 // The latest start of a node.
 struct NodeRecord {
-  static constexpr Format kFormat{"PSND", 1};
+  static constexpr Format kFormat{"PSND", 7, /*first_version=*/1};
 
   std::string name;
   NodeRole role = NodeRole::kController;
@@ -34,6 +34,7 @@ struct NodeRecord {
   std::string disk_uuid;
   uint64_t incarnation = 0;
   std::vector<Address> worker_addresses;
+  Since<7, uint32_t> version;  // Of its program; 0 for one before kFirstRollingVersion.
 };
 
 // Names the active controller. Each of its transactions compares and rewrites this record.
@@ -54,7 +55,7 @@ struct TermRecord {
 // The controller's state of a log or shard server. Routes take their addresses from this copy of
 // the node record, so that all inputs of a route have one writer.
 struct ServerRecord {
-  static constexpr Format kFormat{"PSSV", 1};
+  static constexpr Format kFormat{"PSSV", 7, /*first_version=*/1};
 
   NodeRecord node;
   bool is_draining = false;
@@ -161,7 +162,7 @@ constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
 
 struct LeaseRecord {
   Lsn lsn;
-  std::string holder;  // Empty for a LeaseLsnRequest.
+  std::string holder;  // Empty for an operator's lease.
   uint64_t expiry_unix_time_ms = 0;
   // A running holder renews the lease before this time, so a release does not end it earlier.
   uint64_t renewal_deadline_ms = 0;
@@ -207,7 +208,7 @@ struct DatabaseRecord {
   std::vector<StripeHash> load_cut_hashes;  // Of automatic splits for load, until they are merged.
   // Version 2 lacks the following fields.
   std::vector<LeaseRecordV3> version_3_leases;  // decode_value moves them to `leases`.
-  bool starts_with_import = false;              // See CreateDatabaseForImportRequest.
+  bool starts_with_import = false;              // See CreateDatabaseRequest.
   // Version 3 lacks the following field.
   std::vector<LeaseRecord> leases;
   Since<6, Validation> validation;

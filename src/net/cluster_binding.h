@@ -25,6 +25,9 @@ void serve_cluster(RpcEndpoint& endpoint, std::string cluster_uuid, ErrorCode re
 // requests succeeds. Has no effect once the endpoint has a cluster.
 void bind_to_cluster(RpcEndpoint& endpoint, std::string cluster_uuid = "");
 
+// Returns the active version that the last reply has stated, but at most the program's.
+[[nodiscard]] uint32_t get_cluster_version(const RpcEndpoint& endpoint);
+
 // Returns an empty string until the endpoint has a cluster.
 [[nodiscard]] std::string get_cluster_uuid(const RpcEndpoint& endpoint);
 

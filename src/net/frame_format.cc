@@ -12,11 +12,14 @@ constexpr size_t kFirstReceiveBufferBytes = 32 * kKiB;
 constexpr size_t kReceiveBufferBytes = 256 * kKiB;
 constexpr size_t kMinReadBytes = 16 * kKiB;
 
+// A request of the next version gets an error, from which its client learns the active version.
 Status verify_version(uint16_t protocol_version) {
-  if (protocol_version == kProtocolVersion) return {};
+  if (protocol_version >= kFirstRollingVersion && protocol_version <= get_program_version() + 1) {
+    return {};
+  }
   return make_error(ErrorCode::kCorruption,
                     "unsupported protocol: protocol_version={} expected_version={}",
-                    protocol_version, kProtocolVersion);
+                    protocol_version, get_program_version());
 }
 
 }  // namespace
@@ -42,10 +45,12 @@ Status verify_payload(const WireHeader& header, ByteSpan payload) {
 WireHeader make_frame_header(const Frame& frame) {
   const size_t payload_bytes = frame.get_payload_bytes();
   CHECK(payload_bytes <= kMaxFramePayloadBytes, "payload_bytes={}", payload_bytes);
-  WireHeader header{.type = frame.type,
+  WireHeader header{.protocol_version = static_cast<uint16_t>(frame.version),
+                    .type = frame.type,
                     .payload_bytes = static_cast<uint32_t>(payload_bytes),
                     .request_id = frame.request_id,
                     .timeout_us = frame.timeout_us,
+                    .active_version = frame.active_version,
                     .payload_crc = compute_crc32c(frame.payload)};
   for (const Buffer& part : frame.other_parts) {
     header.payload_crc = compute_crc32c(part, header.payload_crc);
@@ -97,7 +102,12 @@ Result<std::optional<Frame>> FrameParser::take_frame() {
   const ByteSpan payload(storage_.get() + start_offset_ + sizeof(WireHeader), header.payload_bytes);
   RETURN_IF_ERROR(verify_payload(header, payload));
   start_offset_ += std::exchange(incomplete_frame_bytes_, 0);
-  return Frame{header.type, header.request_id, Buffer(storage_, payload), {}, header.timeout_us};
+  return Frame{.type = header.type,
+               .request_id = header.request_id,
+               .payload = Buffer(storage_, payload),
+               .timeout_us = header.timeout_us,
+               .version = header.protocol_version,
+               .active_version = static_cast<uint32_t>(header.active_version)};
 }
 
 }  // namespace pagestore

@@ -9,8 +9,6 @@
 
 namespace pagestore {
 
-constexpr uint16_t kProtocolVersion = kCurrentVersion;
-
 // Frame types that no message may use. A frame of any other type is a request, or a notification
 // if its request_id is 0.
 constexpr uint16_t kReplyFrameType = 0xFFFF;
@@ -18,11 +16,12 @@ constexpr uint16_t kErrorFrameType = 0xFFFE;
 constexpr uint16_t kTokenFrameType = 0xFFFD;
 
 struct WireHeader {
-  uint16_t protocol_version = kProtocolVersion;
+  uint16_t protocol_version = kFirstRollingVersion;
   uint16_t type = 0;
   uint32_t payload_bytes = 0;
   uint64_t request_id = 0;
-  uint64_t timeout_us = 0;
+  uint64_t timeout_us : 48 = 0;
+  uint64_t active_version : 16 = 0;
   uint32_t payload_crc = 0;
   uint32_t header_crc = 0;  // Of the preceding fields.
 };

@@ -15,10 +15,11 @@ namespace {
 // Answers one request, with kUnavailable if its handler is cancelled.
 class PendingReply {
  public:
-  PendingReply(std::shared_ptr<ConnectionChannel> channel, uint64_t request_id, size_t held_bytes,
+  PendingReply(std::shared_ptr<ConnectionChannel> channel, const Frame& request, size_t held_bytes,
                bool is_read = false)
       : channel_(std::move(channel)),
-        request_id_(request_id),
+        request_id_(request.request_id),
+        version_(std::min(request.version, get_program_version())),
         held_bytes_(held_bytes),
         is_read_(is_read) {
     channel_->begin_request(held_bytes_);
@@ -34,12 +35,14 @@ class PendingReply {
       const Status status = channel_->check_reply_limit(reply->get_byte_count());
       if (!status) reply = Failure(status.error());
     }
-    std::exchange(channel_, nullptr)->send_reply(request_id_, held_bytes_, std::move(reply));
+    std::exchange(channel_, nullptr)
+        ->send_reply(request_id_, version_, held_bytes_, std::move(reply));
   }
 
  private:
   std::shared_ptr<ConnectionChannel> channel_;
   uint64_t request_id_;
+  uint32_t version_;
   size_t held_bytes_;
   bool is_read_;
 };
@@ -84,6 +87,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
   void serve_cluster(std::string cluster_uuid, ErrorCode refusal_code) {
     cluster_uuid_ = std::move(cluster_uuid);
     refusal_code_ = refusal_code;
+    versions_->set_node();
   }
 
   void bind_to_cluster(std::string cluster_uuid) override {
@@ -94,6 +98,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
   }
 
   [[nodiscard]] const std::string& get_cluster_uuid() const { return cluster_uuid_; }
+  [[nodiscard]] uint32_t get_cluster_version() const { return versions_->get_request_version(); }
 
  private:
   void set_handler(uint16_t type, FrameHandler handler) override {
@@ -105,7 +110,8 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
                             bool is_shared) {
     ConnectionChannel::Owner& owner = *this;
     const uint64_t id = ++last_channel_id_;
-    auto channel = std::make_shared<ConnectionChannel>(runtime_, owner, id, address, is_shared);
+    auto channel =
+        std::make_shared<ConnectionChannel>(runtime_, owner, versions_, id, address, is_shared);
     channel->start(std::move(connection));
     channels_.emplace(id, channel);
     bind_channel(*channel);
@@ -117,7 +123,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     if (binds_channels_) {
       channel.send_binding(cluster_uuid_);
     } else if (!cluster_uuid_.empty()) {
-      channel.send_notification(BindClusterRequest::kType,
+      channel.send_notification(BindClusterRequest::kType, kFirstRollingVersion,
                                 encode_split(BindClusterRequest{cluster_uuid_}));
     }
   }
@@ -141,11 +147,13 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     const Failure refusal =
         make_error(ErrorCode::kUnavailable, "the address belongs to a node with cluster_uuid={}",
                    cluster_uuid_);
-    channel.send_notification(kErrorFrameType, encode_split(refusal.value()));
+    channel.send_notification(kErrorFrameType, kFirstRollingVersion,
+                              encode_split(refusal.value(), kFirstRollingVersion));
   }
 
   // Returns the bytes that count towards kMaxHeldRequestBytes.
   Result<size_t> authorize_frame(const Identity& peer, Frame& frame) const {
+    RETURN_IF_ERROR(check_request_version(frame.version));
     if (peer.scopes.contains(Scope::kNode)) return 0;
     if (authorizer_ == nullptr) return Failure(check_scope(peer, {Scope::kNode}).error());
     ASSIGN_OR_RETURN(const size_t reply_bytes, authorizer_(peer, frame));
@@ -157,10 +165,10 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     // A client's request without an ID would escape the limits on unanswered requests.
     if (frame.request_id == 0 && !peer.scopes.contains(Scope::kNode)) return channel->close();
     if (frame.type == ProbeRequest::kType && frame.request_id != 0) {
-      return PendingReply(channel, frame.request_id, 0)(encode_split(EmptyResponse{}));
+      return PendingReply(channel, frame, 0)(encode_split(EmptyResponse{}));
     }
     if (frame.type == BindClusterRequest::kType && frame.request_id != 0) {
-      return PendingReply(channel, frame.request_id,
+      return PendingReply(channel, frame,
                           0)(accept_binding(*channel, frame.payload).map([](Buffer reply) {
         return SplitBuffer{std::move(reply)};
       }));
@@ -169,7 +177,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     Result<size_t> held_bytes = authorize_frame(peer, frame);
     Responder respond = [](const Result<SplitBuffer>& /*reply*/) {};
     if (frame.request_id != 0) {
-      respond = PendingReply(channel, frame.request_id, held_bytes.value_or(0),
+      respond = PendingReply(channel, frame, held_bytes.value_or(0),
                              std::ranges::count(kReadFrameTypes, frame.type) > 0);
     }
     if (const std::string& uuid = channel->get_foreign_cluster_uuid(); !uuid.empty()) {
@@ -179,6 +187,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
                                 cluster_uuid_, uuid));
     }
     if (!held_bytes) return respond(Failure(std::move(held_bytes.error())));
+    if (peer.scopes.contains(Scope::kNode)) versions_->adopt_stated_version(frame.active_version);
     const auto entry = handlers_.find(frame.type);
     if (entry == handlers_.end()) {
       return respond(make_error(ErrorCode::kNotLeader,
@@ -186,8 +195,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
                                 frame.type));
     }
     const std::shared_ptr<FrameHandler> handler = entry->second;  // It may remove itself.
-    (*handler)(frame.payload, channel, runtime_.get_time() + get_timeout(frame),
-               std::move(respond));
+    (*handler)(frame, channel, runtime_.get_time() + get_timeout(frame), std::move(respond));
   }
 
   void remove_channel(const ConnectionChannel& channel) override {
@@ -197,6 +205,8 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
 
   Runtime& runtime_;
   const Authorizer authorizer_;
+  // A closed channel can outlive the endpoint.
+  const std::shared_ptr<VersionTracker> versions_ = std::make_shared<VersionTracker>();
   absl::flat_hash_map<uint16_t, std::shared_ptr<FrameHandler>> handlers_;
   std::map<uint64_t, std::shared_ptr<ConnectionChannel>> channels_;
   absl::flat_hash_map<Address, RpcChannelPtr> shared_channels_;
@@ -219,6 +229,10 @@ void serve_cluster(RpcEndpoint& endpoint, std::string cluster_uuid, ErrorCode re
 
 void bind_to_cluster(RpcEndpoint& endpoint, std::string cluster_uuid) {
   dynamic_cast<Endpoint&>(endpoint).bind_to_cluster(std::move(cluster_uuid));
+}
+
+uint32_t get_cluster_version(const RpcEndpoint& endpoint) {
+  return dynamic_cast<const Endpoint&>(endpoint).get_cluster_version();
 }
 
 std::string get_cluster_uuid(const RpcEndpoint& endpoint) {

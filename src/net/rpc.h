@@ -26,9 +26,12 @@ class RpcChannel {
   template <typename Request, typename Response = typename Request::Response>
   Future<Result<Response>> call(const Request& request, Duration timeout) {
     const Promise<Result<Response>> promise(get_scheduler());
-    send_request(Request::kType, encode_split(request), timeout, [promise](Result<Buffer> reply) {
-      promise.set_value(reply ? decode<Response>(*reply) : Failure(std::move(reply.error())));
-    });
+    const uint32_t version = get_version();
+    send_request(Request::kType, version, encode_split(request, version), timeout,
+                 [promise](Result<VersionedBuffer> reply) {
+                   promise.set_value(reply ? decode_content<Response>(*reply)
+                                           : Failure(std::move(reply.error())));
+                 });
     return promise.get_future();
   }
 
@@ -41,9 +44,13 @@ class RpcChannel {
 
   template <typename Notification>
   void notify(const Notification& notification) {
-    send_notification(Notification::kType, encode_split(notification));
+    const uint32_t version = get_version();
+    send_notification(Notification::kType, version, encode_split(notification, version));
   }
 
+  // Returns the version at which requests and notifications are encoded now: the cluster's active
+  // version, as far as it is known. A reply has the version of its request.
+  [[nodiscard]] virtual uint32_t get_version() const = 0;
   // Returns a number that is unique in this endpoint and increases with the time of creation.
   [[nodiscard]] virtual uint64_t get_id() const = 0;
   [[nodiscard]] virtual bool is_closed() const = 0;
@@ -62,12 +69,12 @@ class RpcChannel {
   virtual void set_reading_paused(bool is_paused) = 0;
 
  protected:
-  using ReplyHandler = absl::AnyInvocable<void(Result<Buffer>)>;
+  using ReplyHandler = absl::AnyInvocable<void(Result<VersionedBuffer>)>;
 
   virtual Scheduler& get_scheduler() = 0;
-  virtual void send_request(uint16_t type, SplitBuffer payload, Duration timeout,
+  virtual void send_request(uint16_t type, uint32_t version, SplitBuffer payload, Duration timeout,
                             ReplyHandler on_reply) = 0;
-  virtual void send_notification(uint16_t type, SplitBuffer payload) = 0;
+  virtual void send_notification(uint16_t type, uint32_t version, SplitBuffer payload) = 0;
 };
 
 using RpcChannelPtr = std::shared_ptr<RpcChannel>;
@@ -112,16 +119,16 @@ class RpcEndpoint {
   template <typename Request, typename Handler>
   void handle_request(TaskGroup& tasks, Handler handler) {
     set_handler(Request::kType, [&tasks, handler = std::move(handler)](
-                                    const Buffer& payload, const RpcChannelPtr& channel,
+                                    const Frame& frame, const RpcChannelPtr& channel,
                                     TimePoint deadline, Responder respond) mutable {
-      Result<Request> request = decode<Request>(payload);
+      Result<Request> request = decode<Request>(frame.payload, SIZE_MAX, frame.version);
       if (!request) return respond(Failure(std::move(request.error())));
       if constexpr (std::is_invocable_v<Handler&, Request, const RpcChannelPtr&, TimePoint>) {
         tasks.spawn(send_response<Request>(handler(std::move(*request), channel, deadline),
-                                           std::move(respond)));
+                                           frame.version, std::move(respond)));
       } else {
-        tasks.spawn(
-            send_response<Request>(handler(std::move(*request), channel), std::move(respond)));
+        tasks.spawn(send_response<Request>(handler(std::move(*request), channel), frame.version,
+                                           std::move(respond)));
       }
     });
   }
@@ -130,9 +137,10 @@ class RpcEndpoint {
   template <typename Notification, typename Handler>
   void handle_notification(Handler handler) {
     set_handler(Notification::kType, [handler = std::move(handler)](
-                                         const Buffer& payload, const RpcChannelPtr& channel,
+                                         const Frame& frame, const RpcChannelPtr& channel,
                                          TimePoint /*deadline*/, Responder /*respond*/) mutable {
-      Result<Notification> notification = decode<Notification>(payload);
+      Result<Notification> notification =
+          decode<Notification>(frame.payload, SIZE_MAX, frame.version);
       if (!notification) return channel->close();
       handler(std::move(*notification), channel);
     });
@@ -144,7 +152,7 @@ class RpcEndpoint {
   // Sends the reply if the frame was a request and its channel is still open.
   using Responder = absl::AnyInvocable<void(Result<SplitBuffer>)>;
   using FrameHandler =
-      absl::AnyInvocable<void(const Buffer&, const RpcChannelPtr&, TimePoint, Responder)>;
+      absl::AnyInvocable<void(const Frame&, const RpcChannelPtr&, TimePoint, Responder)>;
 
   virtual void set_handler(uint16_t type, FrameHandler handler) = 0;
 
@@ -152,14 +160,14 @@ class RpcEndpoint {
   // With Request::kSharesReplyBuffers, the reply refers to its large fields until it is written.
   // They must not pin much more memory than their size.
   template <typename Request, typename Response>
-  static Task<> send_response(Task<Result<Response>> task, Responder respond) {
+  static Task<> send_response(Task<Result<Response>> task, uint32_t version, Responder respond) {
     Result<Response> response = co_await task;
     if (!response) {
       respond(Failure(std::move(response.error())));
     } else if constexpr (requires { requires Request::kSharesReplyBuffers; }) {
-      respond(encode_split(*response));
+      respond(encode_split(*response, version));
     } else {
-      respond(SplitBuffer{encode(*response)});
+      respond(SplitBuffer{encode(*response, version)});
     }
   }
 };

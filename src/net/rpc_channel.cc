@@ -16,10 +16,6 @@ Failure make_size_error(size_t byte_count) {
                     byte_count, kMaxFramePayloadBytes);
 }
 
-Frame make_frame(uint16_t type, SplitBuffer payload) {
-  return {type, 0, std::move(payload.first_part), std::move(payload.other_parts)};
-}
-
 }  // namespace
 
 ByteStream* find_byte_stream(const RpcChannel& channel) {
@@ -27,16 +23,19 @@ ByteStream* find_byte_stream(const RpcChannel& channel) {
       dynamic_cast<const ConnectionChannel&>(channel).get_connection());
 }
 
-void send_encoded_request(RpcChannel& channel, uint16_t type, Buffer payload, Duration timeout,
-                          absl::AnyInvocable<void(Result<Buffer>)> on_reply) {
-  dynamic_cast<ConnectionChannel&>(channel).send_request(type, {std::move(payload), {}}, timeout,
-                                                         std::move(on_reply));
+void send_encoded_request(RpcChannel& channel, uint16_t type, VersionedBuffer payload,
+                          Duration timeout,
+                          absl::AnyInvocable<void(Result<VersionedBuffer>)> on_reply) {
+  dynamic_cast<ConnectionChannel&>(channel).send_request(
+      type, payload.version, {std::move(payload.bytes), {}}, timeout, std::move(on_reply));
 }
 
-ConnectionChannel::ConnectionChannel(Scheduler& scheduler, Owner& owner, uint64_t id,
+ConnectionChannel::ConnectionChannel(Scheduler& scheduler, Owner& owner,
+                                     std::shared_ptr<VersionTracker> versions, uint64_t id,
                                      Address peer_address, bool is_shared)
     : scheduler_(scheduler),
       owner_(owner),
+      versions_(std::move(versions)),
       id_(id),
       peer_address_(std::move(peer_address)),
       is_shared_(is_shared),
@@ -53,8 +52,16 @@ void ConnectionChannel::start(std::shared_ptr<Connection> connection) {
   });
 }
 
-void ConnectionChannel::send_request(uint16_t type, SplitBuffer payload, Duration timeout,
-                                     ReplyHandler on_reply) {
+Frame ConnectionChannel::make_frame(uint16_t type, uint32_t version, SplitBuffer payload) const {
+  return {.type = type,
+          .payload = std::move(payload.first_part),
+          .other_parts = std::move(payload.other_parts),
+          .version = version,
+          .active_version = versions_->get_stated_version()};
+}
+
+void ConnectionChannel::send_request(uint16_t type, uint32_t version, SplitBuffer payload,
+                                     Duration timeout, ReplyHandler on_reply) {
   if (is_closed()) return on_reply(make_closed_error());
   if (timeout <= Duration::zero()) [[unlikely]] {
     return on_reply(make_error(
@@ -62,7 +69,7 @@ void ConnectionChannel::send_request(uint16_t type, SplitBuffer payload, Duratio
         peer_address_, type));
   }
   timeout = std::min(timeout, kMaxRequestTimeout);
-  Frame frame = make_frame(type, std::move(payload));
+  Frame frame = make_frame(type, version, std::move(payload));
   frame.timeout_us = std::chrono::ceil<std::chrono::microseconds>(timeout).count();
   const size_t byte_count = frame.get_payload_bytes();
   if (byte_count > kMaxFramePayloadBytes) return on_reply(make_size_error(byte_count));
@@ -77,15 +84,17 @@ void ConnectionChannel::send_request(uint16_t type, SplitBuffer payload, Duratio
 
 void ConnectionChannel::send_binding(const std::string& expected_uuid) {
   has_sent_binding_ = true;
-  send_request(BindClusterRequest::kType, encode_split(BindClusterRequest{expected_uuid}),
-               kMaxRequestTimeout, [this](const Result<Buffer>& reply) {
-                 if (reply) unreported_cluster_uuid_ = decode<std::string>(*reply).value_or("");
+  send_request(BindClusterRequest::kType, kFirstRollingVersion,
+               encode_split(BindClusterRequest{expected_uuid}), kMaxRequestTimeout,
+               [this](const Result<VersionedBuffer>& reply) {
+                 if (reply)
+                   unreported_cluster_uuid_ = decode_content<std::string>(*reply).value_or("");
                });
 }
 
-void ConnectionChannel::send_notification(uint16_t type, SplitBuffer payload) {
+void ConnectionChannel::send_notification(uint16_t type, uint32_t version, SplitBuffer payload) {
   if (is_closed()) return;
-  Frame frame = make_frame(type, std::move(payload));
+  Frame frame = make_frame(type, version, std::move(payload));
   if (const size_t byte_count = frame.get_payload_bytes(); byte_count > kMaxFramePayloadBytes) {
     return close_with_reason(make_size_error(byte_count).value().message);
   }
@@ -108,18 +117,16 @@ Status ConnectionChannel::check_reply_limit(size_t reply_bytes) const {
   return make_error(ErrorCode::kOverloaded, "the database's clients have too many unread replies");
 }
 
-void ConnectionChannel::send_reply(uint64_t request_id, size_t held_bytes,
+void ConnectionChannel::send_reply(uint64_t request_id, uint32_t version, size_t held_bytes,
                                    Result<SplitBuffer> reply) {
   if (is_closed()) return;
   if (reply && reply->get_byte_count() > kMaxFramePayloadBytes) {
     reply = make_size_error(reply->get_byte_count());
   }
-  if (reply) {
-    connection_->send(
-        {kReplyFrameType, request_id, std::move(reply->first_part), std::move(reply->other_parts)});
-  } else {
-    connection_->send({kErrorFrameType, request_id, encode(reply.error())});
-  }
+  Frame frame = reply ? make_frame(kReplyFrameType, version, std::move(*reply))
+                      : make_frame(kErrorFrameType, version, {encode(reply.error(), version)});
+  frame.request_id = request_id;
+  connection_->send(std::move(frame));
   --unanswered_request_count_;
   held_request_bytes_ -= held_bytes;
   update_reading_state();
@@ -128,7 +135,7 @@ void ConnectionChannel::send_reply(uint64_t request_id, size_t held_bytes,
 void ConnectionChannel::handle_frame(Frame frame) {
   ++received_frame_count_;
   if (frame.type == kErrorFrameType && frame.request_id == 0) {
-    const Result<Error> decoded = decode<Error>(frame.payload);
+    const Result<Error> decoded = decode<Error>(frame.payload, SIZE_MAX, frame.version);
     const Error& error = decoded ? *decoded : decoded.error();
     return close_with_reason(error.message, error.code);
   }
@@ -144,13 +151,14 @@ void ConnectionChannel::complete_call(Frame frame) {
   PendingCall call = std::move(entry->second);
   pending_calls_.erase(entry);
   scheduler_.cancel_timer(call.timer_id);
+  if (!peer_address_.empty()) versions_->adopt_stated_version(frame.active_version);
   if (frame.type == kReplyFrameType) {
     if (!unreported_cluster_uuid_.empty() && call.type < BindClusterRequest::kType) {
       owner_.bind_to_cluster(std::exchange(unreported_cluster_uuid_, ""));
     }
-    return call.on_reply(std::move(frame.payload));
+    return call.on_reply(VersionedBuffer{std::move(frame.payload), frame.version});
   }
-  Result<Error> error = decode<Error>(frame.payload);
+  Result<Error> error = decode<Error>(frame.payload, SIZE_MAX, frame.version);
   call.on_reply(Failure(std::move(error ? *error : error.error())));
 }
 

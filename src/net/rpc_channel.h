@@ -6,6 +6,7 @@
 #include "net/byte_stream.h"
 #include "net/frame_format.h"
 #include "net/rpc.h"
+#include "net/version_tracker.h"
 
 namespace pagestore {
 
@@ -32,16 +33,17 @@ class ConnectionChannel final : public RpcChannel,
   };
 
   // peer_address is empty for an accepted connection.
-  ConnectionChannel(Scheduler& scheduler, Owner& owner, uint64_t id, Address peer_address,
-                    bool is_shared);
+  ConnectionChannel(Scheduler& scheduler, Owner& owner, std::shared_ptr<VersionTracker> versions,
+                    uint64_t id, Address peer_address, bool is_shared);
 
   void start(std::shared_ptr<Connection> connection);
   // These begin and end a request that dispatch_frame delivered.
   void begin_request(size_t held_bytes);
-  void send_reply(uint64_t request_id, size_t held_bytes, Result<SplitBuffer> reply);
+  void send_reply(uint64_t request_id, uint32_t version, size_t held_bytes,
+                  Result<SplitBuffer> reply);
   // Returns kOverloaded if the worker has no room for the reply to a read.
   Status check_reply_limit(size_t reply_bytes) const;
-  void send_notification(uint16_t type, SplitBuffer payload) override;
+  void send_notification(uint16_t type, uint32_t version, SplitBuffer payload) override;
   // Sends a BindClusterRequest.
   void send_binding(const std::string& expected_uuid);
   // The cluster that the peer expects, if that is not the owner's; otherwise empty.
@@ -58,6 +60,7 @@ class ConnectionChannel final : public RpcChannel,
   // Returns nullptr if the channel is closed.
   [[nodiscard]] Connection* get_connection() const { return connection_.get(); }
 
+  [[nodiscard]] uint32_t get_version() const override { return versions_->get_request_version(); }
   [[nodiscard]] uint64_t get_id() const override { return id_; }
   [[nodiscard]] bool is_closed() const override { return connection_ == nullptr; }
   [[nodiscard]] uint64_t get_received_frame_count() const override { return received_frame_count_; }
@@ -68,7 +71,7 @@ class ConnectionChannel final : public RpcChannel,
   void allow_parallel_writes() override;
   [[nodiscard]] size_t get_queued_bytes() const override;
   void set_reading_paused(bool is_paused) override;
-  void send_request(uint16_t type, SplitBuffer payload, Duration timeout,
+  void send_request(uint16_t type, uint32_t version, SplitBuffer payload, Duration timeout,
                     ReplyHandler on_reply) override;
 
  private:
@@ -82,6 +85,7 @@ class ConnectionChannel final : public RpcChannel,
 
   Scheduler& get_scheduler() override { return scheduler_; }
 
+  [[nodiscard]] Frame make_frame(uint16_t type, uint32_t version, SplitBuffer payload) const;
   void handle_frame(Frame frame);
   void complete_call(Frame frame);
   void expire_call(uint64_t request_id);
@@ -92,6 +96,7 @@ class ConnectionChannel final : public RpcChannel,
 
   Scheduler& scheduler_;
   Owner& owner_;
+  const std::shared_ptr<VersionTracker> versions_;
   const uint64_t id_;
   const Address peer_address_;
   const bool is_shared_;

@@ -29,6 +29,7 @@
 #include "protocol/status_messages.h"
 #include "protocol/stream_messages.h"
 #include "protocol/traffic_messages.h"
+#include "protocol/version_messages.h"
 #include "protocol/writer_messages.h"
 
 namespace pagestore {
@@ -81,12 +82,13 @@ Result<size_t> check_request(const Identity& peer, ScopeSet scopes, Frame& frame
     return make_error(ErrorCode::kInvalidArgument, "request is too large: byte_count={} limit={}",
                       frame.payload.size(), kMaxSmallFrameBytes);
   }
-  ASSIGN_OR_RETURN(Request request, decode<Request>(frame.payload, kMaxRequestElementCount));
+  ASSIGN_OR_RETURN(Request request,
+                   decode<Request>(frame.payload, kMaxRequestElementCount, frame.version));
   // The handler finds the database by name, and then compares its ID.
   if constexpr (requires { request.name, request.database_id; }) {
     if (peer.database_id != 0) {
       request.database_id = DatabaseId{request.name == peer.database_name ? peer.database_id : 0};
-      frame.payload = encode(request);
+      frame.payload = encode(request, frame.version);
     }
   }
   RETURN_IF_ERROR(check_scope(peer, scopes, static_cast<uint64_t>(get_database_id(request))));
@@ -105,19 +107,18 @@ void add_rules(AccessRules& rules, ScopeSet scopes) {
 AccessRules create_rules() {
   using enum Scope;
   AccessRules rules;
-  add_rules<GetRouteRequest, AwaitRouteRequest, GetLogStatusRequest, GetShardStatusRequest,
-            GetRouteCopyRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<GetRouteRequest, GetLogStatusRequest, GetShardStatusRequest, GetRouteCopyRequest>(
+      rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<GetPagesRequest, GetSizesRequest, GetFsmUpdatesRequest, ExplainRequest,
-            ListForksRequest, ReadLogRequest, LeaseLsnRequest, HoldLeaseRequest>(rules, {kRead});
-  add_rules<OpenWriterRequest, ReplaceWriterRequest, AppendRequest, AppendPartRequest,
-            CompressibleAppendRequest>(rules, {kWrite});
+            ListForksRequest, ReadLogRequest, LeaseLsnRequest>(rules, {kRead});
+  add_rules<OpenWriterRequest, AppendRequest, AppendPartRequest, CompressibleAppendRequest>(
+      rules, {kWrite});
   add_rules<SplitShardRequest, DeleteDatabaseRequest, FlushShardRequest, ReportAuditFindingRequest>(
       rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
-            GetLogTrafficRequest>(rules, {kMonitor});
+            GetLogTrafficRequest, GetVersionsRequest>(rules, {kMonitor});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
-  add_rules<CreateDatabaseForImportRequest>(rules, {kClusterAdmin});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
       rules, {kClusterAdmin});
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,
@@ -127,7 +128,7 @@ AccessRules create_rules() {
             GetHotKeysRequest, ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest,
             LongTailNotice>(rules, {kNode});
   add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest, ReadBackLayersRequest>(rules, {kNode});
-  add_rules<RelayRequest, PaddedProbeRequest, ReadStoredLogRequest>(rules, {kNode});
+  add_rules<RelayRequest, PaddedProbeRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});
   add_rules<ReadLeaseRequest, ReadFindingRequest>(rules, {kNode});
@@ -135,17 +136,17 @@ AccessRules create_rules() {
   add_rules<ListSkippedDatabasesRequest, ListQuarantineFindingsRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});
-  add_rules<GetRetentionRequest, ListLeasesRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<GetRetentionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
-  add_rules<MergeShardsRequest, ReleaseHeldLeaseRequest>(rules, {kAdmin});
+  add_rules<MergeShardsRequest>(rules, {kAdmin});
   add_rules<CheckCandidateRequest, BuildMergedShardRequest>(rules, {kNode});
   add_rules<AnnounceWriterRequest, AnnounceFollowerRequest, AnnounceComputeRequest>(rules,
                                                                                     {kWrite});
-  add_rules<VerifyBackupsRequest>(rules, {kClusterAdmin});
-  add_rules<OrderedRequest<CreateDatabaseRequest>, OrderedRequest<CreateDatabaseForImportRequest>,
-            OrderedRequest<ChangeServerRequest>>(rules, {kClusterAdmin});
-  add_rules<OrderedRequest<SetRetentionRequest>, OrderedRequest<ReleaseLeaseRequest>,
-            OrderedRequest<ReleaseHeldLeaseRequest>>(rules, {kAdmin});
+  add_rules<VerifyBackupsRequest, ActivateVersionRequest>(rules, {kClusterAdmin});
+  add_rules<OrderedRequest<CreateDatabaseRequest>, OrderedRequest<ChangeServerRequest>>(
+      rules, {kClusterAdmin});
+  add_rules<OrderedRequest<SetRetentionRequest>, OrderedRequest<ReleaseLeaseRequest>>(rules,
+                                                                                      {kAdmin});
   add_rules<OrderedRequest<LeaseLsnRequest>>(rules, {kRead});
   add_rules<OrderedRequest<MigrateShardRequest>>(rules, {kClusterAdmin});
   add_rules<CreateBranchRequest, RenameDatabaseRequest, OrderedRequest<CreateBranchRequest>,

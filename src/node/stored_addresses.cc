@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/records.h"
+#include "metadata/cluster_version.h"
 
 namespace pagestore {
 namespace {
@@ -30,6 +30,7 @@ Task<Status> update_records(MetadataStore& store, const ClusterLayout& layout, s
 }  // namespace
 
 Task<Status> update_stored_addresses(MetadataStore& store, const ClusterLayout& layout) {
+  CO_RETURN_IF_ERROR(co_await adopt_cluster_version(store));
   CO_RETURN_IF_ERROR(
       co_await update_records<NodeRecord>(store, layout, kNodePrefix, std::identity{}));
   co_return co_await update_records<ServerRecord>(store, layout, kServerPrefix,

@@ -65,6 +65,7 @@ struct ServerSummary {
   uint64_t replica_count = 0;  // Of logs or shards.
   uint64_t leader_count = 0;   // Logs that it leads, or shards of which it is the primary.
   std::vector<Address> worker_addresses;
+  uint32_t version = 0;  // Of the program of its last start; 0 before kFirstRollingVersion.
 };
 
 struct ListServersRequest {

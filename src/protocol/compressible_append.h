@@ -20,7 +20,8 @@ struct CompressibleAppendRequest {
 
   DatabaseId database_id = DatabaseId::kNone;
   uint64_t map_version = 0;
-  std::variant<AppendEntry, Buffer> entry;  // A Buffer is compress_entry of its encoding.
+  std::variant<AppendEntry, Buffer> entry;   // A Buffer is compress_entry of its encoding.
+  uint32_t entry_version = kCurrentVersion;  // Of that encoding.
 };
 
 // Returns frames (base/compression.h) of encoded_entry, or nothing if it is very small, very large

@@ -27,6 +27,11 @@ struct CreateDatabaseRequest {
   uint32_t shard_count = 0;
   uint32_t stripe_size_pages = kDefaultStripeSizePages;
   uint64_t retention_seconds = kDefaultRetentionSeconds;
+  // The log starts with an unfinished import. It refuses WAL until a writer has appended an
+  // ImportEnd, and the shards refuse reads until the database is validated.
+  bool starts_with_import = false;
+  // Creates nothing, and does not wait: returns what request_token has created, or kNotFound.
+  bool is_lookup = false;
 };
 
 // Shard servers also answer this, from their copy, for the databases that they host; otherwise
@@ -34,22 +39,13 @@ struct CreateDatabaseRequest {
 // is confirmed; see confirm_database_name.
 struct GetRouteRequest {
   static constexpr uint16_t kType = 51;
+  static constexpr Duration kMaxWait = 1s;
   using Response = DatabaseRoute;
 
   std::string name;
   // If set, a database with another ID is not found, and controllers also accept a former name.
   DatabaseId database_id = DatabaseId::kNone;
-};
-
-// As GetRouteRequest, for controllers only. While the route has known_revision, the answer waits
-// for up to kMaxWait.
-struct AwaitRouteRequest {
-  static constexpr uint16_t kType = 59;
-  static constexpr Duration kMaxWait = 1s;
-  using Response = DatabaseRoute;
-
-  std::string name;
-  DatabaseId database_id = DatabaseId::kNone;
+  // While the route has this revision, a controller's answer waits for up to kMaxWait.
   uint64_t known_revision = 0;
 };
 
@@ -81,17 +77,6 @@ struct DeleteDatabaseRequest {
   using Response = EmptyResponse;
 
   DatabaseId database_id = DatabaseId::kNone;
-};
-
-// Keeps the retention LSN at or below lsn for duration_seconds. Returns kLsnTooOld if it is too
-// late.
-struct LeaseLsnRequest {
-  static constexpr uint16_t kType = 54;
-  using Response = EmptyResponse;
-
-  DatabaseId database_id = DatabaseId::kNone;
-  Lsn lsn;
-  uint64_t duration_seconds = 0;
 };
 
 }  // namespace pagestore

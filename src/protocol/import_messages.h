@@ -10,18 +10,6 @@
 
 namespace pagestore {
 
-// As CreateDatabaseRequest, but the log starts with an unfinished import. It refuses WAL until a
-// writer has appended an ImportEnd, and the shards refuse reads until the database is validated.
-struct CreateDatabaseForImportRequest {
-  static constexpr uint16_t kType = 58;
-  using Response = DatabaseRoute;
-
-  CreateDatabaseRequest creation;
-  // Creates nothing, and does not wait: returns what creation.request_token has created, or
-  // kNotFound.
-  bool is_lookup = false;
-};
-
 // Makes a database readable whose validation is undecidable or blocked. Succeeds if it is readable,
 // and otherwise fails as check_readable does.
 struct AcceptDatabaseRequest {

@@ -10,13 +10,13 @@ namespace pagestore {
 struct RelayRequest {
   static constexpr uint16_t kType = 336;
   struct Response {
-    Buffer payload;
+    VersionedBuffer payload;
     std::optional<Error> error;  // Of the handler at address.
   };
 
   Address address;
   uint16_t type = 0;
-  Buffer payload;
+  VersionedBuffer payload;
 };
 
 // To a log worker or a shard worker, which answers at once with kPaddingBytes.

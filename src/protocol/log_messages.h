@@ -16,26 +16,18 @@ constexpr size_t kMaxEntryBytes = 288 * kMiB;
 // Leader only. Fences the previous writer once it is committed.
 struct OpenWriterRequest {
   static constexpr uint16_t kType = 100;
+  // Describes the last committed writer, whoever has opened it.
   struct Response {
+    bool is_opened = false;
     uint64_t writer_epoch = 0;
     postgres::WalCursor cursor;  // The end of the log.
     ShardMap map;
   };
 
   DatabaseId database_id = DatabaseId::kNone;
-};
-
-// Leader only. As OpenWriterRequest, but only if the log's last writer has replaced_epoch, so that
-// a late or repeated request fences nobody.
-struct ReplaceWriterRequest {
-  static constexpr uint16_t kType = 107;
-  struct Response {
-    bool is_opened = false;
-    OpenWriterRequest::Response writer;  // The last committed one, whoever has opened it.
-  };
-
-  DatabaseId database_id = DatabaseId::kNone;
-  uint64_t replaced_epoch = 0;
+  // If set, a writer is opened only if the last one has this epoch, so that a late or repeated
+  // request fences nobody.
+  std::optional<uint64_t> replaced_epoch;
 };
 
 // Leader only. Answered after the entry is committed. Repeating a sequence number is harmless.
@@ -103,8 +95,7 @@ struct GetLogStatusRequest {
   DatabaseId database_id = DatabaseId::kNone;
 };
 
-// Any replica. Returns what LogSource::read_entries returns, with an empty MembershipEntry for each
-// AuditFinding, which released clients cannot decode.
+// Any replica. Returns what LogSource::read_entries returns.
 struct ReadLogRequest {
   static constexpr uint16_t kType = 104;
   using Response = std::vector<LogEntry>;
@@ -112,14 +103,7 @@ struct ReadLogRequest {
   DatabaseId database_id = DatabaseId::kNone;
   uint64_t first_index = 0;
   uint64_t max_bytes = 0;
-};
-
-// As ReadLogRequest, without that replacement.
-struct ReadStoredLogRequest {
-  static constexpr uint16_t kType = 334;
-  using Response = ReadLogRequest::Response;
-
-  ReadLogRequest range;
+  bool skips_peers = false;  // Otherwise a replica that cannot read the archive asks its peers.
 };
 
 // Sent by the controller after it has established that no read and no shard needs the entries

@@ -13,10 +13,8 @@ namespace pagestore {
 
 template <typename Request>
 concept OrderedChange =
-    std::same_as<Request, CreateDatabaseRequest> ||
-    std::same_as<Request, CreateDatabaseForImportRequest> ||
-    std::same_as<Request, ChangeServerRequest> || std::same_as<Request, SetRetentionRequest> ||
-    std::same_as<Request, ReleaseLeaseRequest> || std::same_as<Request, ReleaseHeldLeaseRequest> ||
+    std::same_as<Request, CreateDatabaseRequest> || std::same_as<Request, ChangeServerRequest> ||
+    std::same_as<Request, SetRetentionRequest> || std::same_as<Request, ReleaseLeaseRequest> ||
     std::same_as<Request, LeaseLsnRequest> || std::same_as<Request, MigrateShardRequest> ||
     std::same_as<Request, CreateBranchRequest> || std::same_as<Request, RenameDatabaseRequest>;
 
@@ -35,11 +33,13 @@ struct OrderedRequest {
   ChangeSequence sequence;
 };
 
-// Returns false for a request that records nothing.
+// Returns false for a request that records nothing, or that its client keeps repeating.
 template <OrderedChange Request>
 [[nodiscard]] bool needs_sequence(const Request& request) {
   if constexpr (std::same_as<Request, ChangeServerRequest>) {
     return request.action != ServerAction::kHandOver && request.action != ServerAction::kAwaitReady;
+  } else if constexpr (std::same_as<Request, LeaseLsnRequest>) {
+    return request.holder.empty();
   }
   return true;
 }

@@ -10,6 +10,7 @@ struct RetentionStatus {
   struct Lease {
     Lsn lsn;
     uint64_t expiry_unix_time_ms = 0;
+    std::string holder;
   };
 
   uint64_t retention_seconds = 0;
@@ -33,23 +34,15 @@ struct SetRetentionRequest {
   uint64_t retention_seconds = 0;
 };
 
-// Ends the lease that a LeaseLsnRequest has made for lsn. Succeeds if there is none.
-struct ReleaseLeaseRequest {
-  static constexpr uint16_t kType = 82;
-  using Response = RetentionStatus;
-
-  DatabaseId database_id = DatabaseId::kNone;
-  Lsn lsn;
-};
-
 // Holds the short leases of running commands. They have their own limit on the number of LSNs.
 constexpr const char* kCommandLeaseHolder = "command";
 constexpr size_t kMaxLeaseHolderBytes = 128;
 constexpr Duration kMaxLeaseRenewalInterval = 5min;
 
-// A LeaseLsnRequest whose lease is independent of those of other holders.
-struct HoldLeaseRequest {
-  static constexpr uint16_t kType = 83;
+// Keeps the retention LSN at or below lsn for duration_seconds, independently of other holders.
+// Returns kLsnTooOld if it is too late.
+struct LeaseLsnRequest {
+  static constexpr uint16_t kType = 54;
   using Response = EmptyResponse;
 
   DatabaseId database_id = DatabaseId::kNone;
@@ -61,25 +54,13 @@ struct HoldLeaseRequest {
 
 // Ends the lease of lsn and holder. If that is being renewed, it ends when the renewals cease.
 // Succeeds if there is none.
-struct ReleaseHeldLeaseRequest {
-  static constexpr uint16_t kType = 84;
+struct ReleaseLeaseRequest {
+  static constexpr uint16_t kType = 82;
   using Response = RetentionStatus;
 
   DatabaseId database_id = DatabaseId::kNone;
   Lsn lsn;
   std::string holder;
-};
-
-struct LeaseListing {
-  RetentionStatus status;
-  std::vector<std::string> holders;  // One for each of status.leases.
-};
-
-struct ListLeasesRequest {
-  static constexpr uint16_t kType = 85;
-  using Response = LeaseListing;
-
-  DatabaseId database_id = DatabaseId::kNone;
 };
 
 }  // namespace pagestore

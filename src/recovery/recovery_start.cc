@@ -1,6 +1,7 @@
 // Implements begin_recovery.
 #include <algorithm>
 
+#include "metadata/cluster_version.h"
 #include "metadata/generation_objects.h"
 #include "metadata/lost_disks.h"
 #include "metadata/store_identity.h"
@@ -82,6 +83,7 @@ Task<Status> start_generation(Runtime& runtime, MetadataStore& store, ObjectStor
       {.conditions = is_empty,
        .writes = {{kClusterKey, encode_record(ClusterRecord{backup.cluster_uuid})},
                   {kStoreIdentityKey, encode_record(store_identity)},
+                  {kVersionKey, encode_record(VersionRecord{get_active_version()})},
                   {kTermKey, encode_record(term)},
                   {kRecoveryKey, "running"}}}));
   co_return {};
@@ -94,6 +96,7 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
   // Any identity object confirms the listings of this store.
   CO_ASSIGN_OR_RETURN(const auto identities, co_await object_store.list(kIdentityPrefix));
   if (!identities.empty()) object_store.require_identity(identities.front().name);
+  CO_RETURN_IF_ERROR(co_await adopt_stored_version(object_store));
   CO_ASSIGN_OR_RETURN(const ClusterBackupSource source,
                       co_await load_or_rebuild_cluster_backup(runtime, object_store));
   CO_ASSIGN_OR_RETURN(const auto cluster, co_await load_record<ClusterRecord>(store, kClusterKey));

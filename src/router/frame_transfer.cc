@@ -9,7 +9,11 @@ constexpr size_t kMaxWholeFrameBytes = 16 * kMiB;
 constexpr size_t kPartBytes = kMiB;
 
 void send_parts(RpcChannel& channel, const StreamFrame& frame) {
-  SplitBuffer encoded = encode_split(frame);
+  const uint32_t version = channel.get_version();
+  SplitEncoder output;
+  append_version_tag(output, version);
+  append_encoded(output, frame, version);
+  SplitBuffer encoded = output.take_parts();
   std::vector<Buffer>& buffers = encoded.other_parts;
   buffers.insert(buffers.begin(), encoded.first_part);
   StreamFramePart part;
@@ -45,7 +49,7 @@ Result<std::optional<StreamFrame>> FrameAssembler::add_part(const RpcChannel& ch
   if (bytes.size() < part.frame_bytes) return std::nullopt;
   const Buffer encoded = std::move(bytes);
   remove_channel(channel);
-  return decode<StreamFrame>(encoded);
+  return decode_tagged<StreamFrame>(encoded);
 }
 
 }  // namespace pagestore

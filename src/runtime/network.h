@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/version.h"
 #include "runtime/scheduler.h"
 #include "security/identity.h"
 
@@ -17,7 +18,7 @@ using Address = std::string;
 
 constexpr size_t kMaxFramePayloadBytes = 320 * kMiB;
 
-// On the wire a frame also has a protocol version, a length and CRCs of its header and payload.
+// On the wire a frame also has a length and CRCs of its header and payload.
 struct Frame {
   uint16_t type = 0;
   uint64_t request_id = 0;
@@ -26,6 +27,8 @@ struct Frame {
   std::vector<Buffer> other_parts;
   // Of a request: the time for which its caller still waits, or 0 for no limit.
   uint64_t timeout_us = 0;
+  uint32_t version = kFirstRollingVersion;  // Of the payload's encoding.
+  uint32_t active_version = 0;  // Of the cluster if a node sends the frame; otherwise 0.
 
   [[nodiscard]] size_t get_payload_bytes() const {
     size_t byte_count = payload.size();

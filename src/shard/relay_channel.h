@@ -13,6 +13,7 @@ class RelayChannel final : public RpcChannel, public std::enable_shared_from_thi
       : scheduler_(scheduler), channel_(std::move(channel)), address_(std::move(address)) {}
   ~RelayChannel() override { channel_->close(); }
 
+  [[nodiscard]] uint32_t get_version() const override { return channel_->get_version(); }
   [[nodiscard]] uint64_t get_id() const override { return channel_->get_id(); }
   [[nodiscard]] bool is_closed() const override { return channel_->is_closed(); }
   [[nodiscard]] uint64_t get_received_frame_count() const override { return reply_count_; }
@@ -27,7 +28,7 @@ class RelayChannel final : public RpcChannel, public std::enable_shared_from_thi
  private:
   Scheduler& get_scheduler() override { return scheduler_; }
 
-  void send_request(uint16_t type, SplitBuffer payload, Duration timeout,
+  void send_request(uint16_t type, uint32_t version, SplitBuffer payload, Duration timeout,
                     ReplyHandler on_reply) override {
     Bytes bytes;
     payload.other_parts.insert(payload.other_parts.begin(), std::move(payload.first_part));
@@ -36,17 +37,19 @@ class RelayChannel final : public RpcChannel, public std::enable_shared_from_thi
     }
     send_encoded_request(
         *channel_, RelayRequest::kType,
-        encode(RelayRequest{address_, type, Buffer(std::move(bytes))}), timeout,
+        {encode(RelayRequest{address_, type, {std::move(bytes), version}}, version), version},
+        timeout,
         [self = shared_from_this(), on_reply = std::move(on_reply)](
-            const Result<Buffer>& reply) mutable { on_reply(self->unwrap_reply(reply)); });
+            const Result<VersionedBuffer>& reply) mutable { on_reply(self->unwrap_reply(reply)); });
   }
 
   // The handler of a notification also accepts it as a request.
-  void send_notification(uint16_t type, SplitBuffer payload) override {
-    send_request(type, std::move(payload), 1s, [](const Result<Buffer>& /*reply*/) {});
+  void send_notification(uint16_t type, uint32_t version, SplitBuffer payload) override {
+    send_request(type, version, std::move(payload), 1s,
+                 [](const Result<VersionedBuffer>& /*reply*/) {});
   }
 
-  Result<Buffer> unwrap_reply(const Result<Buffer>& reply) {
+  Result<VersionedBuffer> unwrap_reply(const Result<VersionedBuffer>& reply) {
     if (!reply) {
       const bool is_timeout = reply.error().code == ErrorCode::kTimeout;
       if (!is_timeout) close();
@@ -54,7 +57,8 @@ class RelayChannel final : public RpcChannel, public std::enable_shared_from_thi
                         "the request relayed to address={} failed: {}", address_, reply.error());
     }
     ++reply_count_;
-    ASSIGN_OR_RETURN(RelayRequest::Response response, decode<RelayRequest::Response>(*reply));
+    ASSIGN_OR_RETURN(RelayRequest::Response response,
+                     decode_content<RelayRequest::Response>(*reply));
     if (response.error) return Failure(std::move(*response.error));
     return std::move(response.payload);
   }

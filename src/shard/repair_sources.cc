@@ -126,8 +126,8 @@ Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, Da
   std::string cause = "it is not committed";
   for (const LogMember& member : route.log.members) {
     while (first_index <= last_index) {
-      // The response to a ReadLogRequest has no findings.
-      const ReadStoredLogRequest request{{route.database_id, first_index, kReplayStepBytes}};
+      const ReadLogRequest request{route.database_id, first_index, kReplayStepBytes,
+                                   /*skips_peers=*/true};
       const auto entries =
           co_await endpoint.call(member.location.address, request, kLogReadTimeout);
       if (!entries) cause = to_string(entries.error());

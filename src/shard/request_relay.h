@@ -27,14 +27,14 @@ class RequestRelay {
       co_return make_error(ErrorCode::kInvalidArgument, "cannot relay type={}", request.type);
     }
     const RpcChannelPtr channel = endpoint_.get_channel(request.address);
-    const Promise<Result<Buffer>> promise(scheduler_);
-    send_encoded_request(*channel, request.type, std::move(request.payload),
-                         deadline - scheduler_.get_time(),
-                         [promise](Result<Buffer> reply) { promise.set_value(std::move(reply)); });
-    Result<Buffer> reply = co_await promise.get_future();
+    const Promise<Result<VersionedBuffer>> promise(scheduler_);
+    send_encoded_request(
+        *channel, request.type, std::move(request.payload), deadline - scheduler_.get_time(),
+        [promise](Result<VersionedBuffer> reply) { promise.set_value(std::move(reply)); });
+    Result<VersionedBuffer> reply = co_await promise.get_future();
     if (reply) co_return RelayRequest::Response{std::move(*reply), std::nullopt};
     if (channel->is_closed()) co_return Failure(std::move(reply.error()));
-    co_return RelayRequest::Response{Buffer(), std::move(reply.error())};
+    co_return RelayRequest::Response{{}, std::move(reply.error())};
   }
 
   Scheduler& scheduler_;

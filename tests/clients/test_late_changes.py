@@ -11,9 +11,8 @@ import pytest
 
 from tests.support.cluster import wait_until
 
-# CreateDatabase, LeaseLsn, ChangeServer, MigrateShard, SetRetention, ReleaseLease and
-# ReleaseHeldLease.
-CHANGE_TYPES = (50, 54, 74, 75, 81, 82, 84)
+# CreateDatabase, LeaseLsn, ChangeServer, MigrateShard, SetRetention and ReleaseLease.
+CHANGE_TYPES = (50, 54, 74, 75, 81, 82)
 ORDERED_TYPE_OFFSET = 1000
 
 

@@ -55,7 +55,7 @@ def run_session(cluster: Cluster, pool: ConnectionPool, segment: bytes) -> None:
     route = pool.send_request(controller, messages.GetRoute("db"))
     leader, database_id = route.get_leader_address(), route.database_id
     epoch = pool.send_request(leader, messages.OpenWriter(database_id)).writer_epoch
-    writer = pool.send_request(leader, messages.ReplaceWriter(database_id, epoch)).writer
+    writer = pool.send_request(leader, messages.OpenWriter(database_id, epoch))
     header = database_id, route.map.version, writer.writer_epoch
     pool.send_request(leader, messages.Append(*header, 1, 0, next(chunks)))
     cluster.run("shard", "split", "db", "--shard=1")

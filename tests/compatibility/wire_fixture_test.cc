@@ -45,10 +45,10 @@ Result<Frame> parse_frame(std::string_view bytes) {
 }
 
 TEST(WireFixtureTest, RecordedFramesAreReencodedExactly) {
-  const auto codecs = make_codecs<GetRouteRequest, ListDatabasesRequest, OpenWriterRequest,
-                                  ReplaceWriterRequest, AppendRequest, AppendPartRequest,
-                                  GetLogStatusRequest, GetPagesRequest, GetSizesRequest>();
-  std::ifstream file(fmt::format("{}/frames-{}.txt", FIXTURE_DIRECTORY, kProtocolVersion));
+  const auto codecs =
+      make_codecs<GetRouteRequest, ListDatabasesRequest, OpenWriterRequest, AppendRequest,
+                  AppendPartRequest, GetLogStatusRequest, GetPagesRequest, GetSizesRequest>();
+  std::ifstream file(fmt::format("{}/frames-{}.txt", FIXTURE_DIRECTORY, kCurrentVersion));
   std::map<uint16_t, size_t> frame_counts;
   uint16_t request_type = 0;
   for (std::string line; std::getline(file, line);) {

@@ -1,5 +1,6 @@
 """Input that `metadata recover` refuses, after which a correct run recovers everything."""
 
+import re
 import shutil
 
 import pytest
@@ -85,8 +86,11 @@ def test_cluster_backup_has_a_version_that_the_erasing_releases_refuse(start_clu
     lose_etcd(cluster)
     path = list_backups(cluster, "cluster")[-1]
     content = path.read_bytes()
-    assert content == add_envelope(b"PSCB", 6, content[12:])
-    path.write_bytes(add_envelope(b"PSCB", 1, content[12:]))
+    assert content == add_envelope(b"PSCB", 7, content[12:])
+    # Version 1 lacks the byte that follows the address of each server.
+    first_content, server_count = re.subn(rb"(127\.0\.0\.1:\d+)\x07", rb"\1", content[12:])
+    assert server_count == 5
+    path.write_bytes(add_envelope(b"PSCB", 1, first_content))
     cluster.run("metadata", "recover")
     assert_pages_match(cluster, "db", wal)
 

@@ -11,7 +11,7 @@ from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
 
 ROLES = ["controller", "log-server", "shard-server"]
 GET_ROUTE, SPLIT_SHARD = 51, 52
-ORDERED_REQUESTS = [1050, 1054, 1058, 1074, 1075, 1081, 1082, 1084]
+ORDERED_REQUESTS = [1050, 1054, 1074, 1075, 1081, 1082]
 PAGE = ["--relation=1663/5/1259", "--block=0"]
 # The requests that start with a database ID, by type: the server and the scopes that allow them.
 DATABASE_REQUESTS = {
@@ -20,15 +20,11 @@ DATABASE_REQUESTS = {
     80: ("controller", {"read", "write", "admin"}),
     81: ("controller", {"admin"}),
     82: ("controller", {"admin"}),
-    83: ("controller", {"read"}),
-    84: ("controller", {"admin"}),
-    85: ("controller", {"read", "write", "admin"}),
     100: ("log-server", {"write"}),
     101: ("log-server", {"write"}),
     103: ("log-server", {"read", "write", "admin"}),
     104: ("log-server", {"read"}),
     106: ("log-server", {"write"}),
-    107: ("log-server", {"write"}),
     109: ("log-server", {"read", "write", "admin"}),
     121: ("log-server", {"write"}),
     130: ("log-server", {"admin"}),
@@ -43,7 +39,6 @@ DATABASE_REQUESTS = {
     1054: ("controller", {"read"}),
     1081: ("controller", {"admin"}),
     1082: ("controller", {"admin"}),
-    1084: ("controller", {"admin"}),
 }
 DENIED, MALFORMED, SERVED = "denied", "malformed", "served"
 
@@ -131,7 +126,7 @@ def test_token_is_useless_for_a_later_database_of_the_same_name(secured):
         assert "not found" in secured.run_with_token(token, *arguments)
     for role in ("controller", "shard-server"):
         with pytest.raises(wire.RemoteError):
-            secured.connect(role, token).call(GET_ROUTE, wire.encode(b"a", new_id))
+            secured.connect(role, token).call(GET_ROUTE, wire.encode(b"a", new_id, 0))
     for frame_type, (role, _) in DATABASE_REQUESTS.items():
         connection = secured.connect(role, token)
         assert list_outcomes(connection, frame_type, wire.encode(new_id)) == {DENIED}
@@ -168,7 +163,7 @@ def test_forged_and_foreign_tokens_are_refused(secured, tmp_path):
             secured.connect("controller", token)
         assert error.value.code == wire.UNAUTHENTICATED
     with pytest.raises(wire.RemoteError, match="the token is missing"):
-        secured.connect("controller", None).call(GET_ROUTE, wire.encode(b"a", 0))
+        secured.connect("controller", None).call(GET_ROUTE, wire.encode(b"a", 0, 0))
 
 
 def test_expiry_closes_open_connections(secured):
@@ -190,7 +185,7 @@ def test_key_rotation_needs_no_restart(secured):
     new_token = secured.create_token("read", "a", f"--database-id={secured.ids['a']}")
     show = ["database", "show", "a"]
     wait_until(lambda: secured.run_with_token(new_token, *show) == "", "nodes have the new key")
-    assert connection.call(GET_ROUTE, wire.encode(b"a", 0))
+    assert connection.call(GET_ROUTE, wire.encode(b"a", 0, 0))
     # Each node reloads its keys on its own timer.
     connections = [connection] + [
         secured.connect_to_address(node.address, old_token)

@@ -19,7 +19,7 @@ PAGE_COUNT = 1024
 
 def make_requests(database_id, lsn, kind):
     if kind == "log":
-        return wire.make_frame(READ_LOG, wire.encode(database_id, 1, 16 << 20)) * 8
+        return wire.make_frame(READ_LOG, wire.encode(database_id, 1, 16 << 20, 0)) * 8
     key_count = 256 if kind == "scan" else 1
     payload = wire.encode(database_id, 1, 0, 2**32 - 1, 0, lsn, 0, 5000, 0, 0, key_count)
     relation = (RELATION.tablespace_oid, RELATION.database_oid, RELATION.relation_number)

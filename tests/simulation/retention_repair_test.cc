@@ -174,7 +174,7 @@ TEST_P(RetentionRepairTest, RecoveriesDuringRetentionKeepEveryPageAndSize) {
     EXPECT_GE(retention.target_lsn,
               std::max(read_pointer(1).prepared_lsn, read_pointer(2).prepared_lsn));
     ASSERT_TRUE(simulator.run_task(client->call_controller(
-        ReleaseHeldLeaseRequest{.database_id = id, .lsn = retention.lsn, .holder = "recovery"})));
+        ReleaseLeaseRequest{.database_id = id, .lsn = retention.lsn, .holder = "recovery"})));
     for (uint32_t index = 0; index < kDirectoryCount; ++index) {
       for (const Fork fork : {Fork::kMain, Fork::kFsm}) compare_fork({make_relation(index), fork});
     }

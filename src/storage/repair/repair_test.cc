@@ -215,7 +215,7 @@ TEST_F(RepairTest, ManifestOfLaterReleaseIsNeitherRepairedNorCollected) {
   const std::string layer_name = write_layer();
   const std::string name = get_pointer().object_name;
   const Buffer later =
-      encode_versioned({kManifestFormat.magic, kManifestFormat.version + 1}, get_manifest());
+      add_envelope({kManifestFormat.magic, kManifestFormat.version + 1}, encode(get_manifest()));
   get_objects()[name] = later;
   cluster.shards[ShardId{1}].pointer.crc = compute_crc32c(later);
   restart(primary);

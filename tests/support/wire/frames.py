@@ -24,7 +24,7 @@ class Frame:
     type: int
     request_id: int
     payload: bytes
-    timeout_us: int = 0
+    timeout_us: int = 0  # A node's frame has the active version in the upper 16 of 64 bits.
 
 
 def encode_header(

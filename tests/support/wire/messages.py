@@ -34,6 +34,7 @@ class Error:
 class GetRoute(Request[DatabaseRoute], frame_type=51):
     name: str
     database_id: int = 0
+    known_revision: int = 0
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,7 @@ class ListDatabases(Request[list[DatabaseSummary]], frame_type=72):
 
 @dataclass(frozen=True)
 class OpenWriterReply:
+    is_opened: bool
     writer_epoch: int
     cursor: WalCursor
     map: ShardMap
@@ -53,18 +55,7 @@ class OpenWriterReply:
 @dataclass(frozen=True)
 class OpenWriter(Request[OpenWriterReply], frame_type=100):
     database_id: int
-
-
-@dataclass(frozen=True)
-class ReplaceWriterReply:
-    is_opened: bool
-    writer: OpenWriterReply
-
-
-@dataclass(frozen=True)
-class ReplaceWriter(Request[ReplaceWriterReply], frame_type=107):
-    database_id: int
-    replaced_epoch: int
+    replaced_epoch: int | None = None
 
 
 @dataclass(frozen=True)
