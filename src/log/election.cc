@@ -246,6 +246,8 @@ Task<Status> Election::adopt_log(const Participant& source) {
     CO_ASSIGN_OR_RETURN(FetchLogRequest::Response response,
                         co_await environment_.context.endpoint.call(source.member.location.address,
                                                                     request, timeout));
+    CO_RETURN_IF_ERROR(
+        co_await environment_.journal.reserve_space(count_journal_bytes(response.entries)));
     CO_RETURN_IF_ERROR(check_not_cancelled());
     // The fetches of other logs may have filled the journal meanwhile.
     CO_RETURN_IF_ERROR(check_journal_capacity(environment_, /*has_entries=*/true));

@@ -110,6 +110,12 @@ FenceRequest::Vote fence_replica(Replica* replica, uint64_t epoch) {
           .outline = {.epochs = {{0, 0}}}};
 }
 
+size_t count_journal_bytes(std::span<const StoredEntry> entries) {
+  size_t byte_count = 0;
+  for (const StoredEntry& entry : entries) byte_count += kEntryMetadataBytes + entry.payload.size();
+  return byte_count;
+}
+
 bool store_entries(Replica& replica, LogPosition previous, std::vector<StoredEntry> entries) {
   if (!replica.contains(previous)) return false;
   for (StoredEntry& entry : entries) {
@@ -134,6 +140,9 @@ Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environmen
       std::ranges::any_of(items, [](const auto& item) { return !item.entries.empty(); });
   CO_RETURN_IF_ERROR(check_journal_capacity(environment, has_entries));
   const TimePoint arrival_time = environment.runtime.get_time();
+  size_t byte_count = 0;
+  for (const ReplicateRequest::Item& item : items) byte_count += count_journal_bytes(item.entries);
+  CO_RETURN_IF_ERROR(co_await environment.journal.reserve_space(byte_count));
   std::vector<ItemResult> results;
   Journal::Ticket ticket = 0;
   for (size_t index = 0; index < items.size(); ++index) {

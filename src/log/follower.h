@@ -28,4 +28,9 @@ bool store_entries(Replica& replica, LogPosition previous, std::vector<StoredEnt
 // Returns true if the worker's leaders accept no entry until a segment is released.
 [[nodiscard]] bool is_journal_full(const LogEnvironment& environment);
 
+// An estimate of what an entry takes in a journal beside its payload.
+constexpr size_t kEntryMetadataBytes = 256;
+// Returns the argument of Journal::reserve_space.
+[[nodiscard]] size_t count_journal_bytes(std::span<const StoredEntry> entries);
+
 }  // namespace pagestore

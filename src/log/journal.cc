@@ -81,6 +81,10 @@ void Journal::release_oldest_segment() {
 
 bool Journal::is_healthy() const {
   if (lacks_space() && runtime_.get_time() >= progress_time_ + kMaxSpaceWait) return false;
+  if (allocation_start_time_ &&
+      runtime_.get_time() >= *allocation_start_time_ + options_.disk_stall_timeout) {
+    return false;
+  }
   return is_healthy_ && !is_end_write_stalled(options_.disk_stall_timeout) &&
          (pending_.empty() || runtime_.get_time() < progress_time_ + options_.disk_stall_timeout);
 }

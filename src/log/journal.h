@@ -58,6 +58,10 @@ class Journal {
   // may be called again with a new visitor.
   Task<Status> open(JournalVisitor& visitor);
 
+  // Succeeds once the disk has allocated space for byte_count bytes after the unsynced records, and
+  // for the checkpoints of a release. The caller appends before it suspends. Calls complete in
+  // order. Returns kOverloaded if the space cannot be allocated.
+  Task<Status> reserve_space(size_t byte_count);
   // The write starts at flush, or before the loop polls. on_synced is called from the event loop.
   Ticket append(uint64_t key, Buffer metadata, Buffer payload, SyncHandler on_synced);
   void flush();
@@ -108,15 +112,19 @@ class Journal {
   Task<> erase_unused_bytes(uint64_t last_sequence);
 
   [[nodiscard]] size_t get_live_bytes() const { return segments_.size() * options_.segment_bytes; }
-  [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_; }
+  // Includes the bytes that wait in reserve_space.
+  [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_ + reserving_bytes_; }
   [[nodiscard]] size_t get_waiter_count() const {
-    return sync_waiters_.get_waiter_count() + durability_waiters_.get_waiter_count();
+    return sync_waiters_.get_waiter_count() + durability_waiters_.get_waiter_count() +
+           reserving_call_count_;
   }
   [[nodiscard]] Ticket get_synced_ticket() const { return synced_ticket_; }
   [[nodiscard]] Ticket get_last_ticket() const { return synced_ticket_ + pending_.size(); }
   // True if the disk has no space for another segment, and a release would provide one. No entry
   // may be appended then: it would take the reserve from the checkpoints that a release needs.
-  [[nodiscard]] bool lacks_space() const { return pool_.is_exhausted() && segments_.size() > 1; }
+  [[nodiscard]] bool lacks_space() const { return is_disk_full() && segments_.size() > 1; }
+  // True if the disk has no space for another segment, or for the last reserve_space.
+  [[nodiscard]] bool is_disk_full() const { return pool_.is_exhausted(); }
   // False from a failed or stalled write until the next successful one, and while a lack of space
   // has stopped the writes.
   [[nodiscard]] bool is_healthy() const;
@@ -160,6 +168,9 @@ class Journal {
 
   // journal_erasure.cc
   Task<> erase_segment_end(uint64_t sequence);
+
+  // journal_space.cc
+  [[nodiscard]] size_t count_required_files(size_t byte_count) const;
 
   // journal_end.cc
   Task<> store_durable_ends();
@@ -218,6 +229,12 @@ class Journal {
   size_t unsynced_bytes_ = 0;
   Ticket synced_ticket_ = 0;
   PositionWaiters<Ticket> sync_waiters_{runtime_};
+
+  Semaphore reservation_mutex_{runtime_, 1};
+  size_t reserving_call_count_ = 0;
+  size_t reserving_bytes_ = 0;
+  size_t resumed_bytes_ = 0;  // Since reserve_space has last yielded.
+  std::optional<TimePoint> allocation_start_time_;  // Set while reserve_space waits for the disk.
 
   SegmentEnd durable_end_;
   Ticket durable_ticket_ = 0;

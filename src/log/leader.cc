@@ -431,7 +431,8 @@ bool Leader::is_only_full_journal() const {
     return stream.get_link().is_reachable() && stream.has_journal_space();
   };
   return environment_.runtime.get_time() < space_probe_time_ + 2 * kSpaceProbeInterval &&
-         is_journal_full(environment_) && find_quorum_value(0, has_space) == 1;
+         (is_journal_full(environment_) || environment_.journal.is_disk_full()) &&
+         find_quorum_value(0, has_space) == 1;
 }
 
 bool Leader::needs_new_leader() const {

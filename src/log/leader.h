@@ -129,6 +129,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Result<LogPosition>> propose_append(WaitingAppend append);
   // Returns the first waiting append, and those that can be proposed with it.
   [[nodiscard]] std::vector<WaitingAppend*> collect_batch() const;
+  Task<Status> reserve_journal_space(std::span<const PreparedAppend> appends);
   Task<Status> validate_and_replicate();
   // Returns true if an entry waits for this journal, and the followers alone could commit it.
   [[nodiscard]] bool is_only_full_journal() const;

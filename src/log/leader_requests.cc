@@ -236,6 +236,18 @@ std::vector<Leader::WaitingAppend*> Leader::collect_batch() const {
   return batch;
 }
 
+Task<Status> Leader::reserve_journal_space(std::span<const PreparedAppend> appends) {
+  size_t byte_count = 0;
+  for (const PreparedAppend& append : appends) {
+    byte_count += kEntryMetadataBytes + append.encoded.payload.size();
+  }
+  is_tail_reserved_ = true;
+  const Status status = co_await environment_.journal.reserve_space(byte_count);
+  is_tail_reserved_ = false;
+  if (!status) probe_follower_space();
+  co_return status;
+}
+
 // Another thread costs two wakeups, but meanwhile the loop receives and sends other appends.
 Task<Status> Leader::validate_and_replicate() {
   const auto is_refused = [this](const WaitingAppend* append) {
@@ -275,6 +287,11 @@ Task<Status> Leader::validate_and_replicate() {
     co_await completion.get_future();
     is_tail_reserved_ = false;
     CO_RETURN_IF_ERROR(check_leading());
+  }
+  if (*prepared) {
+    const Status status = co_await reserve_journal_space(**prepared);
+    CO_RETURN_IF_ERROR(check_leading());
+    if (!status) *prepared = Failure(status.error());
   }
   for (size_t index = 0; *prepared && index < (*prepared)->size(); ++index) {
     const auto& [tail, encoded] = (**prepared)[index];

@@ -158,6 +158,26 @@ TEST(LogProgressTest, EntryLimitBelowOneOrTwoSegmentsStopsNoAppend) {
   }
 }
 
+TEST(LogProgressTest, EntryAboveTheSpareSegmentsOfAFullDiskIsStoredAfterARelease) {
+  for (const size_t full_server_index : {0, 1}) {
+    SCOPED_TRACE(full_server_index);
+    LogOptions options = make_tiny_log_options();
+    options.max_spare_segment_count = 8;
+    options.retained_journal_bytes = 4 * kMiB;
+    LogScenario log(options);
+    log.append(400, 3000);
+    log.simulator.run_for(1s);
+    SimulatedDisk& disk = log.servers[full_server_index].node.get_disk();
+    disk.get_faults().capacity_bytes = disk.get_used_bytes();
+    log.servers[2].crash();
+
+    const AppendRequest request = log.make_append(10 * options.segment_bytes);
+    for (int attempt = 0; !log.call(request); ++attempt) ASSERT_LT(attempt, 20);
+    log.append(1);
+    log.expect_complete_log(full_server_index);
+  }
+}
+
 TEST(LogProgressTest, RestartsDoNotPostponeArchiving) {
   LogScenario log;
   log.append(1);

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
@@ -15,6 +16,7 @@ Counter& zeroed_bytes = get_counter("log_journal_zeroed_bytes_total",
 // this many segments a second that costs more than it gains; see journal/device-bytes.md.
 constexpr size_t kMaxZeroedSegmentRate = 4;
 constexpr std::string_view kFilePrefix = "segment-";
+constexpr size_t kMaxConcurrentAllocations = 4;
 constexpr size_t kZeroWriteBytes = 256 * kKiB;
 // Discarding freed blocks takes device time from the journal, and a busy journal may grow again.
 constexpr Duration kIdleRemovalInterval = 100ms;
@@ -72,8 +74,30 @@ Task<> SegmentPool::probe_free_space() {
   if (is_exhausted()) preparation_.spawn(prepare_spare_files());
 }
 
+bool SegmentPool::try_claim_files(size_t file_count) {
+  if (file_count > 0 && !has_spare_files(file_count)) return false;
+  claimed_file_count_ = file_count;
+  return true;
+}
+
+Task<Status> SegmentPool::provide_spare_files(size_t file_count) {
+  claimed_file_count_ = file_count;
+  is_providing_ = true;
+  const Status status = co_await run_concurrently(
+      runtime_, file_count + get_reserved_file_count() - spare_files_.size(),
+      has_preparation_failed_ ? 1 : kMaxConcurrentAllocations,
+      [this](size_t /*index*/) { return add_spare_file(); });
+  is_providing_ = false;
+  record_preparation(status);
+  if (status) co_return {};
+  failure_signal_.notify_all();
+  if (preparation_.get_task_count() == 0) preparation_.spawn(prepare_spare_files());
+  co_return status;
+}
+
 Task<Result<SegmentFile>> SegmentPool::take_file() {
   recent_take_times_.push_back(runtime_.get_time());
+  if (claimed_file_count_ > 0) --claimed_file_count_;
   Result<SegmentFile> segment;
   if (spare_files_.empty()) {
     segment = co_await create_file();
@@ -97,7 +121,7 @@ void SegmentPool::remove_spare_file() {
 }
 
 Task<> SegmentPool::remove_surplus_files() {
-  while (spare_files_.size() > options_.max_spare_segment_count) {
+  while (spare_files_.size() > options_.max_spare_segment_count + claimed_file_count_) {
     remove_spare_file();
     co_await sleep_for(runtime_,
                        count_recent_takes() > 0 ? kBusyRemovalInterval : kIdleRemovalInterval);
@@ -155,7 +179,7 @@ Task<> SegmentPool::erase_spare_files(uint64_t last_sequence) {
     if (stale == spare_files_.rend()) co_return;
     SegmentFile segment = std::move(*stale);
     spare_files_.erase(std::next(stale).base());
-    if (spare_files_.size() < options_.max_spare_segment_count &&
+    if (spare_files_.size() < options_.max_spare_segment_count + claimed_file_count_ &&
         co_await erase_content(segment.file, 0)) {
       segment.first_stale_sequence = SegmentFile::kNoStaleBytes;
       recycle_file(std::move(segment));
@@ -167,7 +191,7 @@ Task<> SegmentPool::erase_spare_files(uint64_t last_sequence) {
 }
 
 Task<Status> SegmentPool::reserve_space(std::shared_ptr<File> file) {
-  if (count_recent_takes() > kMaxZeroedSegmentRate) {
+  if (is_providing_ || count_recent_takes() > kMaxZeroedSegmentRate) {
     if (co_await file->allocate(options_.segment_bytes)) co_return co_await file->sync();
   }
   co_return co_await write_zeros(file, 0, options_.segment_bytes);
@@ -193,7 +217,7 @@ void SegmentPool::record_preparation(const Status& status) {
 // After a failure that leaves more than the reserve, the next take_file starts over.
 Task<> SegmentPool::prepare_spare_files() {
   Backoff backoff(runtime_, 10ms, 1s);
-  while (spare_files_.size() < get_target_spare_count()) {
+  while (spare_files_.size() < get_target_spare_count() || (is_exhausted() && !is_providing_)) {
     const Status status = co_await add_spare_file();
     record_preparation(status);
     if (status) continue;
@@ -213,7 +237,7 @@ size_t SegmentPool::count_recent_takes() {
 
 size_t SegmentPool::get_target_spare_count() {
   // Half of the limit is left for recycled files.
-  return std::min(std::max<size_t>(count_recent_takes(), 1) + kReservedFileCount,
+  return std::min(std::max<size_t>(count_recent_takes(), 1) + get_reserved_file_count(),
                   options_.max_spare_segment_count / 2);
 }
 

@@ -46,22 +46,32 @@ class SegmentPool {
   // Completes when no spare file has a first_stale_sequence up to last_sequence.
   Task<> erase_spare_files(uint64_t last_sequence);
 
+  // Returns false unless file_count spare files exist beside the reserve. They are then kept until
+  // take_file or the next call.
+  bool try_claim_files(size_t file_count);
+  // Adds the files that try_claim_files has just lacked. After a failure, the attempts continue
+  // until try_claim_files succeeds. Calls must not overlap.
+  Task<Status> provide_spare_files(size_t file_count);
   // Returns a spare file, or a new empty one if none is ready.
   Task<Result<SegmentFile>> take_file();
   void recycle_file(SegmentFile segment);
   void remove_file(SegmentFile segment);
   // Has no effect if there is no spare file.
   void remove_spare_file();
-  // Returns true if at most the reserve is left, and the last attempt to add a file has failed.
-  [[nodiscard]] bool is_exhausted() const { return has_preparation_failed_ && has_only_reserve(); }
+  // Returns true if the last attempt to add a file has failed, and at most the reserve is left or
+  // provide_spare_files has asked for more.
+  [[nodiscard]] bool is_exhausted() const {
+    return has_preparation_failed_ && !has_spare_files(std::max<size_t>(claimed_file_count_, 1));
+  }
 
  private:
-  static constexpr size_t kReservedFileCount = 1;
-
-  [[nodiscard]] bool has_only_reserve() const {
-    return spare_files_.size() <= kReservedFileCount &&
-           spare_files_.size() < options_.max_spare_segment_count / 2;
+  [[nodiscard]] size_t get_reserved_file_count() const {
+    return options_.max_spare_segment_count / 2 > 1 ? 1 : 0;
   }
+  [[nodiscard]] bool has_spare_files(size_t file_count) const {
+    return spare_files_.size() >= file_count + get_reserved_file_count();
+  }
+  [[nodiscard]] bool has_only_reserve() const { return !has_spare_files(1); }
   Task<Result<SegmentFile>> create_file();
   Task<Status> reserve_space(std::shared_ptr<File> file);
   Task<Status> add_spare_file();
@@ -76,6 +86,8 @@ class SegmentPool {
   const LogOptions& options_;
   Signal& failure_signal_;
   bool has_preparation_failed_ = false;
+  bool is_providing_ = false;  // An entry waits, so new files are not zeroed.
+  size_t claimed_file_count_ = 0;
   uint64_t next_file_number_ = 1;
   std::deque<SegmentFile> spare_files_;
   std::deque<TimePoint> recent_take_times_;

@@ -9,7 +9,7 @@ from tests.support.log_servers import (
     move_data_directory,
     wait_for_log_servers,
 )
-from tests.support.open_bugs import open_bug, wait_for_promise
+from tests.support.open_bugs import wait_for_promise
 from tests.support.wal_generator import WalGenerator, count_wrong_pages
 
 
@@ -86,15 +86,11 @@ def test_journal_is_recycled_once_uploads_succeed(disks, start_cluster, create_c
     setup.check_pages()
 
 
-@open_bug("bug-election-fills-journal-disk")
 def test_journal_is_recycled_after_an_entry_above_its_reserve(disks, start_cluster, create_client):
     setup = SmallDiskCluster(disks, start_cluster, create_client)
     setup.fill_disk()
     setup.writer.append(setup.wal.make_chunk(128 * 56))
-    wait_until(
-        lambda: setup.cluster.read_metrics("log-2")["pagestore_log_journal_failures_total"],
-        "a write of log-2 fails",
-    )
-    wait_until(lambda: not setup.is_follower_up(), "log-2 reports its disk")
+    wait_until(setup.has_follower_reported_full_disk, "log-2 reports its disk")
     setup.archive_path.unlink()
     wait_for_promise(setup.is_follower_up, "log-2 recycles its archived segments", 12)
+    assert setup.cluster.read_metrics("log-2")["pagestore_log_journal_failures_total"] == 0
