@@ -92,7 +92,8 @@ ReadTarget Database::make_target(const ShardInfo& shard, Lsn lsn, Lsn not_modifi
           .map_version = get_route().map.version,
           .lsn = lsn,
           .not_modified_since = not_modified_since,
-          .skips_range_check = skips_range_check_};
+          .skips_range_check = skips_range_check_,
+          .commit_proof = routes_.get_commit_proof()};
 }
 
 template <typename T>

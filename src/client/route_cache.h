@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "net/rpc.h"
+#include "protocol/commit_proof.h"
 #include "protocol/route.h"
 #include "runtime/coalesced_operation.h"
 
@@ -38,6 +39,8 @@ class RouteCache {
   // Both keep whatever is newer, and connect to the servers of staged shards.
   void update_route(DatabaseRoute route);
   void update_map(ShardMap map);
+  void update_commit_proof(const CommitProof& proof) { commit_proof_ = proof; }
+  [[nodiscard]] const CommitProof& get_commit_proof() const { return commit_proof_; }
   // Fetches the route in the background, at a bounded rate.
   void request_refresh();
   // Records the version in a read's reply. If that is newer than the route, fetch_if_outdated then
@@ -64,6 +67,7 @@ class RouteCache {
   Runtime& runtime_;
   RpcEndpoint& endpoint_;
   DatabaseRoute route_;
+  CommitProof commit_proof_;  // Like the map, acknowledgements carry it and reads use it.
   Fetcher fetch_route_;
   bool is_deleted_ = false;
   DatabaseRoute::Version reply_version_;

@@ -185,6 +185,7 @@ void Writer::handle_response(uint64_t sequence, uint64_t attempt,
                              Result<AppendRequest::Response> response) {
   if (response) {
     if (response->map) routes_.update_map(std::move(*response->map));
+    routes_.update_commit_proof(response->commit_proof);
     acknowledge(sequence, response->end_lsn);
     return;
   }

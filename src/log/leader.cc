@@ -45,7 +45,10 @@ void Leader::start() {
                            .on_archived = [this] { schedule_streams(); },
                            .on_deposed = [this] { stop(); }});
   // The previous leader's link was the limit, so this one's probably is.
-  if (replica_->get_delegation() != LogDelegation{}) environment_.mark_link_limited();
+  LogDelegation delegation = replica_->get_delegation();
+  if (delegation.has_delegate()) environment_.mark_link_limited();
+  delegation.proof_key = environment_.runtime.get_random();
+  replica_->set_delegation(std::move(delegation));
   election_ = std::make_unique<Election>(replica_, links_, epoch_);
   environment_.tasks.spawn(take_office(shared_from_this()));
 }

@@ -49,12 +49,12 @@ std::vector<std::string_view> Leader::list_caught_up_followers() const {
 
 void Leader::update_delegation() {
   const bool is_limited = environment_.is_link_limited();
-  if (!is_limited && replica_->get_delegation() == LogDelegation{}) return;
+  if (!is_limited && !replica_->get_delegation().has_delegate()) return;
   const TimePoint now = environment_.runtime.get_time();
   LogDelegation delegation =
       is_limited ? choose_delegation(replica_->get_delegation(), list_caught_up_followers(),
                                      now >= redelegation_time_)
-                 : LogDelegation{};
+                 : LogDelegation{.proof_key = replica_->get_delegation().proof_key};
   delegation.leader_archives =
       !delegation.secondary_source.empty() && should_take_over_archive(now);
   if (delegation == replica_->get_delegation()) return;

@@ -146,6 +146,8 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
   CO_RETURN_IF_ERROR(co_await wait_for_commit(position->index));
 
   AppendRequest::Response response{position->lsn};
+  response.commit_proof = make_commit_proof(replica_->get_delegation().proof_key,
+                                            replica_->get_committed_state().tail.position);
   const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
   if (map && map->version > request.map_version) response.map = *map;
   co_return response;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace pagestore {
@@ -10,7 +11,12 @@ struct LogDelegation {
   std::string primary_source;    // Streams to the primaries of shards.
   std::string secondary_source;  // Streams to their secondaries, and uploads the archive.
   bool leader_archives = false;  // Because secondary_source has stalled.
+  // The leader's secret for each CommitProof, which every source passes on to its shards; or 0.
+  uint64_t proof_key = 0;
 
+  [[nodiscard]] bool has_delegate() const {
+    return !primary_source.empty() || !secondary_source.empty();
+  }
   friend bool operator==(const LogDelegation&, const LogDelegation&) = default;
 };
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "net/rpc.h"
-#include "protocol/log_entry.h"
+#include "protocol/commit_proof.h"
 
 namespace pagestore {
 
@@ -38,6 +38,7 @@ struct AppendRequest {
   struct Response {
     Lsn end_lsn;                  // For a repeated append, any committed LSN at or above its end.
     std::optional<ShardMap> map;  // The committed map, if it is newer than map_version.
+    CommitProof commit_proof;     // For ReadTarget.
   };
 
   DatabaseId database_id = DatabaseId::kNone;

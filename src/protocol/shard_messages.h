@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "net/rpc.h"
+#include "protocol/commit_proof.h"
 #include "protocol/manifest_pointer.h"
 
 namespace pagestore {
@@ -31,6 +32,8 @@ struct ReadTarget {
   // Also answers outside the LSNs at which recovery would be consistent. For reads that are part of
   // replay, and for the auditor.
   bool skips_range_check = false;
+  // Of the client's latest acknowledged append, if any. It saves the wait for the leader's notice.
+  CommitProof commit_proof;
 };
 
 // The shard does not own a key at the LSN.

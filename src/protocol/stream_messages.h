@@ -42,8 +42,8 @@ struct Unsubscribe {
   bool is_temporary = false;
 };
 
-// The committed entries in (from, to] for some of the shards that subscribe on this channel. A
-// shard applies it only if from is its position.
+// The entries in (from, to] for some of the shards that subscribe on this channel. A shard applies
+// it only if from is its position.
 struct StreamFrame {
   static constexpr uint16_t kType = 202;
   struct Batch {
@@ -62,16 +62,21 @@ struct StreamFrame {
   std::vector<ShardId> idle_shard_ids;  // Shards without pieces, which only advance.
   LogDelegation delegation;             // Where the leader wants the shards to subscribe.
   std::optional<LogFinding> finding;    // Present if it is the last entry.
+  // The one entry is not committed yet, and may never be. A shard holds the frame until a
+  // CommitProof or a later frame confirms it. It has no map and no finding.
+  bool is_early = false;
+  std::vector<ShardId> confirmed_shard_ids;  // Shards that have these entries from early frames.
 };
 
-// From a replica at which a read waits for the log. For kDuration, the database's live frames on
-// this channel are not delayed for batching.
+// From a replica at which a read needs more of the log. For duration_ms, the database's live frames
+// on this channel are not delayed for batching.
 struct StreamDemand {
   static constexpr uint16_t kType = 209;
-  static constexpr Duration kDuration = 5s;
-  static constexpr Duration kMinInterval = 100ms;
 
   DatabaseId database_id = DatabaseId::kNone;
+  uint32_t duration_ms = 0;
+  // The read has a CommitProof, so it needs early frames, and their confirmations may be delayed.
+  bool has_proof = false;
 };
 
 // A slice of an encoded StreamFrame. The slices of one frame are consecutive on their channel.

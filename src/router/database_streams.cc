@@ -8,6 +8,10 @@
 namespace pagestore {
 namespace {
 
+// These bound the memory of the frames that shards hold while a log cannot commit.
+constexpr size_t kMaxEarlyEntryCount = 32;
+constexpr size_t kMaxEarlyEntryBytes = 512 * kKiB;
+
 Counter& unprepared_commits =
     get_counter("router_unprepared_commits_total",
                 "Entries whose routing for live subscribers started only at their commit.");
@@ -27,6 +31,7 @@ void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
   if (subscriber.mode == Mode::kLive) subscriber.position = live_position_;
   if (subscriber.mode == Mode::kLive || mode == Mode::kLive) are_live_targets_current_ = false;
   subscriber.mode = mode;
+  subscriber.early_position.reset();
   if (mode == Mode::kEnded) {
     std::erase_if(subscribers_, [&](const auto& other) { return other.get() == &subscriber; });
   }
@@ -69,9 +74,9 @@ void DatabaseStreams::apply_progress(const RpcChannel& channel, const StreamProg
 }
 
 // remove_channel is not called for a channel whose subscription was refused, so it gets no state.
-void DatabaseStreams::record_demand(const RpcChannelPtr& channel) {
+void DatabaseStreams::record_demand(const RpcChannelPtr& channel, const StreamDemand& demand) {
   if (std::ranges::count(subscribers_, channel, &Subscriber::channel) > 0) {
-    frame_batcher_.record_demand(channel);
+    frame_batcher_.record_demand(channel, demand);
   }
 }
 
@@ -155,10 +160,38 @@ void DatabaseStreams::update_live_targets() {
 void DatabaseStreams::prepare_entry(const LogEntryPtr& entry) {
   if (!live_cursor_) {
     live_cursor_ = std::make_unique<LiveCursor>(context_.scheduler, context_.stripe_size_pages,
-                                                context_.options.min_parallel_entry_bytes);
+                                                context_.options.min_parallel_entry_bytes,
+                                                [this] { send_early_frames(); });
     live_cursor_->set_targets(live_group_.get_ranges());
   }
-  live_cursor_->add_entry(entry);
+  live_cursor_->add_entry(entry, /*should_notify=*/frame_batcher_.needs_early_frames());
+}
+
+bool DatabaseStreams::can_send_early(const LiveCursor::RoutedEntry& routed) const {
+  const auto entry = uncommitted_entries_.find(routed.position.index);
+  if (entry == uncommitted_entries_.end() || entry->second->position != routed.position ||
+      entry->second->find_content<WalChunk>() == nullptr) {
+    return false;
+  }
+  size_t byte_count = 0;
+  for (const RoutedBatch& batch : *routed.batches) byte_count += batch.pieces.size();
+  return byte_count <= kMaxEarlyEntryBytes;
+}
+
+void DatabaseStreams::send_early_frames() {
+  if (!are_live_targets_current_) return;
+  StreamFrame frame{.database_id = context_.database_id,
+                    .to = live_position_,
+                    .is_live = true,
+                    .delegation = context_.source.get_delegation(context_.database_id),
+                    .is_early = true};
+  const TimePoint now = context_.scheduler.get_time();
+  const auto entries = live_cursor_->list_routed_entries(kMaxEarlyEntryCount);
+  for (const LiveCursor::RoutedEntry& routed : entries) {
+    if (routed.position.epoch != entries.front().position.epoch || !can_send_early(routed)) return;
+    frame.from = std::exchange(frame.to, routed.position);
+    live_group_.send_early_frames(frame, *routed.batches, frame_batcher_, live_position_, now);
+  }
 }
 
 void DatabaseStreams::on_append(const LogEntryPtr& entry) {

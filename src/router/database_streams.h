@@ -12,9 +12,9 @@ namespace pagestore {
 // The subscribers of one log replica.
 //
 // Live subscribers are all at the commit position and share one cursor, which routes an entry
-// while the log replicates it. The others share cursors on the stored log, and
-// become live when those reach the commit position. The children of a live subscriber are live
-// from the entry that seals it.
+// while the log replicates it. Those that demand it get that entry at once, in an early frame. The
+// others share cursors on the stored log, and become live when those reach the commit position. The
+// children of a live subscriber are live from the entry that seals it.
 class DatabaseStreams : private CatchUpObserver {
  public:
   explicit DatabaseStreams(const StreamContext& context) : context_(context) {}
@@ -24,7 +24,7 @@ class DatabaseStreams : private CatchUpObserver {
   void unsubscribe(const RpcChannel& channel, ShardId shard_id, bool is_temporary);
   // The sender's stream may be at another log replica.
   void apply_progress(const RpcChannel& channel, const StreamProgress& report);
-  void record_demand(const RpcChannelPtr& channel);
+  void record_demand(const RpcChannelPtr& channel, const StreamDemand& demand);
   void remove_channel(const RpcChannel& channel);
   void end_all_streams(const Error& cause);
   [[nodiscard]] bool is_unused() const { return subscribers_.empty() && writer_limits_.empty(); }
@@ -55,6 +55,8 @@ class DatabaseStreams : private CatchUpObserver {
   }
   void prepare_entry(const LogEntryPtr& entry);
   void prepare_uncommitted_entries();
+  void send_early_frames();
+  [[nodiscard]] bool can_send_early(const LiveCursor::RoutedEntry& routed) const;
   void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches);
   void discard_live_cursor();
 

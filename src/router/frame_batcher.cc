@@ -23,14 +23,18 @@ FrameBatcher::Queue& FrameBatcher::get_queue(const RpcChannelPtr& channel) {
 void FrameBatcher::add_frame(const RpcChannelPtr& channel, const StreamFrame& frame) {
   Queue& queue = get_queue(channel);
   const TimePoint now = scheduler_.get_time();
-  if (now < queue.demand_expiry_time || now >= queue.next_send_time || !can_delay(frame)) {
+  const bool only_confirms = frame.batches.empty() && frame.idle_shard_ids.empty();
+  const bool is_demanded = frame.is_early || now < queue.demand_expiry_time ||
+                           (now < queue.early_demand_expiry_time && !only_confirms);
+  if (is_demanded || now >= queue.next_send_time || !can_delay(frame)) {
     flush_queue(queue);
     return send_frame(*channel, frame);
   }
   if (queue.frames.empty()) {
     queue.timer.start(queue.next_send_time - now, [this, &queue] { flush_queue(queue); });
   } else if (StreamFrame& last = queue.frames.back();
-             last.batches.empty() && frame.batches.empty()) {
+             last.batches.empty() && frame.batches.empty() &&
+             last.confirmed_shard_ids == frame.confirmed_shard_ids) {
     CHECK(last.to == frame.from && last.idle_shard_ids == frame.idle_shard_ids);
     last.to = frame.to;
     last.delegation = frame.delegation;
@@ -39,10 +43,18 @@ void FrameBatcher::add_frame(const RpcChannelPtr& channel, const StreamFrame& fr
   queue.frames.push_back(frame);
 }
 
-void FrameBatcher::record_demand(const RpcChannelPtr& channel) {
+void FrameBatcher::record_demand(const RpcChannelPtr& channel, const StreamDemand& demand) {
   Queue& queue = get_queue(channel);
-  queue.demand_expiry_time = scheduler_.get_time() + StreamDemand::kDuration;
-  flush_queue(queue);
+  TimePoint& expiry_time =
+      demand.has_proof ? queue.early_demand_expiry_time : queue.demand_expiry_time;
+  expiry_time = std::max<TimePoint>(expiry_time, scheduler_.get_time() + demand.duration_ms * 1ms);
+  early_demand_expiry_time_ = std::max(early_demand_expiry_time_, queue.early_demand_expiry_time);
+  if (!queue.frames.empty()) flush_queue(queue);
+}
+
+bool FrameBatcher::needs_early_frames(const RpcChannel& channel, TimePoint now) const {
+  const auto entry = queues_.find(channel.get_id());
+  return entry != queues_.end() && now < entry->second.early_demand_expiry_time;
 }
 
 void FrameBatcher::flush_channel(const RpcChannel& channel) {

@@ -18,8 +18,12 @@ class FrameBatcher {
 
   // Sends the frames of each channel in order, and within kMaxDelay.
   void add_frame(const RpcChannelPtr& channel, const StreamFrame& frame);
-  // Applies a StreamDemand.
-  void record_demand(const RpcChannelPtr& channel);
+  void record_demand(const RpcChannelPtr& channel, const StreamDemand& demand);
+  [[nodiscard]] bool needs_early_frames(const RpcChannel& channel, TimePoint now) const;
+  // Returns true if any channel may need them.
+  [[nodiscard]] bool needs_early_frames() const {
+    return scheduler_.get_time() < early_demand_expiry_time_;
+  }
   // Must precede any other message about a live stream of channel.
   void flush_channel(const RpcChannel& channel);
   void remove_channel(const RpcChannel& channel) { queues_.erase(channel.get_id()); }
@@ -34,13 +38,15 @@ class FrameBatcher {
     std::vector<StreamFrame> frames;
     TimePoint next_send_time;
     TimePoint demand_expiry_time;
+    TimePoint early_demand_expiry_time;  // Of the demands with has_proof.
   };
 
   Queue& get_queue(const RpcChannelPtr& channel);
   void flush_queue(Queue& queue);
 
   Scheduler& scheduler_;
-  std::map<uint64_t, Queue> queues_;  // By channel ID.
+  std::map<uint64_t, Queue> queues_;    // By channel ID.
+  TimePoint early_demand_expiry_time_;  // The latest of any queue.
 };
 
 }  // namespace pagestore

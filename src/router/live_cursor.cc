@@ -30,10 +30,12 @@ void LiveCursor::SharedState::route_all_entries() {
   while (!is_routing && !unrouted_entries.empty()) route_next_entry(lock);
 }
 
-LiveCursor::LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes)
+LiveCursor::LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes,
+                       Callback on_routed)
     : scheduler_(scheduler),
       min_parallel_bytes_(min_parallel_bytes),
-      state_(std::make_shared<SharedState>(stripe_size_pages)) {}
+      state_(std::make_shared<SharedState>(stripe_size_pages)),
+      on_routed_(std::make_shared<Callback>(std::move(on_routed))) {}
 
 LiveCursor::~LiveCursor() {
   const std::lock_guard lock(state_->mutex);
@@ -45,7 +47,7 @@ void LiveCursor::set_targets(std::span<const HashRange> ranges) {
   state_->router.set_targets(ranges);
 }
 
-void LiveCursor::add_entry(LogEntryPtr entry) {
+void LiveCursor::add_entry(LogEntryPtr entry, bool should_notify) {
   const auto* append = std::get_if<AppendEntry>(&entry->body);
   const size_t byte_count = std::max(append != nullptr ? count_content_bytes(append->content) : 0,
                                      count_decoded_wal_bytes(*entry));
@@ -53,11 +55,29 @@ void LiveCursor::add_entry(LogEntryPtr entry) {
   std::unique_lock lock(state_->mutex);
   state_->unrouted_entries.push_back(std::move(entry));
   if (state_->is_routing) return;  // The other thread continues with this entry.
+  const auto notify = [reference = std::weak_ptr(on_routed_)] {
+    if (const auto on_routed = reference.lock()) (*on_routed)();
+  };
   if (byte_count < min_parallel_bytes_ && state_->unrouted_entries.size() == 1) {
+    // After the poll, so that the journal's write starts first.
+    if (should_notify) scheduler_.post_after_poll(notify);
     return state_->route_next_entry(lock);
   }
   lock.unlock();
-  scheduler_.run_in_parallel([state = state_] { state->route_all_entries(); });
+  const auto route_entries = [state = state_] { state->route_all_entries(); };
+  if (should_notify) return scheduler_.offload_urgently(route_entries, notify);
+  scheduler_.run_in_parallel(route_entries);
+}
+
+std::vector<LiveCursor::RoutedEntry> LiveCursor::list_routed_entries(size_t max_count) const {
+  std::vector<RoutedEntry> entries;
+  const std::lock_guard lock(state_->mutex);
+  auto position = positions_.begin();
+  for (const Result<std::vector<RoutedBatch>>& result : state_->results) {
+    if (!result || entries.size() == max_count) break;
+    entries.push_back({*position++, &*result});
+  }
+  return entries;
 }
 
 Result<std::vector<RoutedBatch>> LiveCursor::take_batches() {

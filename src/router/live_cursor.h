@@ -18,17 +18,26 @@ class LiveCursor {
   // The event loop may wait for the routing of an entry, so a larger one gets kOverloaded.
   static constexpr size_t kMaxEntryBytes = 16 * kMiB;
 
+  struct RoutedEntry {
+    LogPosition position;
+    const std::vector<RoutedBatch>* batches;  // Valid until they are taken.
+  };
+
   // Entries of min_parallel_bytes or more are routed on another thread.
-  LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes);
+  LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes,
+             Callback on_routed = nullptr);
   ~LiveCursor();
 
   // Requires get_entry_count() == 0.
   void set_targets(std::span<const HashRange> ranges);
-  void add_entry(LogEntryPtr entry);
+  // With should_notify, the event loop normally calls on_routed once the entry is routed.
+  void add_entry(LogEntryPtr entry, bool should_notify = false);
 
   // These refer to the entries that have been added and not taken.
   [[nodiscard]] size_t get_entry_count() const { return positions_.size(); }
   [[nodiscard]] const LogPosition& get_first_position() const { return positions_.front(); }
+  // Returns the first entries that are routed without an error, at most max_count.
+  [[nodiscard]] std::vector<RoutedEntry> list_routed_entries(size_t max_count) const;
   // Returns one batch of the first entry for each target. Blocks while another thread routes that
   // entry, and routes it itself if none has started to. After an error the cursor is unusable.
   Result<std::vector<RoutedBatch>> take_batches();
@@ -54,6 +63,7 @@ class LiveCursor {
   Scheduler& scheduler_;
   const size_t min_parallel_bytes_;
   const std::shared_ptr<SharedState> state_;
+  const std::shared_ptr<Callback> on_routed_;
   std::list<LogPosition> positions_;
 };
 

@@ -38,7 +38,7 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
   handlers_.handle_notification<StreamDemand>(
       [this](const StreamDemand& demand, const RpcChannelPtr& channel) {
         if (DatabaseStreams* streams = find_streams(demand.database_id)) {
-          streams->record_demand(channel);
+          streams->record_demand(channel, demand);
         }
       });
   handlers_.handle_notification<Unsubscribe>(
@@ -63,7 +63,7 @@ DatabaseStreams* StreamServer::find_streams(DatabaseId database_id) {
 
 // A shard that moves from the leader to a delegate can be ahead of the delegate.
 Task<> StreamServer::wait_for_delegated_commit(DatabaseId database_id, uint64_t index) {
-  if (source_.get_delegation(database_id) == LogDelegation{}) co_return;
+  if (!source_.get_delegation(database_id).has_delegate()) co_return;
   const TimePoint deadline = scheduler_.get_time() + kMaxDelegateWait;
   while (scheduler_.get_time() < deadline) {
     const LogStatus* status = source_.find_status(database_id);

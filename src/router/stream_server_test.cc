@@ -70,6 +70,8 @@ class StreamServerTest : public testing::Test {
     shard_endpoint->handle_notification<StreamFrame>(
         [this](const StreamFrame& frame, const RpcChannelPtr& /*channel*/) {
           ++frame_count;
+          if (frame.is_early) return early_positions.push_back(frame.to);
+          if (!frame.confirmed_shard_ids.empty()) confirmed_position = frame.to;
           for (const auto& batch : frame.batches) receive(frame, batch.shard_id, batch.pieces);
           for (const ShardId shard_id : frame.idle_shard_ids) receive(frame, shard_id, {});
         });
@@ -160,7 +162,45 @@ class StreamServerTest : public testing::Test {
   postgres::WalWriter writer;
   std::map<ShardId, Stream> streams;
   size_t frame_count = 0;
+  std::vector<LogPosition> early_positions;
+  LogPosition confirmed_position;
 };
+
+class EarlyStreamTest : public StreamServerTest {
+ protected:
+  EarlyStreamTest() {
+    std::ignore = subscribe(1, 0);
+    simulator.run_for(1s);
+    channel->notify(StreamDemand{kDatabaseId, 5000, /*has_proof=*/true});
+    simulator.run_for(1ms);
+  }
+
+  void append(const LogEntryPtr& entry) {
+    server.on_append(kDatabaseId, entry);
+    simulator.run_for(20ms);
+  }
+};
+
+TEST_F(EarlyStreamTest, EarlyFrameIsOnlyConfirmedAlsoAfterSubscribersChange) {
+  const LogEntryPtr entry = log.make_wal_entry(writer, 2);
+  append(entry);
+  std::ignore = subscribe(2, 0);
+  simulator.run_for(1s);
+  commit(entry);
+  expect_stream(2, 0, 1);
+  EXPECT_THAT(early_positions, testing::ElementsAre(entry->position));
+  EXPECT_EQ(confirmed_position, entry->position);
+  EXPECT_THAT(streams.at(ShardId{1}).changes, testing::IsEmpty());
+}
+
+TEST_F(EarlyStreamTest, ReplacedEarlyFrameIsNotConfirmed) {
+  postgres::WalWriter former_writer = writer;
+  append(log.make_wal_entry(former_writer, 1, 1000));
+  commit_wal(2);
+  expect_stream(1, 0, 2);
+  EXPECT_EQ(early_positions.size(), 1);
+  EXPECT_EQ(confirmed_position, LogPosition{});
+}
 
 TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   std::ignore = subscribe(1, 0);
@@ -174,11 +214,11 @@ TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   EXPECT_EQ(get_index_after(FrameBatcher::kMaxDelay), 3);
   simulator.run_for(1s);
   commit_wal(3);
-  channel->notify(StreamDemand{kDatabaseId});
+  channel->notify(StreamDemand{kDatabaseId, 5000});
   EXPECT_EQ(get_index_after(2ms), 6);
   commit_wal(3);
   EXPECT_EQ(get_index_after(2ms), 9);
-  simulator.run_for(StreamDemand::kDuration);
+  simulator.run_for(5s);
   commit_wal(3);
   EXPECT_EQ(get_index_after(2ms), 10);
   expect_stream(1, 0, 12);
@@ -192,7 +232,7 @@ TEST_F(StreamServerTest, DemandWithoutSubscriptionDoesNotRetainClosedChannel) {
       [&](const StreamEnd& /*end*/, const RpcChannelPtr& sender) { accepted_channel = sender; });
   const RpcChannelPtr other_channel = shard_endpoint->open_channel(kLogAddress);
   other_channel->notify(StreamEnd{kDatabaseId, ShardId{2}, {ErrorCode::kUnavailable, "unused"}});
-  other_channel->notify(StreamDemand{kDatabaseId});
+  other_channel->notify(StreamDemand{kDatabaseId, 5000});
   simulator.run_for(1s);
   ASSERT_FALSE(accepted_channel.expired());
   other_channel->close();

@@ -5,6 +5,17 @@
 #include "router/frame_transfer.h"
 
 namespace pagestore {
+namespace {
+
+void add_batch(const Subscriber& subscriber, const RoutedBatch& batch, StreamFrame& frame) {
+  if (batch.pieces.empty()) {
+    frame.idle_shard_ids.push_back(subscriber.shard_id);
+  } else {
+    frame.batches.push_back({subscriber.shard_id, subscriber.range, batch.pieces, batch.crc});
+  }
+}
+
+}  // namespace
 
 bool Subscriber::is_ended_by(const ShardMap& map) const {
   const ShardInfo* shard = map.find_shard(shard_id);
@@ -23,28 +34,49 @@ SubscriberGroup::SubscriberGroup(std::vector<SubscriberPtr> subscribers)
   }
 }
 
+void SubscriberGroup::finish_subscriber(size_t index, StreamFrame& frame,
+                                        FrameBatcher* batcher) const {
+  const RpcChannelPtr& channel = subscribers_[index]->channel;
+  if (index + 1 < subscribers_.size() && subscribers_[index + 1]->channel == channel) return;
+  if (frame.batches.empty() && frame.idle_shard_ids.empty() && frame.confirmed_shard_ids.empty()) {
+    return;
+  }
+  if (batcher != nullptr) {
+    batcher->add_frame(channel, frame);
+  } else {
+    send_frame(*channel, frame);
+  }
+  frame.batches.clear();
+  frame.idle_shard_ids.clear();
+  frame.confirmed_shard_ids.clear();
+}
+
 void SubscriberGroup::send_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
                                   FrameBatcher* batcher) const {
   for (size_t index = 0; index < subscribers_.size(); ++index) {
-    const Subscriber& subscriber = *subscribers_[index];
-    if (subscriber.mode != Subscriber::Mode::kEnded) {
-      const RoutedBatch& batch = batches[range_indexes_[index]];
-      if (batch.pieces.empty()) {
-        frame.idle_shard_ids.push_back(subscriber.shard_id);
-      } else {
-        frame.batches.push_back({subscriber.shard_id, subscriber.range, batch.pieces, batch.crc});
-      }
+    Subscriber& subscriber = *subscribers_[index];
+    if (subscriber.early_position && subscriber.early_position->epoch == frame.to.epoch) {
+      frame.confirmed_shard_ids.push_back(subscriber.shard_id);
+      if (subscriber.early_position == frame.to) subscriber.early_position.reset();
+    } else if (subscriber.mode != Subscriber::Mode::kEnded) {
+      subscriber.early_position.reset();  // Another leader has replaced any such entries.
+      add_batch(subscriber, batches[range_indexes_[index]], frame);
     }
-    const bool is_last_of_channel =
-        index + 1 == subscribers_.size() || subscribers_[index + 1]->channel != subscriber.channel;
-    if (!is_last_of_channel || (frame.batches.empty() && frame.idle_shard_ids.empty())) continue;
-    if (batcher != nullptr) {
-      batcher->add_frame(subscriber.channel, frame);
-    } else {
-      send_frame(*subscriber.channel, frame);
+    finish_subscriber(index, frame, batcher);
+  }
+}
+
+void SubscriberGroup::send_early_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
+                                        FrameBatcher& batcher, const LogPosition& commit_position,
+                                        TimePoint now) const {
+  for (size_t index = 0; index < subscribers_.size(); ++index) {
+    Subscriber& subscriber = *subscribers_[index];
+    if (subscriber.early_position.value_or(commit_position) == frame.from &&
+        batcher.needs_early_frames(*subscriber.channel, now)) {
+      subscriber.early_position = frame.to;
+      add_batch(subscriber, batches[range_indexes_[index]], frame);
     }
-    frame.batches.clear();
-    frame.idle_shard_ids.clear();
+    finish_subscriber(index, frame, &batcher);
   }
 }
 

@@ -20,6 +20,8 @@ struct Subscriber {
   LogPosition position;  // Of the last frame sent; not maintained while live.
   // Where the stream of a child has started, until the child confirms or ends it.
   std::optional<LogPosition> unconfirmed_position;
+  // The end of the early frames above the commit position, which all have one epoch.
+  std::optional<LogPosition> early_position;
 
   // Returns true if map seals or aborts the shard.
   [[nodiscard]] bool is_ended_by(const ShardMap& map) const;
@@ -41,8 +43,15 @@ class SubscriberGroup {
   // the subscribers that have ended. Sends through batcher, unless that is null.
   void send_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
                    FrameBatcher* batcher = nullptr) const;
+  // The same for an early frame, which goes to the subscribers that need it next.
+  void send_early_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
+                         FrameBatcher& batcher, const LogPosition& commit_position,
+                         TimePoint now) const;
 
  private:
+  // Sends frame and empties its lists of shards, if the subscriber is the last of its channel.
+  void finish_subscriber(size_t index, StreamFrame& frame, FrameBatcher* batcher) const;
+
   std::vector<SubscriberPtr> subscribers_;  // Grouped by channel.
   std::vector<size_t> range_indexes_;       // Of each subscriber.
   std::vector<HashRange> ranges_;

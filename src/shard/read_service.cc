@@ -415,6 +415,7 @@ Task<Result<ReadDecision>> ReadService::admit(const ReadTarget& target,
                                               TimePoint request_deadline) {
   CO_ASSIGN_OR_RETURN(const ShardReplicaTable::ReplicaPtr replica,
                       replicas_.get_replica(target.database_id, target.shard_id));
+  replica->advance_for_read(target);
   const ReadCheckOptions options{needs_lease, serves_above_cutover_};
   Result<ReadDecision> decision = check_readable(replica, target, keys, options);
   const bool is_refused = decision && std::holds_alternative<Refusal>(*decision);

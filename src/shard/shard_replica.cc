@@ -19,6 +19,9 @@ constexpr Duration kSubscribeTimeout = 2s;
 constexpr Duration kQueuedSubscribeTimeout = 60s;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kDemandDuration = 1s;
+// Hedges are rare unless the primary is stalled, and a warm replica's frames are best batched.
+constexpr Duration kHedgeDemandDuration = 50ms;
 // A replica that needs more than this to become live again is behind because of a fault. Its
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
 constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
@@ -26,6 +29,8 @@ constexpr double kMaxCatchUpPressure = 0.3;
 
 Counter& rejected_frame_counter = get_counter(
     "shard_rejected_frames_total", "Stream frames with a wrong position, range or checksum");
+Counter& early_frame_counter =
+    get_counter("shard_early_frames_total", "Ingested frames that were sent before their commit");
 const CounterFamily kChildStarts("shard_child_starts_total",
                                  "Split children that have waited for their parent's replica",
                                  {{"source", {"parent", "manifest"}}});
@@ -40,6 +45,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       range_(get_info().range),
       skips_position_check_(is_test_hook_active("defect.shard.skip_position_check")),
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
+      ingests_before_commit_(is_test_hook_active("defect.shard.ingest_before_commit")),
       phase_(!database_->get_map().is_merged(get_info()) &&
              context.find_open_replica(database_->get_id(), get_info().parent_id) != nullptr),
       waiters_(context.worker.runtime),
@@ -177,7 +183,6 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
     ++waiting_read_count_;
     const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
     sources_.record_waiting_read();
-    demand_frames();
     const bool is_notified =
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
@@ -192,11 +197,21 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
   co_return {};
 }
 
-void ShardReplica::demand_frames() {
+void ShardReplica::advance_for_read(const ReadTarget& target) {
+  if (target.lsn <= store_->get_position().lsn) return;
+  early_frames_.add_proof(target.commit_proof);
+  apply_early_frames(target.lsn);
+  demand_frames(/*has_proof=*/early_frames_.get_commit_lsn() >= target.lsn,
+                target.is_hedge ? kHedgeDemandDuration : kDemandDuration);
+}
+
+void ShardReplica::demand_frames(bool has_proof, Duration duration) {
   const TimePoint now = context_.worker.runtime.get_time();
-  if (!channel_ || now < next_demand_time_) return;
-  next_demand_time_ = now + StreamDemand::kMinInterval;
-  channel_->notify(StreamDemand{database_->get_id()});
+  TimePoint& next_demand_time = next_demand_times_[has_proof ? 1 : 0];
+  if (!channel_ || now < next_demand_time) return;
+  next_demand_time = now + duration / 4;
+  channel_->notify(
+      StreamDemand{database_->get_id(), static_cast<uint32_t>(duration / 1ms), has_proof});
 }
 
 std::string ShardReplica::describe_stream_failure() const {
@@ -355,6 +370,7 @@ void ShardReplica::close_stream(bool is_temporary) {
   if (!is_temporary) channel_ = nullptr;
   stream_state_ = StreamState::kNone;
   is_live_ = false;
+  early_frames_.discard_frames();
   stream_signal_.notify_all();
 }
 
@@ -369,27 +385,60 @@ void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) 
 void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
   if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
+  early_frames_.set_proof_key(frame.delegation.proof_key);
+  if (frame.is_early) {
+    early_frames_.add_frame(frame, batch, store_->get_position());
+    if (ingests_before_commit_) early_frames_.record_commit(frame.to);
+    return apply_early_frames(kMaxLsn);  // A read can have brought the proof already.
+  }
+  early_frames_.discard_frames();
+  apply_frame(frame, batch);
+}
+
+void ShardReplica::on_confirmation(const RpcChannel& channel, const StreamFrame& frame) {
+  if (!is_subscribed_on(channel)) return;
+  early_frames_.record_commit(frame.to);
+  apply_early_frames(kMaxLsn);
+  if (stream_state_ != StreamState::kNone && store_->get_position().index < frame.to.index) {
+    reject_frame({ErrorCode::kConflict,
+                  fmt::format("no early frame follows position={}", store_->get_position())});
+  }
+}
+
+void ShardReplica::apply_early_frames(Lsn lsn) {
+  while (store_->get_position().lsn < lsn) {
+    const std::optional<StreamFrame> frame = early_frames_.take_committed_frame();
+    if (!frame) return;
+    early_frame_counter.Increment();
+    apply_frame(*frame, frame->batches.empty() ? nullptr : &frame->batches.front());
+  }
+}
+
+void ShardReplica::reject_frame(const Error& error) {
+  rejected_frame_counter.Increment();
+  // A wrong position is normal after a resubscription, or after adopting a newer manifest.
+  const bool is_expected = error.code == ErrorCode::kConflict;
+  spdlog::log(is_expected ? spdlog::level::debug : spdlog::level::err,
+              "rejected a frame: database_id={} shard_id={}: {}", database_->get_id(), shard_id_,
+              error);
+  // Frames of the previous stream precede the response to the new subscription.
+  if (!is_expected || stream_state_ != StreamState::kRequested) close_stream(/*is_temporary=*/true);
+}
+
+void ShardReplica::apply_frame(const StreamFrame& frame, const StreamFrame::Batch* batch) {
   if (const Status status = ingest(frame, batch); !status) {
     if (status.error().code == ErrorCode::kOverloaded) {
       large_batch_ = std::make_unique<LargeBatch>(frame.from, frame.to, batch->pieces);
       return close_stream(/*is_temporary=*/true);
     }
-    rejected_frame_counter.Increment();
-    // A wrong position is normal after a resubscription, or after adopting a newer manifest.
-    const bool is_expected = status.error().code == ErrorCode::kConflict;
-    spdlog::log(is_expected ? spdlog::level::debug : spdlog::level::err,
-                "rejected a frame: database_id={} shard_id={}: {}", database_->get_id(), shard_id_,
-                status.error());
-    // Frames of the previous stream precede the response to the new subscription.
-    if (is_expected && stream_state_ == StreamState::kRequested) return;
-    return close_stream(/*is_temporary=*/true);
+    return reject_frame(status.error());
   }
   if (frame.is_live || frame.to != frame.from) stream_failure_ = nullptr;
   sources_.record_delegate(is_primary_ ? frame.delegation.primary_source
                                        : frame.delegation.secondary_source);
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {
     sources_.record_live_stream();
-    next_demand_time_ = {};  // The last demand can have gone to another log replica.
+    next_demand_times_ = {};  // The last demands can have gone to another log replica.
     if (!is_primary_) start_warm_up();
   }
   if (is_live_) {

@@ -6,6 +6,7 @@
 #include "protocol/stream_messages.h"
 #include "runtime/position_waiters.h"
 #include "shard/cache_warmer.h"
+#include "shard/early_frame_queue.h"
 #include "shard/finding_reporter.h"
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
@@ -53,7 +54,11 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   // Stream events. batch is null if the frame has no pieces for this shard.
   void on_frame(const RpcChannel& channel, const StreamFrame& frame,
                 const StreamFrame::Batch* batch);
+  // frame has this shard in confirmed_shard_ids.
+  void on_confirmation(const RpcChannel& channel, const StreamFrame& frame);
   void on_stream_end(const RpcChannel& channel, const Error& cause);
+  // Ingests the early frames that the read needs and proves, and asks for prompt frames.
+  void advance_for_read(const ReadTarget& target);
 
   // Returns true if the map is known through lsn and the store through replay_lsn <= lsn, or if the
   // shard can never own lsn. Only then does get_info().owns_lsn(lsn) decide between answering and
@@ -155,7 +160,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   [[nodiscard]] ProgressReporter::ReplicaState get_progress_state() const;
   void send_progress(StreamProgress report);
   void restart_stream();
-  void demand_frames();
+  void demand_frames(bool has_proof, Duration duration);
   // Returns a suffix for the error of a read that has waited for the log, or an empty string.
   [[nodiscard]] std::string describe_stream_failure() const;
   void wake_readers();
@@ -173,6 +178,10 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   Task<> request_stream(SubscribeRequest request);
   Task<> leave_outranked_source();
   void close_stream(bool is_temporary);
+  void apply_frame(const StreamFrame& frame, const StreamFrame::Batch* batch);
+  // Stops once the store has reached lsn.
+  void apply_early_frames(Lsn lsn);
+  void reject_frame(const Error& error);
   Status ingest(const StreamFrame& frame, const StreamFrame::Batch* batch);
   Task<> ingest_large_batch();
   [[nodiscard]] CacheWarmer::ReplicaState get_warmer_state() const;
@@ -183,6 +192,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   const HashRange range_;  // The map can lose the shard while its last reads run.
   const bool skips_position_check_;
   const bool skips_replay_wait_;
+  const bool ingests_before_commit_;
   ReplicaPhase phase_;
   bool is_primary_ = false;
   bool is_stopped_ = false;
@@ -199,7 +209,8 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   Address source_address_;
   RpcChannelPtr channel_;  // To source_address_.
   size_t waiting_read_count_ = 0;
-  TimePoint next_demand_time_;
+  std::array<TimePoint, 2> next_demand_times_;  // By StreamDemand::has_proof.
+  EarlyFrameQueue early_frames_;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
   uint64_t last_live_bytes_ = 0;  // ingested_bytes_ after the last live frame.

@@ -417,17 +417,24 @@ class DefaultShardWorker : public ShardWorker {
             frame.map ? replicas_.find_database(frame.database_id) : nullptr) {
       database->update_map(*frame.map);
     }
-    const auto deliver = [&](ShardId shard_id, const StreamFrame::Batch* batch) {
+    const auto deliver = [&](ShardId shard_id, auto handler, auto... arguments) {
       ShardReplica* replica = replicas_.find_open_replica(frame.database_id, shard_id);
       if (replica != nullptr && replica->is_subscribed_on(*channel)) {
-        replica->on_frame(*channel, frame, batch);
+        (replica->*handler)(*channel, frame, arguments...);
       } else {
         // The log server starts the streams of split children without a request.
         channel->notify(Unsubscribe{frame.database_id, shard_id});
       }
     };
-    for (const StreamFrame::Batch& batch : frame.batches) deliver(batch.shard_id, &batch);
-    for (const ShardId shard_id : frame.idle_shard_ids) deliver(shard_id, nullptr);
+    for (const StreamFrame::Batch& batch : frame.batches) {
+      deliver(batch.shard_id, &ShardReplica::on_frame, &batch);
+    }
+    for (const ShardId shard_id : frame.idle_shard_ids) {
+      deliver(shard_id, &ShardReplica::on_frame, nullptr);
+    }
+    for (const ShardId shard_id : frame.confirmed_shard_ids) {
+      deliver(shard_id, &ShardReplica::on_confirmation);
+    }
     if (storage::kVerifiesReplay && !frame.batches.empty() && auditor_.is_ready())
       start_audit(frame);
   }

@@ -59,9 +59,18 @@ class OpenWriter(Request[OpenWriterReply], frame_type=100):
 
 
 @dataclass(frozen=True)
+class CommitProof:
+    epoch: int = 0
+    index: int = 0
+    lsn: int = 0
+    mac: int = 0
+
+
+@dataclass(frozen=True)
 class AppendReply:
     end_lsn: int
     map: ShardMap | None
+    commit_proof: CommitProof = CommitProof()
 
 
 @dataclass(frozen=True)
@@ -101,6 +110,7 @@ class ReadTarget:
     max_replay_wait_ms: int = 5000
     is_hedge: bool = False
     skips_range_check: bool = False
+    commit_proof: CommitProof = CommitProof()
 
 
 @dataclass(frozen=True)
