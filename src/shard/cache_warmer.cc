@@ -21,6 +21,8 @@ constexpr Duration kRoundInterval = 50ms;
 constexpr Duration kIdleRoundInterval = 1s;
 // A key is hot if it recurs within about this many others.
 constexpr size_t kKeyHistorySize = 16384;
+// A hot page is replayed at most once in this time. Its later pieces are mostly in memory.
+constexpr Duration kReloadInterval = 1s;
 
 Counter& loaded_pages =
     get_counter("shard_warmed_pages_total", "Pages loaded because a primary had read them");
@@ -90,11 +92,23 @@ std::optional<Address> CacheWarmer::find_remote_primary() const {
 
 // Keys that are read once would only double the device reads of a shard that exceeds the memory.
 Task<> CacheWarmer::follow_primary() {
-  std::vector<uint32_t> key_history(kKeyHistorySize);
-  const auto is_first_read = [&](const PageKey& key) {
+  struct KeyState {
+    uint32_t tag = 0;
+    uint32_t load_period = 0;  // In units of kReloadInterval; 0 if the key has not been loaded.
+  };
+  std::vector<KeyState> key_history(kKeyHistorySize);
+  const auto should_skip = [&](const PageKey& key) {
     const uint64_t hash = storage::compute_key_hash(key);
     const auto tag = static_cast<uint32_t>(hash >> 32);
-    return std::exchange(key_history[hash % kKeyHistorySize], tag) != tag;
+    KeyState& state = key_history[hash % kKeyHistorySize];
+    if (state.tag != tag) {
+      state = {tag};
+      return true;
+    }
+    // The tag spreads the reloads over the interval.
+    const Duration time = context_.runtime.get_time().time_since_epoch() + Duration(tag);
+    const auto period = static_cast<uint32_t>(time / kReloadInterval + 1);
+    return std::exchange(state.load_period, period) == period;
   };
   std::string manifest_name;
   TaskGroup prefetch_task;
@@ -112,7 +126,7 @@ Task<> CacheWarmer::follow_primary() {
     const Duration interval = std::clamp(idle_duration / 4, kRoundInterval, kIdleRoundInterval);
     idle_duration += interval;
     co_await cache_stripes(keys, {});
-    std::erase_if(keys, is_first_read);
+    std::erase_if(keys, should_skip);
     if (get_state_().is_standby) co_await load_pages(std::move(keys), kMaxRoundDuration);
     co_await sleep_for(context_.runtime, interval);
   }

@@ -26,11 +26,14 @@ constexpr Duration kHedgeDemandDuration = 50ms;
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
 constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
 constexpr double kMaxCatchUpPressure = 0.3;
+// Beyond either, committed frames are ingested at once, so that the channel's flow control applies.
+constexpr size_t kMaxQueuedFrameCount = 48;
+constexpr size_t kMaxQueuedBatchBytes = 128 * kKiB;
 
 Counter& rejected_frame_counter = get_counter(
     "shard_rejected_frames_total", "Stream frames with a wrong position, range or checksum");
 Counter& early_frame_counter =
-    get_counter("shard_early_frames_total", "Ingested frames that were sent before their commit");
+    get_counter("shard_early_frames_total", "Frames received before their commit");
 const CounterFamily kChildStarts("shard_child_starts_total",
                                  "Split children that have waited for their parent's replica",
                                  {{"source", {"parent", "manifest"}}});
@@ -199,9 +202,10 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
 
 void ShardReplica::advance_for_read(const ReadTarget& target) {
   if (target.lsn <= store_->get_position().lsn) return;
-  early_frames_.add_proof(target.commit_proof);
-  apply_early_frames(target.lsn);
-  demand_frames(/*has_proof=*/early_frames_.get_commit_lsn() >= target.lsn,
+  frames_.add_proof(target.commit_proof);
+  apply_queued_frames(target.lsn);
+  schedule_queued_frames();
+  demand_frames(/*has_proof=*/frames_.get_proven_lsn() >= target.lsn,
                 target.is_hedge ? kHedgeDemandDuration : kDemandDuration);
 }
 
@@ -370,7 +374,7 @@ void ShardReplica::close_stream(bool is_temporary) {
   if (!is_temporary) channel_ = nullptr;
   stream_state_ = StreamState::kNone;
   is_live_ = false;
-  early_frames_.discard_frames();
+  frames_.discard_all_frames();
   stream_signal_.notify_all();
 }
 
@@ -385,33 +389,60 @@ void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) 
 void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
   if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
-  early_frames_.set_proof_key(frame.delegation.proof_key);
+  frames_.set_proof_key(frame.delegation.proof_key);
   if (frame.is_early) {
-    early_frames_.add_frame(frame, batch, store_->get_position());
-    if (ingests_before_commit_) early_frames_.record_commit(frame.to);
-    return apply_early_frames(kMaxLsn);  // A read can have brought the proof already.
+    early_frame_counter.Increment();
+  } else {
+    frames_.discard_early_frames();
   }
-  early_frames_.discard_frames();
-  apply_frame(frame, batch);
+  const bool should_defer = batch != nullptr ? batch->pieces.size() <= kMaxQueuedBatchBytes
+                                             : frames_.has_committed_frame();
+  const bool can_queue =
+      frame.is_early || (should_defer && is_live_ && frame.is_live && !frame.map && !frame.finding);
+  if (can_queue && frame.from == frames_.get_end_position(store_->get_position())) {
+    frames_.add_frame(frame, batch);
+    if (ingests_before_commit_) frames_.record_commit(frame.to);
+    schedule_queued_frames();
+  } else if (!frame.is_early) {
+    apply_queued_frames(kMaxLsn);
+    if (stream_state_ != StreamState::kNone) apply_frame(frame, batch);
+  }
 }
 
 void ShardReplica::on_confirmation(const RpcChannel& channel, const StreamFrame& frame) {
-  if (!is_subscribed_on(channel)) return;
-  early_frames_.record_commit(frame.to);
-  apply_early_frames(kMaxLsn);
-  if (stream_state_ != StreamState::kNone && store_->get_position().index < frame.to.index) {
-    reject_frame({ErrorCode::kConflict,
-                  fmt::format("no early frame follows position={}", store_->get_position())});
+  if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
+  if (const LogPosition end = frames_.get_end_position(store_->get_position());
+      end.index < frame.to.index) {
+    return reject_frame(
+        {ErrorCode::kConflict, fmt::format("no early frame follows position={}", end)});
+  }
+  frames_.record_commit(frame.to);
+  schedule_queued_frames();
+}
+
+// A batch of frames would delay the reads of the worker's other shards by up to a millisecond.
+void ShardReplica::schedule_queued_frames() {
+  if (waiting_read_count_ > 0 || frames_.get_frame_count() > kMaxQueuedFrameCount) {
+    apply_queued_frames(kMaxLsn);
+  } else if (frames_.has_committed_frame() && ingest_task_.get_task_count() == 0) {
+    ingest_task_.spawn(apply_frames_between_polls());
   }
 }
 
-void ShardReplica::apply_early_frames(Lsn lsn) {
-  while (store_->get_position().lsn < lsn) {
-    const std::optional<StreamFrame> frame = early_frames_.take_committed_frame();
-    if (!frame) return;
-    early_frame_counter.Increment();
-    apply_frame(*frame, frame->batches.empty() ? nullptr : &frame->batches.front());
+Task<> ShardReplica::apply_frames_between_polls() {
+  while (frames_.has_committed_frame()) {
+    co_await context_.ingest_slicer.wait_for_turn();
+    if (frames_.has_committed_frame()) apply_next_frame();
   }
+}
+
+void ShardReplica::apply_queued_frames(Lsn lsn) {
+  while (frames_.has_committed_frame() && store_->get_position().lsn < lsn) apply_next_frame();
+}
+
+void ShardReplica::apply_next_frame() {
+  const StreamFrame frame = frames_.take_frame();
+  apply_frame(frame, frame.batches.empty() ? nullptr : &frame.batches.front());
 }
 
 void ShardReplica::reject_frame(const Error& error) {

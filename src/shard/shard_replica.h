@@ -6,8 +6,8 @@
 #include "protocol/stream_messages.h"
 #include "runtime/position_waiters.h"
 #include "shard/cache_warmer.h"
-#include "shard/early_frame_queue.h"
 #include "shard/finding_reporter.h"
+#include "shard/frame_queue.h"
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
@@ -28,6 +28,7 @@ struct ReplicaContext {
   // Returns nullptr unless the worker has an open replica of the shard.
   absl::AnyInvocable<ShardReplica*(DatabaseId, ShardId) const> find_open_replica;
   IngestMeter& ingest_meter;
+  TimeSlicer& ingest_slicer;
   LeaseRenewer& lease_renewer;
 };
 
@@ -57,7 +58,9 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   // frame has this shard in confirmed_shard_ids.
   void on_confirmation(const RpcChannel& channel, const StreamFrame& frame);
   void on_stream_end(const RpcChannel& channel, const Error& cause);
-  // Ingests the early frames that the read needs and proves, and asks for prompt frames.
+  // Ingests the committed frames that have arrived, until the store has reached lsn.
+  void apply_queued_frames(Lsn lsn);
+  // Ingests the queued frames that the read needs, and asks for prompt frames.
   void advance_for_read(const ReadTarget& target);
 
   // Returns true if the map is known through lsn and the store through replay_lsn <= lsn, or if the
@@ -179,8 +182,9 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   Task<> leave_outranked_source();
   void close_stream(bool is_temporary);
   void apply_frame(const StreamFrame& frame, const StreamFrame::Batch* batch);
-  // Stops once the store has reached lsn.
-  void apply_early_frames(Lsn lsn);
+  void apply_next_frame();
+  void schedule_queued_frames();
+  Task<> apply_frames_between_polls();
   void reject_frame(const Error& error);
   Status ingest(const StreamFrame& frame, const StreamFrame::Batch* batch);
   Task<> ingest_large_batch();
@@ -210,7 +214,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   RpcChannelPtr channel_;  // To source_address_.
   size_t waiting_read_count_ = 0;
   std::array<TimePoint, 2> next_demand_times_;  // By StreamDemand::has_proof.
-  EarlyFrameQueue early_frames_;
+  FrameQueue frames_;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
   uint64_t last_live_bytes_ = 0;  // ingested_bytes_ after the last live frame.
@@ -230,6 +234,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   std::unique_ptr<LargeBatch> large_batch_;  // follow_log ingests it while the stream is closed.
   ReadLease read_lease_{context_.worker, context_.lease_renewer, *database_, *this};
   TaskGroup stream_task_;
+  TaskGroup ingest_task_;
   CacheWarmer warmer_{context_.worker, *database_, shard_id_,
                       [this] { return get_warmer_state(); }};
   ProgressReporter reporter_{context_.worker.runtime, [this] { return get_progress_state(); },

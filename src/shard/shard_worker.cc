@@ -54,7 +54,8 @@ class DefaultShardWorker : public ShardWorker {
         replica_context_{
             peer_context_, *engine_,
             channels_,     std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
-            ingest_meter_, lease_renewer_},
+            ingest_meter_, ingest_slicer_,
+            lease_renewer_},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
         reads_(context, replicas_, options.storage),
@@ -415,6 +416,12 @@ class DefaultShardWorker : public ShardWorker {
     // The map comes first: no replica may reach a position without the map of that position.
     if (HostedDatabase* database =
             frame.map ? replicas_.find_database(frame.database_id) : nullptr) {
+      // With the new map, a parent would end before the entry that continues its children's
+      // streams.
+      for (const ShardId shard_id : frame.idle_shard_ids) {
+        ShardReplica* replica = replicas_.find_open_replica(frame.database_id, shard_id);
+        if (replica != nullptr) replica->apply_queued_frames(kMaxLsn);
+      }
       database->update_map(*frame.map);
     }
     const auto deliver = [&](ShardId shard_id, auto handler, auto... arguments) {
@@ -475,6 +482,7 @@ class DefaultShardWorker : public ShardWorker {
   const std::unique_ptr<StorageEngine> engine_;
   StreamChannels channels_;
   IngestMeter ingest_meter_;
+  TimeSlicer ingest_slicer_{context_.runtime, 20us};
   LeaseRenewer lease_renewer_{context_.runtime, context_.endpoint, channels_};
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;
