@@ -169,6 +169,7 @@ void ShardReplica::wake_readers() {
 
 Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline) {
   std::optional<Future<bool>> is_beyond_log;
+  bool is_recovering = lsn <= outage_lsn_;
   TaskGroup tasks;
   while (!can_decide(lsn, replay_lsn)) {
     if (is_stopped_) {
@@ -179,7 +180,9 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
                            "this secondary of shard_id={} has dropped its tail for lack of memory",
                            shard_id_);
     }
-    if (!phase_.has_been_live() && !is_beyond_log) {
+    // The first live frame can be seconds old, so a read stays part of the outage that it has met.
+    is_recovering |= is_in_first_catch_up();
+    if ((is_recovering || !phase_.has_been_live()) && !is_beyond_log) {
       is_beyond_log =
           start_task(context_.worker.runtime, tasks, map_confirmer_.is_beyond_log(lsn, deadline));
     }
@@ -190,7 +193,9 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
     if (!is_notified && !can_decide(lsn, replay_lsn)) {
-      const bool is_outage = is_in_first_catch_up() && !(is_beyond_log && co_await *is_beyond_log);
+      const bool is_outage =
+          (is_recovering || is_in_first_catch_up()) && !(is_beyond_log && co_await *is_beyond_log);
+      if (is_outage) outage_lsn_ = std::max(outage_lsn_, lsn);
       co_return make_error(
           is_outage ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
           "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time{}", shard_id_,

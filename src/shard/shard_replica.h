@@ -112,7 +112,8 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   [[nodiscard]] bool is_in_first_catch_up() const;
   // Returns true during the first catch-up, if the log is known to have lsn.
   [[nodiscard]] bool is_recovering_to(Lsn lsn) const {
-    return is_in_first_catch_up() && lsn <= map_confirmer_.get_confirmed_lsn();
+    return (is_in_first_catch_up() || lsn <= outage_lsn_) &&
+           lsn <= map_confirmer_.get_confirmed_lsn();
   }
 
  private:
@@ -213,6 +214,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   Address source_address_;
   RpcChannelPtr channel_;  // To source_address_.
   size_t waiting_read_count_ = 0;
+  Lsn outage_lsn_;  // The highest of the reads that the first catch-up has made fail.
   std::array<TimePoint, 2> next_demand_times_;  // By StreamDemand::has_proof.
   FrameQueue frames_;
   uint64_t read_count_ = 0;
