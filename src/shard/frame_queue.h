@@ -21,7 +21,7 @@ class FrameQueue {
   void add_proof(const CommitProof& proof);
   // position comes from a log replica.
   void record_commit(const LogPosition& position);
-  [[nodiscard]] Lsn get_proven_lsn() const { return proven_position_.lsn; }
+  [[nodiscard]] const LogPosition& get_proven_position() const { return proven_position_; }
 
   [[nodiscard]] size_t get_frame_count() const { return frames_.size(); }
   [[nodiscard]] LogPosition get_end_position(const LogPosition& store_position) const {

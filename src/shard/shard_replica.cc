@@ -19,9 +19,6 @@ constexpr Duration kSubscribeTimeout = 2s;
 constexpr Duration kQueuedSubscribeTimeout = 60s;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
-constexpr Duration kDemandDuration = 1s;
-// Hedges are rare unless the primary is stalled, and a warm replica's frames are best batched.
-constexpr Duration kHedgeDemandDuration = 50ms;
 // A replica that needs more than this to become live again is behind because of a fault. Its
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
 constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
@@ -210,17 +207,15 @@ void ShardReplica::advance_for_read(const ReadTarget& target) {
   frames_.add_proof(target.commit_proof);
   apply_queued_frames(target.lsn);
   schedule_queued_frames();
-  demand_frames(/*has_proof=*/frames_.get_proven_lsn() >= target.lsn,
-                target.is_hedge ? kHedgeDemandDuration : kDemandDuration);
-}
-
-void ShardReplica::demand_frames(bool has_proof, Duration duration) {
-  const TimePoint now = context_.worker.runtime.get_time();
-  TimePoint& next_demand_time = next_demand_times_[has_proof ? 1 : 0];
-  if (!channel_ || now < next_demand_time) return;
-  next_demand_time = now + duration / 4;
-  channel_->notify(
-      StreamDemand{database_->get_id(), static_cast<uint32_t>(duration / 1ms), has_proof});
+  if (!channel_) return;
+  const LogPosition& proven = frames_.get_proven_position();
+  const bool has_proof = proven.lsn >= target.lsn;
+  if (const std::optional<Duration> duration = demand_policy_.record_read(
+          context_.worker.runtime.get_time(),
+          has_proof ? std::optional(proven.index) : std::nullopt, target.is_hedge)) {
+    channel_->notify(
+        StreamDemand{database_->get_id(), static_cast<uint32_t>(*duration / 1ms), has_proof});
+  }
 }
 
 std::string ShardReplica::describe_stream_failure() const {
@@ -474,7 +469,7 @@ void ShardReplica::apply_frame(const StreamFrame& frame, const StreamFrame::Batc
                                        : frame.delegation.secondary_source);
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {
     sources_.record_live_stream();
-    next_demand_times_ = {};  // The last demands can have gone to another log replica.
+    demand_policy_.record_new_stream();
     if (!is_primary_) start_warm_up();
   }
   if (is_live_) {

@@ -6,6 +6,7 @@
 #include "protocol/stream_messages.h"
 #include "runtime/position_waiters.h"
 #include "shard/cache_warmer.h"
+#include "shard/demand_policy.h"
 #include "shard/finding_reporter.h"
 #include "shard/frame_queue.h"
 #include "shard/ingest_meter.h"
@@ -164,7 +165,6 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   [[nodiscard]] ProgressReporter::ReplicaState get_progress_state() const;
   void send_progress(StreamProgress report);
   void restart_stream();
-  void demand_frames(bool has_proof, Duration duration);
   // Returns a suffix for the error of a read that has waited for the log, or an empty string.
   [[nodiscard]] std::string describe_stream_failure() const;
   void wake_readers();
@@ -215,7 +215,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   RpcChannelPtr channel_;  // To source_address_.
   size_t waiting_read_count_ = 0;
   Lsn outage_lsn_;  // The highest of the reads that the first catch-up has made fail.
-  std::array<TimePoint, 2> next_demand_times_;  // By StreamDemand::has_proof.
+  DemandPolicy demand_policy_;
   FrameQueue frames_;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
