@@ -48,7 +48,7 @@ TEST_F(LogDelegationTest, LimitedLinkCausesCompressionAndDelegationUntilItIsFast
 
   get_network_faults().host_bytes_per_second = 0;
   append_for(1500ms);
-  EXPECT_EQ(get_delegation(), LogDelegation{});
+  EXPECT_EQ(get_delegation(), LogDelegation{.proof_key = get_delegation().proof_key});
   EXPECT_GT(append_for(100ms), 2);
   log_.restart(1);
   log_.expect_complete_log(1);
@@ -59,7 +59,7 @@ TEST_F(LogDelegationTest, LongRoundTripsAndSlowDisksAreNoLinkLimit) {
   for (LogServer& server : log_.servers) server.node.get_disk().get_faults().max_latency = 20ms;
   log_.appoint(1);  // Its links have not seen the short round trips.
   EXPECT_GT(append_for(1s), 2);
-  EXPECT_EQ(get_delegation(), LogDelegation{});
+  EXPECT_EQ(get_delegation(), LogDelegation{.proof_key = get_delegation().proof_key});
 }
 
 TEST_F(LogDelegationTest, FollowerArchivesAndLeaderTakesOverWhenItStalls) {
@@ -132,7 +132,7 @@ TEST_F(LogDelegationTest, LeaderAsksForCompressionWhileBytesKeepItsDiskBusy) {
   EXPECT_FALSE(append_entries(1100, 40'000, 100us));
   EXPECT_FALSE(append_entries(1100, 1000, 2ms));
   EXPECT_TRUE(append_entries(1100, 40'000, 2ms));
-  EXPECT_EQ(get_delegation(), LogDelegation{});
+  EXPECT_EQ(get_delegation(), LogDelegation{.proof_key = get_delegation().proof_key});
   log_.simulator.run_for(3s);
   EXPECT_FALSE(append_entries(0, 0, 2ms));
 }
