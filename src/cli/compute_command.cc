@@ -27,7 +27,58 @@ class CommandHost final : public compute::ComputeHost {
     const std::shared_ptr<SnapshotReader> reader = make_reader(read_lsn);
     CO_ASSIGN_OR_RETURN(const RestoreContent content,
                         co_await read_restore_content(*reader, postgres::ForkScope::kState));
-    compute::StartupState state;
+    co_return co_await write_state(reader, read_lsn, writer, content, point);
+  }
+
+  Task<Result<compute::StartupState>> restore_standby(const postgres::DataDirectoryWriter& writer,
+                                                      compute::RecoveryStart start) override {
+    const Lsn end_lsn = start.log_end.end_lsn;
+    const std::shared_ptr<SnapshotReader> reader = make_reader(start.base_lsn);
+    CO_ASSIGN_OR_RETURN(const auto last_state, co_await read_control_state(*make_reader(end_lsn)));
+    if (start.base_lsn < last_state.consistent_lsn) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "a replica needs a checkpoint after the end of the base backup; start "
+                           "the primary, or run CHECKPOINT on it");
+    }
+    CO_ASSIGN_OR_RETURN(RestoreContent content,
+                        co_await read_restore_content(*reader, postgres::ForkScope::kState));
+    // A standby needs at least the limits of its primary.
+    auto& limits = content.state.parameters.limits;
+    std::ranges::transform(limits, last_state.parameters.limits, limits.begin(), std::ranges::max);
+    CO_ASSIGN_OR_RETURN(auto state, co_await write_state(reader, start.base_lsn, writer, content,
+                                                         {start.base_lsn, start.log_end.timeline}));
+    state.control_file =
+        make_standby_control_file(content.state.get_backup_control_content(), start.checkpoint,
+                                  content.state.parameters, start.checkpoint_lsn, end_lsn);
+    co_return state;
+  }
+
+  Task<Result<compute::TransactionIdRange>> read_skipped_ids(Lsn lsn) override {
+    const std::shared_ptr<SnapshotReader> reader = make_reader(lsn);
+    CO_ASSIGN_OR_RETURN(const RestoreContent content,
+                        co_await read_restore_content(*reader, postgres::ForkScope::kState));
+    CO_ASSIGN_OR_RETURN(const uint64_t first_id, co_await read_first_unfinished_id(
+                                                     *reader, content.state, content.state_forks));
+    co_return compute::TransactionIdRange{first_id, get_unused_transaction_id(content.state)};
+  }
+
+  void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {
+    context_.options.print_result(
+        {{"lsn", to_string(start_lsn)},
+         {"mount_point", options_.mount_point},
+         {"http_port", http_port ? Json(*http_port) : Json()}},
+        fmt::format("PostgreSQL is running on {}, from {}", options_.mount_point, start_lsn));
+  }
+
+  [[nodiscard]] bool should_stop() const override { return is_stop_requested(); }
+
+ private:
+  Task<Result<compute::StartupState>> write_state(std::shared_ptr<SnapshotReader> reader,
+                                                  Lsn read_lsn,
+                                                  const postgres::DataDirectoryWriter& writer,
+                                                  const RestoreContent& content,
+                                                  postgres::RestorePoint point) {
+    compute::StartupState state{read_lsn};
     CO_ASSIGN_OR_RETURN(state.fork_ids, co_await database_.list_fork_ids(
                                             read_lsn, postgres::ForkScope::kRelations));
     std::vector<postgres::SlruSegment> deferred_segments;
@@ -45,17 +96,6 @@ class CommandHost final : public compute::ComputeHost {
     co_return state;
   }
 
-  void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {
-    context_.options.print_result(
-        {{"lsn", to_string(start_lsn)},
-         {"mount_point", options_.mount_point},
-         {"http_port", http_port ? Json(*http_port) : Json()}},
-        fmt::format("PostgreSQL is running on {}, from {}", options_.mount_point, start_lsn));
-  }
-
-  [[nodiscard]] bool should_stop() const override { return is_stop_requested(); }
-
- private:
   // Retention never passes the end of the log, so a start does not wait for a controller.
   [[nodiscard]] std::shared_ptr<SnapshotReader> make_reader(Lsn lsn) const {
     return std::make_shared<SnapshotReader>(
@@ -90,6 +130,8 @@ class ComputeCommand : public DatabaseCommand {
                            "How long a read waits for the cluster, and how long PostgreSQL runs "
                            "without an answer from the log");
     arguments.require_range(1, 30);
+    arguments.add_flag("--read-only", options_.is_read_only,
+                       "Run a hot standby that follows the log, and fence no writer");
     arguments.add_flag("--replace-writer", options_.replaces_other_writer,
                        "Fence a running follower or `wal append` of the database");
     arguments.add_option("--http-port", "PORT", options_.http_port,
@@ -101,6 +143,8 @@ class ComputeCommand : public DatabaseCommand {
   }
 
   Status check_usage(const GlobalOptions& options) override {
+    if (options_.is_read_only && options_.replaces_other_writer)
+      return make_error(ErrorCode::kInvalidArgument, "--read-only excludes --replace-writer");
     if (!owner_name_ && ::geteuid() == 0) owner_name_ = "postgres";
     ASSIGN_OR_RETURN(options_.owner, fuse::FileOwner::find(owner_name_));
     if (options_.owner.user_id != 0) return ClientCommand::check_usage(options);

@@ -3,6 +3,8 @@
 #include "base/log.h"
 #include "postgres/state/restored_directory.h"
 #include "postgres/state/slru_segments.h"
+#include "postgres/state/state_file.h"
+#include "postgres/transaction_record.h"
 
 namespace pagestore {
 namespace {
@@ -32,6 +34,13 @@ Task<Result<ConcatenatedPages>> read_concatenated_pages(SnapshotReader& reader,
   co_return result;
 }
 
+Task<Result<Buffer>> read_whole_fork(SnapshotReader& reader, ForkListing fork) {
+  std::vector<PageKey> keys;
+  while (keys.size() < fork.block_count) keys.push_back(make_page_key(fork.fork_id, keys.size()));
+  CO_ASSIGN_OR_RETURN(auto pages, co_await read_concatenated_pages(reader, std::move(keys)));
+  co_return Buffer(std::move(pages.bytes));
+}
+
 // Returns the content.
 Task<Result<Bytes>> restore_segment(SnapshotReader& reader, const DataDirectoryWriter& writer,
                                     const ControlState& state, const SlruSegment& segment) {
@@ -42,18 +51,12 @@ Task<Result<Bytes>> restore_segment(SnapshotReader& reader, const DataDirectoryW
   co_return content;
 }
 
-// No record has the first ID after a promotion that starts the tracking of commit timestamps, so
-// only pg_xact shows which pages of pg_commit_ts are stored.
 Task<Result<ControlState>> advance_past_ended_transactions(SnapshotReader& reader,
                                                            ControlState state) {
-  // Before the first ID of an epoch, page 0 has the statuses of the previous one.
-  if (state.checkpoint.oldest_commit_timestamp_id == 0 ||
-      static_cast<uint32_t>(state.checkpoint.next_transaction_id) <=
-          postgres::kFirstNormalTransactionId) {
-    co_return state;
-  }
   constexpr const postgres::Slru& kSlru = postgres::kTransactionSlru;
   uint64_t& next_id = state.checkpoint.next_transaction_id;
+  // Before the first ID of an epoch, page 0 has the statuses of the previous one.
+  if (static_cast<uint32_t>(next_id) <= postgres::kFirstNormalTransactionId) co_return state;
   std::vector<PageData> pages;
   for (uint64_t id = next_id; id % kSlru.ids_per_page != 0; ++id) {
     const uint32_t slot = id % postgres::kTransactionsPerStatusPage;
@@ -85,8 +88,12 @@ Task<Result<std::vector<SlruSegment>>> restore_first_segments(SnapshotReader& re
   }
   const uint32_t member_offset = oldest_offset.value_or(state.checkpoint.next_member_offset);
   std::ranges::copy(list_member_segments(state, member_offset), std::back_inserter(segments));
-  CO_ASSIGN_OR_RETURN(const auto advanced_state,
-                      co_await advance_past_ended_transactions(reader, state));
+  // No record has the first ID after a promotion that starts the tracking of commit timestamps, so
+  // only pg_xact shows which pages of pg_commit_ts are stored.
+  ControlState advanced_state = state;
+  if (state.checkpoint.oldest_commit_timestamp_id != 0) {
+    CO_ASSIGN_OR_RETURN(advanced_state, co_await advance_past_ended_transactions(reader, state));
+  }
   std::ranges::copy(list_transaction_segments(advanced_state, backup.checkpoint),
                     std::back_inserter(segments));
   co_return segments;
@@ -106,6 +113,25 @@ Task<Result<ControlState>> read_control_state(SnapshotReader& reader) {
   co_return make_error(ErrorCode::kUnsupportedFormat,
                        "the control page has format_version={}, expected {}", state.format_version,
                        ControlState::kFormatVersion);
+}
+
+Task<Result<uint64_t>> read_first_unfinished_id(SnapshotReader& reader, const ControlState& state,
+                                                std::span<const ForkListing> state_forks) {
+  CO_ASSIGN_OR_RETURN(const auto advanced, co_await advance_past_ended_transactions(reader, state));
+  uint64_t id = advanced.checkpoint.next_transaction_id;
+  for (const ForkListing& fork : state_forks) {
+    const RelationId& relation = fork.fork_id.relation;
+    if (relation != make_state_relation(postgres::StateKind::kPreparedTransaction,
+                                        relation.relation_number) ||
+        is_obsolete_prepared_file(state, relation)) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const Buffer pages, co_await read_whole_fork(reader, fork));
+    CO_ASSIGN_OR_RETURN(const Buffer file, postgres::decode_state_file(pages));
+    CO_ASSIGN_OR_RETURN(const uint32_t last_id, postgres::parse_last_prepared_id(file));
+    id += std::max(static_cast<int32_t>(last_id + 1 - static_cast<uint32_t>(id)), 0);
+  }
+  co_return id;
 }
 
 Task<Result<Bytes>> read_slru_segment(SnapshotReader& reader, const ControlState& state,
@@ -132,13 +158,10 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
   for (const auto& [fork_id, block_count] : forks) {
     if (!postgres::is_restored_whole(fork_id.relation)) continue;
     if (is_obsolete_prepared_file(state, fork_id.relation)) continue;
-    std::vector<PageKey> keys;
-    while (keys.size() < block_count) keys.push_back(make_page_key(fork_id, keys.size()));
-    CO_ASSIGN_OR_RETURN(auto pages, co_await read_concatenated_pages(reader, std::move(keys)));
-    CO_RETURN_IF_ERROR(co_await reader.run_blocking_work([&] {
-      return postgres::write_state_relation(writer, state, fork_id.relation,
-                                            std::move(pages.bytes));
-    }));
+    CO_ASSIGN_OR_RETURN(const Buffer pages,
+                        co_await read_whole_fork(reader, {fork_id, block_count}));
+    CO_RETURN_IF_ERROR(co_await reader.run_blocking_work(
+        [&] { return postgres::write_state_relation(writer, state, fork_id.relation, pages); }));
   }
   CO_ASSIGN_OR_RETURN(auto segments, co_await restore_first_segments(reader, writer, state));
   if (deferred_segments != nullptr) *deferred_segments = std::exchange(segments, {});

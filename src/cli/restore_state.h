@@ -10,6 +10,12 @@ namespace pagestore {
 // Returns kInvalidArgument if the database was not created from a base backup.
 Task<Result<postgres::ControlState>> read_control_state(SnapshotReader& reader);
 
+// Returns a 64-bit ID from which on no transaction has ended or is prepared. It is at most
+// get_unused_transaction_id(state).
+Task<Result<uint64_t>> read_first_unfinished_id(SnapshotReader& reader,
+                                                const postgres::ControlState& state,
+                                                std::span<const ForkListing> state_forks);
+
 // Returns the content of the file, which is shorter than segment if the base backup lacked a page.
 Task<Result<Bytes>> read_slru_segment(SnapshotReader& reader, const postgres::ControlState& state,
                                       const postgres::SlruSegment& segment);

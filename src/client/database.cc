@@ -7,6 +7,7 @@
 #include "client/leader_call.h"
 #include "client/reply_check.h"
 #include "protocol/audit_messages.h"
+#include "protocol/log_wait_messages.h"
 #include "runtime/retry.h"
 #include "sharding/logical_shard.h"
 
@@ -478,6 +479,10 @@ Task<Result<WalPosition>> Database::get_wal_position() {
 
 Task<Result<bool>> Database::append_finding(LogFinding finding) {
   return call_leader(AppendFindingRequest{get_route().database_id, std::move(finding)});
+}
+
+Task<Result<std::vector<LogEntry>>> Database::await_log(uint64_t first_index, size_t max_bytes) {
+  return call_leader(AwaitLogRequest{get_route().database_id, first_index, max_bytes});
 }
 
 Task<Result<std::vector<LogEntry>>> Database::read_log(uint64_t first_index, size_t max_bytes) {

@@ -88,6 +88,8 @@ class Database {
   Task<Result<bool>> append_finding(LogFinding finding);
   // See ReadLogRequest.
   Task<Result<std::vector<LogEntry>>> read_log(uint64_t first_index, size_t max_bytes);
+  // See AwaitLogRequest.
+  Task<Result<std::vector<LogEntry>>> await_log(uint64_t first_index, size_t max_bytes);
 
   // The route has the newest map seen. Valid until the caller next suspends.
   [[nodiscard]] const DatabaseRoute& get_route() const { return routes_.get_route(); }

@@ -16,7 +16,8 @@ constexpr Duration kStableDuration = 10s;
 
 // Includes a full cache disk, and a page of the store that awaits its repair.
 bool can_start_later(ErrorCode code) {
-  return is_transient(code) || code == ErrorCode::kIoError || code == ErrorCode::kCorruption;
+  return is_transient(code) || code == ErrorCode::kIoError || code == ErrorCode::kCorruption ||
+         code == ErrorCode::kLsnTooOld;
 }
 
 Task<Status> run_instances(ComputeContext& context, const CacheDirectory& cache_directory) {

@@ -5,6 +5,8 @@
 #include <functional>
 
 #include "client/client.h"
+#include "compute/recovery_start.h"
+#include "compute/skipped_transactions.h"
 #include "fuse/file_owner.h"
 #include "net/system_runtime.h"
 #include "postgres/state/restored_directory.h"
@@ -17,6 +19,7 @@ struct ComputeOptions {
   uint64_t cache_mib = 0;
   uint64_t local_data_mib = 4096;
   Duration store_timeout = 20s;
+  bool is_read_only = false;
   bool replaces_other_writer = false;
   fuse::FileOwner owner;
   std::string http_host = "127.0.0.1";
@@ -36,6 +39,7 @@ struct DeferredFile {
 
 // What a restore has left out of a data directory.
 struct StartupState {
+  Lsn lsn;  // Of the restored state.
   Bytes control_file;
   std::vector<ForkId> fork_ids;  // A superset of the relations' forks.
   std::vector<DeferredFile> deferred_files;
@@ -52,6 +56,11 @@ class ComputeHost {
   // Restores the state at read_lsn. Is never cancelled.
   virtual Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer,
                                                    Lsn read_lsn, postgres::RestorePoint point) = 0;
+  // The same for a standby, which accepts connections once it has reached start.log_end.
+  virtual Task<Result<StartupState>> restore_standby(const postgres::DataDirectoryWriter& writer,
+                                                     RecoveryStart start) = 0;
+  // Returns the IDs that a restore at lsn skips, after the last that has ended or is prepared.
+  virtual Task<Result<TransactionIdRange>> read_skipped_ids(Lsn lsn) = 0;
   // Is called once, when PostgreSQL first accepts connections.
   virtual void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) = 0;
   [[nodiscard]] virtual bool should_stop() const = 0;

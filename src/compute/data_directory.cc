@@ -36,7 +36,7 @@ std::optional<Lsn> DataDirectory::parse_wal_path(std::string_view path) const {
   if (!path.starts_with(kPrefix)) return std::nullopt;
   const auto name = postgres::parse_segment_file_name(path.substr(kPrefix.size()));
   if (!name || !name->suffix.empty()) return std::nullopt;
-  return name->get_start_lsn(parts_.wal_segment_size);
+  return name->get_start_lsn(parts_.wal.get_start_cursor().segment_size);
 }
 
 Lsn DataDirectory::get_oldest_wal_lsn() const {
@@ -54,14 +54,19 @@ std::shared_ptr<FileContent> DataDirectory::create_content(const std::string& pa
     return std::make_shared<RelationFile>(parts_.cache, *segment, 0);
   }
   if (const std::optional<Lsn> lsn = parse_wal_path(path)) {
-    return std::make_shared<WalSegment>(parts_.appender, parts_.log_reader, *lsn,
-                                        parts_.wal_segment_size);
+    return std::make_shared<WalSegment>(parts_.wal, *lsn);
   }
   if (is_temporary_path(path))
     return std::make_shared<TemporaryFile>(context.scheduler, context.local_space, context.on_loss);
   if (is_slot_state_path(path))
     return std::make_shared<SlotStateFile>(context.scheduler, parts_.state_blocks, context.on_loss);
   return std::make_shared<LocalFile>(context.scheduler, parts_.state_blocks, context.on_loss);
+}
+
+Reply<> DataDirectory::check_change(std::string_view path) const {
+  if (parts_.is_replica && is_promotion_path(path, parts_.wal.get_start_cursor().timeline))
+    return refuse_change("the promotion of a replica", "start a compute without --read-only");
+  return check_changeable(path);
 }
 
 // PostgreSQL creates the init fork after the main fork.
@@ -97,7 +102,7 @@ Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
         fmt::format("the symbolic link {}", path),
         "create tablespaces with allow_in_place_tablespaces = on and LOCATION ''");
   }
-  if (const Reply<> reply = check_changeable(path); !reply) co_return ErrorReply(reply.error());
+  if (const Reply<> reply = check_change(path); !reply) co_return ErrorReply(reply.error());
   const auto segment = postgres::parse_segment_path(path, get_major_version());
   if (segment && !S_ISREG(mode)) co_return ErrorReply(std::errc::operation_not_permitted);
   Node& node = tree_.create_node(mode, S_ISREG(mode) ? create_content(path) : nullptr);
@@ -112,7 +117,7 @@ Reply<> DataDirectory::add_name(Node& node, const EntryName& name) {
   Node& directory = tree_.get_node(name.parent_id);
   const std::string new_path = directory.get_child_path(name.name);
   for (const std::string& path : {node.path, new_path}) {
-    if (const Reply<> reply = check_changeable(path); !reply) return reply;
+    if (const Reply<> reply = check_change(path); !reply) return reply;
     if (postgres::parse_segment_path(path, get_major_version()) ||
         (!node.content && !path.starts_with("pg_replslot/"))) {
       return ErrorReply(std::errc::operation_not_supported);
@@ -147,7 +152,7 @@ Task<Reply<>> DataDirectory::rename_entry(EntryName old_name, EntryName new_name
 Task<Reply<>> DataDirectory::remove_entry(EntryName name) {
   Node& directory = tree_.get_node(name.parent_id);
   const std::string path = directory.get_child_path(name.name);
-  if (const Reply<> reply = check_changeable(path); !reply) co_return reply;
+  if (const Reply<> reply = check_change(path); !reply) co_return reply;
   if (!co_await parts_.catalog.load_directory(path)) co_return ErrorReply(std::errc::io_error);
   if (!directory.children.at(name.name)->children.empty())
     co_return ErrorReply(std::errc::directory_not_empty);
@@ -183,7 +188,7 @@ Task<Reply<Attributes>> DataDirectory::set_attributes(NodeId node_id,
   Node& node = tree_.get_node(node_id);
   if (change.user_id || change.group_id) co_return ErrorReply(std::errc::operation_not_permitted);
   if (const std::shared_ptr<FileContent> content = node.content; change.size) {
-    Reply<> reply = check_changeable(node.path);
+    Reply<> reply = check_change(node.path);
     if (reply) reply = co_await content->set_size(*change.size);
     if (!reply) co_return ErrorReply(reply.error());
   }
@@ -225,8 +230,7 @@ Task<Reply<fuse::Statistics>> DataDirectory::get_statistics() {
 Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags) {
   Node& node = tree_.get_node(node_id);
   if ((flags & O_ACCMODE) != O_RDONLY) {
-    if (const Reply<> reply = check_changeable(node.path); !reply)
-      co_return ErrorReply(reply.error());
+    if (const Reply<> reply = check_change(node.path); !reply) co_return ErrorReply(reply.error());
   }
   // Cached and direct access to one file are not coherent. A close writes back the cached pages.
   if (node.open_count++ == 0) {

@@ -15,9 +15,8 @@ class DataDirectory final : public fuse::FileSystem {
     RelationCatalog& catalog;
     PageCache& cache;
     BlockFile& state_blocks;
-    WalAppender& appender;
-    LogReader& log_reader;
-    uint32_t wal_segment_size;
+    ServerWal& wal;
+    bool is_replica;
     fuse::FileOwner owner;
   };
 
@@ -63,6 +62,7 @@ class DataDirectory final : public fuse::FileSystem {
   [[nodiscard]] fuse::Attributes add_reference(Node& node) const;
   [[nodiscard]] std::optional<Lsn> parse_wal_path(std::string_view path) const;
   [[nodiscard]] std::shared_ptr<FileContent> create_content(const std::string& path) const;
+  [[nodiscard]] Reply<> check_change(std::string_view path) const;
   [[nodiscard]] Reply<> add_name(Node& node, const fuse::EntryName& name);
   void mark_unlogged_files(const postgres::ForkSegment& new_segment);
 

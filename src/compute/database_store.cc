@@ -54,7 +54,7 @@ Task<Result<std::vector<ForkListing>>> DatabaseStore::read_initial_sizes(
     std::vector<ForkId> fork_ids) {
   while (true) {
     const auto sizes = co_await retry_read([&](TimePoint deadline) {
-      return database_.get_sizes(fork_ids, get_acknowledged_lsn(), start_lsn_, deadline);
+      return database_.get_sizes(fork_ids, get_read_lsn(), start_lsn_, deadline);
     });
     if (sizes) co_return select_existing_forks(fork_ids, *sizes);
     report_failure(fork_ids.front(), sizes.error());

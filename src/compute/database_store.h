@@ -2,8 +2,8 @@
 
 #include "client/database.h"
 #include "compute/compute.h"
+#include "compute/server_wal.h"
 #include "compute/store.h"
-#include "compute/wal_appender.h"
 
 namespace pagestore::compute {
 
@@ -11,18 +11,17 @@ namespace pagestore::compute {
 // verification is absent, since PostgreSQL rebuilds it.
 class DatabaseStore final : public Store {
  public:
-  DatabaseStore(Scheduler& scheduler, Database& database, const WalAppender& appender,
+  DatabaseStore(Scheduler& scheduler, Database& database, const ServerWal& wal,
                 ChecksumSetter set_checksum, Duration timeout)
       : scheduler_(scheduler),
         database_(database),
-        appender_(appender),
+        wal_(wal),
         set_checksum_(std::move(set_checksum)),
         timeout_(timeout),
-        start_lsn_(appender.get_acknowledged_lsn()) {}
+        start_lsn_(wal.get_read_lsn()) {}
 
-  [[nodiscard]] Lsn get_acknowledged_lsn() const override {
-    return appender_.get_acknowledged_lsn();
-  }
+  [[nodiscard]] Lsn get_read_lsn() const override { return wal_.get_read_lsn(); }
+  [[nodiscard]] Lsn get_truncation_bound() const override { return wal_.get_truncation_bound(); }
   Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,
                                                Lsn not_modified_since) override;
   // Returns those of fork_ids that exist. PostgreSQL must not have opened their relations yet.
@@ -34,7 +33,7 @@ class DatabaseStore final : public Store {
 
   Scheduler& scheduler_;
   Database& database_;
-  const WalAppender& appender_;
+  const ServerWal& wal_;
   const ChecksumSetter set_checksum_;
   const Duration timeout_;
   const Lsn start_lsn_;

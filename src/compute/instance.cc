@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "compute/metrics.h"
 #include "compute/postgres_command.h"
-#include "postgres/redo/resource_manager.h"
+#include "compute/start_check.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore::compute {
@@ -19,8 +19,20 @@ constexpr Duration kStartRetryDelay = GuardedProcess::kTerminationTimeout * 2 / 
 
 }  // namespace
 
+Instance::Instance(const ComputeContext& context, const CacheDirectory& cache_directory,
+                   InstanceHistory& history)
+    : context_(context),
+      runtime_(context.runtime),
+      cache_directory_(cache_directory),
+      history_(history) {
+  const FailureHandler on_failure = std::bind_front(&Instance::record_failure, this);
+  role_ = context.options.is_read_only
+              ? make_replica_role(context, on_failure)
+              : make_primary_role(context, history.writer_epoch, on_failure);
+}
+
 Task<Status> Instance::run_server(std::vector<std::string> command) {
-  const Status status = co_await start_and_supervise(command);
+  const Status status = co_await start_and_supervise(std::move(command));
   get_metrics().is_ready.Set(0);
   if (process_) process_->terminate_server();
   directory_ = nullptr;
@@ -29,23 +41,38 @@ Task<Status> Instance::run_server(std::vector<std::string> command) {
   co_return status;
 }
 
-Task<Status> Instance::start_and_supervise(const std::vector<std::string>& command) {
-  CO_ASSIGN_OR_RETURN(CacheFiles files, co_await cache_directory_.create_files(runtime_));
-  std::optional<Status> open_status;
-  TaskGroup open_task;
-  open_task.spawn(store_result(open_writer(command), open_status, state_changed_));
-  while (!open_status) {
-    if (context_.host.should_stop()) co_return {};
+template <typename T>
+Task<Result<std::optional<T>>> Instance::run_until_stop(Task<Result<T>> task) {
+  std::optional<Result<T>> result;
+  TaskGroup tasks;
+  tasks.spawn(store_result(std::move(task), result, state_changed_));
+  while (!result) {
+    if (context_.host.should_stop()) co_return std::nullopt;
     co_await state_changed_.wait_until(runtime_.get_time() + kPollInterval);
   }
-  CO_RETURN_IF_ERROR(*open_status);
-  CO_RETURN_IF_ERROR(co_await mount_directory(std::move(files)));
-  co_await lease_->wait_for_predecessor(get_deadline());
+  CO_ASSIGN_OR_RETURN(T value, std::move(*result));
+  co_return std::optional(std::move(value));
+}
+
+Task<Status> Instance::start_and_supervise(std::vector<std::string> command) {
+  if (!history_.has_served) {
+    CO_ASSIGN_OR_RETURN(const auto fences_writer,
+                        co_await run_until_stop(check_database_and_program(context_, command)));
+    if (fences_writer.value_or(false))
+      CO_RETURN_IF_ERROR(co_await check_configuration(context_, cache_directory_, command));
+    if (context_.host.should_stop()) co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(CacheFiles files, co_await cache_directory_.create_files(runtime_));
+  CO_ASSIGN_OR_RETURN(const auto log_end, co_await run_until_stop(role_->attach_to_log()));
+  if (!log_end) co_return {};
+  CO_RETURN_IF_ERROR(co_await mount_directory(std::move(files), log_end->major_version));
+  CO_ASSIGN_OR_RETURN(const auto settings, co_await role_->prepare_server());
+  for (const std::string& setting : settings) command.insert(command.end(), {"-c", setting});
   for (int attempt_count = 1; status_ && !context_.host.should_stop(); ++attempt_count) {
     CO_ASSIGN_OR_RETURN(process_,
                         GuardedProcess::start(command, context_.options.owner, get_deadline()));
     directory_->set_postmaster_id(process_->get_server_id());
-    const Status status = co_await supervise_process();
+    const Status status = co_await supervise_process(log_end->end_lsn);
     if (status || !status_ || !process_->poll_outcome() || attempt_count == kStartAttemptCount ||
         !co_await directory_->has_initial_control_file()) {
       co_return status;
@@ -55,75 +82,17 @@ Task<Status> Instance::start_and_supervise(const std::vector<std::string>& comma
   co_return status_;
 }
 
-// The checks precede the fencing, so that a compute that cannot start leaves the writer running.
-Task<Status> Instance::open_writer(const std::vector<std::string>& command) {
-  Database& database = context_.database;
-  if (history_.writer_epoch == 0) {
-    const auto& owner = context_.options.owner;
-    CO_ASSIGN_OR_RETURN(const ChildProcess option_check,
-                        start_option_check(command, {owner.user_id, owner.group_id}));
-    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
-    if (position.cursor.end_lsn == Lsn{} || position.pending_backup) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "database '{}' has no consistent PostgreSQL cluster; create it with "
-                           "--initdb, or import a "
-                           "base backup and append its WAL",
-                           database.get_route().name);
-    }
-    CO_RETURN_IF_ERROR(co_await context_.host.check_restorable(position.cursor.end_lsn));
-    CO_RETURN_IF_ERROR(check_program_version(command.front(), position.cursor.major_version));
-    if (const auto output = option_check.wait_for_output(); !output) {
-      co_return make_error(ErrorCode::kInvalidArgument, "PostgreSQL cannot start as user_id={}: {}",
-                           owner.user_id, output.error().message);
-    }
-  }
-  CO_ASSIGN_OR_RETURN(
-      writer_, co_await (history_.writer_epoch == 0
-                             ? open_first_writer(database, context_.options.replaces_other_writer)
-                             : reopen_writer(runtime_, database, history_.writer_epoch)));
-  history_.writer_epoch = writer_->get_epoch();
-  // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
-  startup_wal_ = postgres::WalWriter(writer_->get_initial_cursor());
-  startup_wal_.append_segment_switch();
-  const TimePoint send_time = runtime_.get_time();
-  CO_RETURN_IF_ERROR(co_await writer_->append(
-      WalChunk{writer_->get_initial_cursor().end_lsn, startup_wal_.take_chunk()}));
-  lease_.emplace(runtime_, database, writer_->get_epoch(), send_time,
-                 std::bind_front(&Instance::record_failure, this));
-  co_return {};
-}
-
-// A shutdown checkpoint continues the log on the same timeline, so PostgreSQL needs no recovery.
-Task<Status> Instance::mount_directory(CacheFiles files) {
-  const postgres::WalCursor cursor = startup_wal_.get_cursor();
-  CO_ASSIGN_OR_RETURN(const auto writer,
-                      postgres::DataDirectoryWriter::create_private(
-                          cache_directory_.get_startup_path(), cursor.major_version));
-  // A restore puts its checkpoint into the segment after that of the point.
-  const postgres::RestorePoint point{.lsn = cursor.end_lsn - 1,
-                                     .new_timeline = cursor.timeline,
-                                     .unix_time = std::time(nullptr),
-                                     .replaces_source = true};
-  CO_ASSIGN_OR_RETURN(StartupState state,
-                      co_await context_.host.restore_state(writer, cursor.end_lsn, point));
-  CO_ASSIGN_OR_RETURN(const postgres::ControlFile control,
-                      postgres::parse_control_file(state.control_file));
-  Bytes main_data;
-  append_fixed(main_data, control.checkpoint);
-  startup_wal_.append_record({.resource_manager = postgres::kXlogId,
-                              .info = postgres::kXlogShutdownCheckpoint,
-                              .main_data = main_data});
-  CHECK(startup_wal_.get_cursor().last_record_lsn == control.checkpoint_lsn);
-  const Buffer chunk = startup_wal_.take_chunk();
-  CO_RETURN_IF_ERROR(co_await writer_->append(WalChunk{cursor.end_lsn, chunk}));
-  directory_ = std::make_unique<MountedDirectory>(context_, files, *writer_,
-                                                  startup_wal_.get_cursor(), chunk, state,
+Task<Status> Instance::mount_directory(CacheFiles files, uint16_t major_version) {
+  CO_ASSIGN_OR_RETURN(const auto writer, postgres::DataDirectoryWriter::create_private(
+                                             cache_directory_.get_startup_path(), major_version));
+  CO_ASSIGN_OR_RETURN(StartupState state, co_await role_->restore_state(writer));
+  directory_ = std::make_unique<MountedDirectory>(context_, files, role_->get_wal(), state,
                                                   std::bind_front(&Instance::record_failure, this));
   co_return co_await directory_->mount_files(writer.get_directory(),
                                              std::move(state.deferred_files));
 }
 
-Task<Status> Instance::supervise_process() {
+Task<Status> Instance::supervise_process(Lsn start_lsn) {
   bool is_stopping = false;
   for (; status_; co_await state_changed_.wait_until(
            runtime_.get_time() + (is_ready_ ? kPollInterval : kTransitionPollInterval))) {
@@ -136,34 +105,30 @@ Task<Status> Instance::supervise_process() {
     }
     if (outcome || runtime_.get_time() >= get_deadline()) {
       co_return make_error(ErrorCode::kTimeout,
-                           "the log has not confirmed writer_epoch={} within --store-timeout={} s",
-                           writer_->get_epoch(), context_.options.store_timeout / 1s);
+                           "the log has not confirmed this server within --store-timeout={} s",
+                           context_.options.store_timeout / 1s);
     }
     process_->set_deadline(get_deadline());
-    get_metrics().confirmation_age.Set((runtime_.get_time() - get_confirmation_time()) / 1.0s);
+    get_metrics().confirmation_age.Set((runtime_.get_time() - role_->get_confirmation_time()) /
+                                       1.0s);
     CO_RETURN_IF_ERROR(directory_->check_state());
+    CO_RETURN_IF_ERROR(co_await role_->check_server(*directory_));
     is_stopping = context_.host.should_stop();
     // Is repeated, because the server can ignore it before its program has started.
     if (is_stopping) process_->send_signal(SIGINT);
     if (!is_ready_ && co_await directory_->is_server_ready()) {
       is_ready_ = true;
-      const Lsn start_lsn = writer_->get_initial_cursor().end_lsn;
       log_info("server_ready", {{"lsn", start_lsn},
-                                {"writer_epoch", writer_->get_epoch()},
+                                {"writer_epoch", history_.writer_epoch},
                                 {"pid", process_->get_server_id()}});
     }
     get_metrics().is_ready.Set(is_ready_ && !is_stopping ? 1 : 0);
     if (is_ready_ && !std::exchange(history_.has_served, true)) {
-      context_.host.report_ready(writer_->get_initial_cursor().end_lsn, context_.options.http_port);
+      context_.host.report_ready(start_lsn, context_.options.http_port);
     }
     if (!status_) break;
   }
   co_return status_;
-}
-
-TimePoint Instance::get_confirmation_time() const {
-  return std::max(lease_->get_confirmation_time(),
-                  directory_->get_appender().get_confirmation_time());
 }
 
 void Instance::record_failure(const Error& error) {

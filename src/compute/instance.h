@@ -1,10 +1,8 @@
-// One PostgreSQL server, from the opening of its writer to the exit of its last process.
+// One PostgreSQL server, from the choice of its start to the exit of its last process.
 #pragma once
 
 #include "compute/guarded_process.h"
-#include "compute/mounted_directory.h"
-#include "compute/writer_lease.h"
-#include "postgres/wal_writer.h"
+#include "compute/role.h"
 
 namespace pagestore::compute {
 
@@ -17,11 +15,7 @@ struct InstanceHistory {
 class Instance {
  public:
   Instance(const ComputeContext& context, const CacheDirectory& cache_directory,
-           InstanceHistory& history)
-      : context_(context),
-        runtime_(context.runtime),
-        cache_directory_(cache_directory),
-        history_(history) {}
+           InstanceHistory& history);
 
   // Succeeds after a clean shutdown, or if a stop is requested before the server starts. Leaves no
   // process and no mount.
@@ -29,13 +23,14 @@ class Instance {
   [[nodiscard]] bool has_started_server() const { return process_.has_value(); }
 
  private:
-  Task<Status> start_and_supervise(const std::vector<std::string>& command);
-  Task<Status> open_writer(const std::vector<std::string>& command);
-  Task<Status> mount_directory(CacheFiles files);
-  Task<Status> supervise_process();
-  [[nodiscard]] TimePoint get_confirmation_time() const;
+  Task<Status> start_and_supervise(std::vector<std::string> command);
+  // Cancels task and returns nullopt if a stop is requested first.
+  template <typename T>
+  Task<Result<std::optional<T>>> run_until_stop(Task<Result<T>> task);
+  Task<Status> mount_directory(CacheFiles files, uint16_t major_version);
+  Task<Status> supervise_process(Lsn start_lsn);
   [[nodiscard]] TimePoint get_deadline() const {
-    return get_confirmation_time() + context_.options.store_timeout;
+    return role_->get_confirmation_time() + context_.options.store_timeout;
   }
   void record_failure(const Error& error);
 
@@ -46,9 +41,7 @@ class Instance {
   Status status_;
   Signal state_changed_{runtime_};
   bool is_ready_ = false;
-  std::unique_ptr<Writer> writer_;
-  postgres::WalWriter startup_wal_;
-  std::optional<WriterLease> lease_;
+  std::unique_ptr<Role> role_;
   std::unique_ptr<MountedDirectory> directory_;
   std::optional<GuardedProcess> process_;
 };

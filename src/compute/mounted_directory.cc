@@ -1,17 +1,18 @@
 #include "compute/mounted_directory.h"
 
+#include <absl/strings/str_split.h>
+
 #include "base/log.h"
+#include "base/parse_number.h"
+#include "client/retention_lease.h"
 #include "compute/metrics.h"
-#include "compute/retention_lease.h"
 #include "postgres/wal_files.h"
-#include "protocol/retention_messages.h"
 
 namespace pagestore::compute {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kLeaseHolder = "compute";
 constexpr Duration kDeferredLoadDelay = 1s;
 constexpr Duration kSpaceReleaseInterval = 5s;
 // Residuals, and the dirty pages of the kernel, cannot be refused.
@@ -45,35 +46,39 @@ Result<std::vector<StartupFile>> take_startup_files(const fs::path& directory) {
 }  // namespace
 
 MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFiles& files,
-                                   Writer& writer, const postgres::WalCursor& cursor,
-                                   ByteSpan checkpoint_chunk, const StartupState& state,
+                                   ServerWal& wal, const StartupState& state,
                                    const MutableContent::LossHandler& on_failure)
     : context_(context),
-      start_lsn_(cursor.end_lsn - checkpoint_chunk.size()),
+      start_lsn_(state.lsn),
       control_file_(Buffer::copy_from(state.control_file)),
       page_blocks_(context.runtime, files.pages),
       local_blocks_(context.runtime, files.local_data),
       state_blocks_(context.runtime, files.state),
       local_space_(local_blocks_, context.options.local_data_mib * kMiB),
-      appender_(context.runtime, writer, cursor, checkpoint_chunk, on_failure),
-      log_reader_(context.runtime, context.database),
-      store_(context.runtime, context.database, appender_, state.set_checksum,
+      wal_(wal),
+      store_(context.runtime, context.database, wal, state.set_checksum,
              context.options.store_timeout),
-      cache_(make_cache_context(cursor.major_version, state.set_checksum != nullptr, on_failure),
+      cache_(make_cache_context(wal.get_start_cursor().major_version, state.set_checksum != nullptr,
+                                on_failure),
              page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
       catalog_(store_, cache_, tree_, state.fork_ids),
-      directory_({tree_, catalog_, cache_, state_blocks_, appender_, log_reader_,
-                  cursor.segment_size, context.options.owner}) {
+      directory_({tree_, catalog_, cache_, state_blocks_, wal, context.options.is_read_only,
+                  context.options.owner}) {
   local_space_.set_min_base_lsn(start_lsn_);
-  tree_.add_file(
-      "pg_wal/" + postgres::get_segment_file_name(cursor.timeline, start_lsn_, cursor.segment_size),
-      std::make_shared<WalSegment>(appender_, log_reader_, start_lsn_, cursor.segment_size));
+  if (context.options.is_read_only) {
+    add_local_file("standby.signal");
+    return;
+  }
+  const postgres::WalCursor& cursor = wal.get_start_cursor();
+  const Lsn segment_lsn = start_lsn_ - start_lsn_.value % cursor.segment_size;
+  tree_.add_file("pg_wal/" + postgres::get_segment_file_name(cursor.timeline, segment_lsn,
+                                                             cursor.segment_size),
+                 std::make_shared<WalSegment>(wal, segment_lsn));
 }
 
 CacheContext MountedDirectory::make_cache_context(uint16_t major_version, bool has_checksums,
                                                   const MutableContent::LossHandler& on_failure) {
-  CacheContext context{context_.runtime, store_, appender_.get_transactions(), local_space_,
-                       on_failure};
+  CacheContext context{context_.runtime, store_, wal_.get_transactions(), local_space_, on_failure};
   context.major_version = major_version;
   if (has_checksums) {
     context.invalidate_content = [this](std::vector<fuse::FileRange> ranges) {
@@ -119,10 +124,12 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
                                            {.allows_other_users = !options.owner.is_process_user(),
                                             .has_writeback_cache = true}));
   tasks_.spawn(load_deferred_files());
+  const char* holder = options.is_read_only ? kReplicaLeaseHolder : kPrimaryLeaseHolder;
   tasks_.spawn(hold_retention_lease(
-      context_.runtime, {std::bind_front(&WalAppender::get_acknowledged_lsn, &appender_),
-                         std::bind_front(&MountedDirectory::select_leased_lsn, this),
-                         std::bind_front(&MountedDirectory::request_lease, this)}));
+      context_.runtime,
+      {std::bind_front(&ServerWal::get_read_lsn, &wal_),
+       std::bind_front(&MountedDirectory::select_leased_lsn, this),
+       make_lease_requester(context_.client, context_.database, holder), options.is_read_only}));
   tasks_.spawn(release_free_space());
   co_return {};
 }
@@ -139,27 +146,17 @@ Task<> MountedDirectory::load_deferred_files() {
 }
 
 Lsn MountedDirectory::select_leased_lsn(Lsn max_lsn) {
-  // PostgreSQL reads a prepared transaction from the WAL until the next checkpoint.
-  const Lsn wal_lsn =
-      std::max(appender_.get_transactions().get_oldest_lsn(), directory_.get_oldest_wal_lsn());
   const Lsn lsn = std::min({local_space_.get_oldest_base_lsn(),
-                            wal_lsn - wal_lsn.value % postgres::kWalPageSize,
+                            wal_.get_oldest_needed_lsn(directory_.get_oldest_wal_lsn()),
                             unloaded_files_.empty() ? max_lsn : start_lsn_});
   local_space_.set_min_base_lsn(lsn);
   return lsn;
 }
 
-Task<Status> MountedDirectory::request_lease(Lsn lsn, Duration duration) {
-  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(
-      LeaseLsnRequest{context_.database.get_route().database_id, lsn,
-                      static_cast<uint64_t>(duration / 1s), kLeaseHolder, /*is_renewed=*/true}));
-  co_return {};
-}
-
 Task<> MountedDirectory::release_free_space() {
   while (true) {
     co_await sleep_for(context_.runtime, kSpaceReleaseInterval);
-    appender_.release_pages(directory_.get_oldest_wal_lsn());
+    wal_.release_pages(directory_.get_oldest_wal_lsn());
     for (BlockFile* blocks : {&local_blocks_, &state_blocks_})
       co_await blocks->release_free_space();
   }
@@ -179,8 +176,16 @@ Task<bool> MountedDirectory::is_server_ready() {
   co_return to_text(content).ends_with("\nready   \n");
 }
 
+Task<std::optional<uint16_t>> MountedDirectory::find_server_port() {
+  constexpr size_t kPortLineIndex = 3;
+  const Buffer content = co_await read_file_start("postmaster.pid");
+  const std::vector<std::string> lines = absl::StrSplit(std::string(to_text(content)), '\n');
+  if (lines.size() <= kPortLineIndex) co_return std::nullopt;
+  co_return parse_number<uint16_t>(lines[kPortLineIndex]);
+}
+
 Task<bool> MountedDirectory::has_initial_control_file() {
-  co_return co_await read_file_start(postgres::kControlFilePath) == control_file_;
+  co_return co_await read_control_file() == control_file_;
 }
 
 Status MountedDirectory::check_state() {

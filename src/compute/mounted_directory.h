@@ -7,22 +7,24 @@
 
 namespace pagestore::compute {
 
+constexpr const char* kPrimaryLeaseHolder = "compute";
+constexpr const char* kReplicaLeaseHolder = "compute-replica";
+
 class MountedDirectory {
  public:
-  // The log ends at cursor with checkpoint_chunk, which starts a segment. After a call of
-  // on_failure, the object must be destroyed before the event loop polls again.
-  MountedDirectory(const ComputeContext& context, const CacheFiles& files, Writer& writer,
-                   const postgres::WalCursor& cursor, ByteSpan checkpoint_chunk,
+  // After a call of on_failure, the object must be destroyed before the event loop polls again.
+  MountedDirectory(const ComputeContext& context, const CacheFiles& files, ServerWal& wal,
                    const StartupState& state, const MutableContent::LossHandler& on_failure);
 
   // Moves the content of startup_path into the directory, and mounts it.
   Task<Status> mount_files(std::filesystem::path startup_path,
                            std::vector<DeferredFile> deferred_files);
 
-  [[nodiscard]] const WalAppender& get_appender() const { return appender_; }
   void set_postmaster_id(pid_t process_id) { directory_.set_postmaster_id(process_id); }
   // Returns true if postmaster.pid states that the server accepts connections.
   Task<bool> is_server_ready();
+  Task<std::optional<uint16_t>> find_server_port();
+  Task<Buffer> read_control_file() { return read_file_start(postgres::kControlFilePath); }
   // Returns true if no server has got as far as changing pg_control, which precedes any WAL.
   Task<bool> has_initial_control_file();
   // Enforces the quota and updates the gauges. Call it every few milliseconds.
@@ -37,7 +39,6 @@ class MountedDirectory {
   Task<Buffer> read_file_start(std::string_view path);
   Task<> load_deferred_files();
   Lsn select_leased_lsn(Lsn max_lsn);
-  Task<Status> request_lease(Lsn lsn, Duration duration);
   Task<> release_free_space();
 
   const ComputeContext& context_;
@@ -47,8 +48,7 @@ class MountedDirectory {
   BlockFile local_blocks_;
   BlockFile state_blocks_;
   LocalSpace local_space_;
-  WalAppender appender_;
-  LogReader log_reader_;
+  ServerWal& wal_;
   DatabaseStore store_;
   PageCache cache_;
   FileTree tree_;

@@ -21,7 +21,7 @@ PageCache::PageCache(CacheContext context, BlockFile& blocks, uint64_t capacity_
       slot_count_(capacity_bytes / kPageSize),
       reserve_count_(std::clamp<size_t>(slot_count_ / 4, 1, kMaxReserveCount)),
       timeout_(timeout),
-      last_written_lsns_(context_.store.get_acknowledged_lsn()),
+      last_written_lsns_(context_.store.get_read_lsn()),
       eviction_finished_(context_.scheduler),
       slot_mutex_(context_.scheduler, 1) {}
 
@@ -118,14 +118,14 @@ Task<Result<std::vector<Buffer>>> PageCache::fetch_pages(PageKey first_key,
     keys.push_back(key);
     not_modified_since = std::max(not_modified_since, last_written_lsns_.get_lsn(key));
   }
-  // Retention never passes the end of the log, so these reads need no lease.
+  // Retention never passes the end of the log, so only a replica needs a lease for these reads.
   while (true) {
-    const Lsn lsn = context_.store.get_acknowledged_lsn();
+    const Lsn lsn = context_.store.get_read_lsn();
     auto pages = co_await context_.store.read_pages(keys, lsn, not_modified_since);
-    if (pages || pages.error().code != ErrorCode::kLsnTooOld ||
-        lsn == context_.store.get_acknowledged_lsn()) {
-      co_return pages;
-    }
+    if (pages || pages.error().code != ErrorCode::kLsnTooOld) co_return pages;
+    if (lsn != context_.store.get_read_lsn()) continue;
+    context_.on_loss(pages.error());
+    co_return pages;
   }
 }
 

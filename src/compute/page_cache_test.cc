@@ -36,7 +36,8 @@ class FakeStore final : public Store {
     versions_[block][lsn_ = lsn_ + 8] = std::move(page);
   }
 
-  [[nodiscard]] Lsn get_acknowledged_lsn() const override { return lsn_; }
+  [[nodiscard]] Lsn get_read_lsn() const override { return reported_lsn.value_or(lsn_); }
+  [[nodiscard]] Lsn get_truncation_bound() const override { return lsn_; }
   // Answers as of the lowest LSN that the caller allows.
   Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,
                                                Lsn not_modified_since) override {
@@ -58,6 +59,7 @@ class FakeStore final : public Store {
     co_return pages;
   }
 
+  std::optional<Lsn> reported_lsn;  // Of a replica.
   bool is_down = false;
   bool keeps_history = true;
   BlockNumber corrupt_block = kSizeBlock;
@@ -203,10 +205,10 @@ class HeapPageCacheTest : public PageCacheTest, public testing::WithParamInterfa
 
   void log_change(BlockNumber block) {
     ModelPage& page = pages[block];
-    transactions.add_record({.start_lsn = store.get_acknowledged_lsn(),
+    transactions.add_record({.start_lsn = store.get_read_lsn(),
                              .transaction_id = transaction_id,
                              .resource_manager = postgres::kHeapId});
-    postgres::PageView(page.content).set_lsn(store.get_acknowledged_lsn() + 8);
+    postgres::PageView(page.content).set_lsn(store.get_read_lsn() + 8);
     store.log_page(block, Buffer::copy_from(clear_command_ids(page.content)));
     page.is_dirty = true;
   }
@@ -291,7 +293,7 @@ TEST_F(PageCacheTest, ComparisonOfAZeroPageDoesNotApplyToALaterZeroPage) {
 
 TEST_F(PageCacheTest, ResidualsHoldTheirBaseUntilTheStoreHasThePages) {
   create_file(50);
-  const Lsn base_lsn = store.get_acknowledged_lsn();
+  const Lsn base_lsn = store.get_read_lsn();
   for (BlockNumber block = 0; block < 50; ++block)
     ASSERT_TRUE(write_page(block, make_page(block, 1)));
   EXPECT_EQ(space.get_oldest_base_lsn(), base_lsn);
@@ -318,7 +320,7 @@ TEST_F(PageCacheTest, PageThatHasChangedAgainIsComparedAtItsOwnLsn) {
   create_file(0);
   const auto log_version = [&](BlockNumber block, uint32_t seed) {
     auto page = load<Page>(make_page(seed).data());
-    postgres::PageView(page).set_lsn(store.get_acknowledged_lsn() + 8);
+    postgres::PageView(page).set_lsn(store.get_read_lsn() + 8);
     store.log_page(block, Buffer::copy_from(page));
     return page;
   };

@@ -67,7 +67,7 @@ Task<> PageEvictor::compare_pages(std::span<const EntrySnapshot> batch) {
   }
   const std::vector<Result<Buffer>> written_pages =
       co_await wait_for_all(context_.scheduler, std::move(reads));
-  const Lsn lsn = context_.store.get_acknowledged_lsn();
+  const Lsn lsn = context_.store.get_read_lsn();
   const auto stored_pages = co_await context_.store.read_pages(std::move(keys), lsn, {});
   if (!stored_pages && is_transient(stored_pages.error().code)) co_return;
   co_await context_.local_space.get_blocks().wait_for_backlog();
@@ -77,7 +77,7 @@ Task<> PageEvictor::compare_pages(std::span<const EntrySnapshot> batch) {
     CacheEntry* entry = batch[index].find_entry();
     if (entry == nullptr || !written_pages[index]) continue;
     const Comparison comparison = compare_page(
-        *entry, *written_pages[index], stored_pages ? (*stored_pages)[index] : Buffer(), lsn);
+        *entry, *written_pages[index], stored_pages ? (*stored_pages)[index] : Buffer(), lsn, lsn);
     if (comparison.cause == ResidualCause::kStoreIsNewer &&
         get_page_lsn(comparison.written_page) > kBuildLsn) {
       older_comparisons.push_back(compare_at_page_lsn(batch[index], comparison));
@@ -89,13 +89,15 @@ Task<> PageEvictor::compare_pages(std::span<const EntrySnapshot> batch) {
 }
 
 PageEvictor::Comparison PageEvictor::compare_page(const CacheEntry& entry, Buffer written_page,
-                                                  Buffer stored_page, Lsn lsn) const {
+                                                  Buffer stored_page, Lsn lsn, Lsn read_lsn) const {
   get_metrics().compared_pages.Increment();
-  const std::optional<ResidualCause> cause =
-      stored_page.empty()
-          ? ResidualCause::kStoreError
-          : find_difference(entry.file.get_segment().fork_id.fork, load<Page>(written_page.data()),
+  std::optional<ResidualCause> cause = ResidualCause::kStoreError;
+  if (read_lsn < entry.file.get_truncation_bound()) {
+    cause = ResidualCause::kUnflushedWal;
+  } else if (!stored_page.empty()) {
+    cause = find_difference(entry.file.get_segment().fork_id.fork, load<Page>(written_page.data()),
                             load<Page>(stored_page.data()), lsn, context_.transactions);
+  }
   return {std::move(written_page), std::move(stored_page), lsn, cause};
 }
 
@@ -107,7 +109,8 @@ Task<bool> PageEvictor::compare_at_page_lsn(const EntrySnapshot& snapshot, Compa
   CacheEntry* entry = snapshot.find_entry();
   if (entry == nullptr) co_return false;
   if (pages) {
-    Comparison older = compare_page(*entry, comparison.written_page, pages->front(), page_lsn);
+    Comparison older =
+        compare_page(*entry, comparison.written_page, pages->front(), page_lsn, comparison.lsn);
     if (!older.cause && !can_mask_later_version(comparison.written_page)) {
       comparison.cause = std::nullopt;
     } else if (page_lsn >= context_.local_space.get_min_base_lsn()) {

@@ -40,8 +40,9 @@ class PageEvictor {
     std::optional<ResidualCause> cause;
   };
 
+  // stored_page is of lsn. After an eviction, reads of the page are at or above read_lsn.
   [[nodiscard]] Comparison compare_page(const CacheEntry& entry, Buffer written_page,
-                                        Buffer stored_page, Lsn lsn) const;
+                                        Buffer stored_page, Lsn lsn, Lsn read_lsn) const;
   // Applies comparison unless one with the store's page at the written page's own LSN is better.
   // Returns false if the entry has changed.
   Task<bool> compare_at_page_lsn(const EntrySnapshot& snapshot, Comparison comparison);

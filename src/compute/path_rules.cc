@@ -1,6 +1,7 @@
 #include "compute/path_rules.h"
 
 #include "base/log.h"
+#include "postgres/wal_files.h"
 
 namespace pagestore::compute {
 
@@ -13,6 +14,13 @@ bool is_temporary_path(std::string_view path) {
 
 bool is_slot_state_path(std::string_view path) {
   return path.starts_with("pg_replslot/") && path.ends_with("/state.tmp");
+}
+
+bool is_promotion_path(std::string_view path, uint32_t timeline) {
+  if (!path.starts_with("pg_wal/")) return path == "promote" || path == "standby.signal";
+  const std::string_view name = path.substr(path.find('/') + 1);
+  const auto segment = postgres::parse_segment_file_name(name);
+  return (segment ? segment->timeline : postgres::parse_history_file_name(name)) > timeline;
 }
 
 fuse::Reply<> check_changeable(std::string_view path) {

@@ -9,6 +9,8 @@ namespace pagestore::compute {
 // decoding.
 [[nodiscard]] bool is_temporary_path(std::string_view path);
 [[nodiscard]] bool is_slot_state_path(std::string_view path);
+// Returns true for the files that a standby on timeline changes only to become a primary.
+[[nodiscard]] bool is_promotion_path(std::string_view path, uint32_t timeline);
 
 // Refuses the creation, change or removal of a configuration file, which ALTER SYSTEM attempts.
 [[nodiscard]] fuse::Reply<> check_changeable(std::string_view path);

@@ -42,12 +42,13 @@ std::vector<std::string> make_postgres_command(const std::string& program,
   return command;
 }
 
-Result<ChildProcess> start_option_check(std::vector<std::string> command,
-                                        ChildProcess::User owner) {
-  command.insert(command.end(), {"-c", "config_file=/dev/null", "-C", "port"});
+Result<ChildProcess> start_setting_query(std::vector<std::string> command,
+                                         const std::string& setting_name,
+                                         const fuse::FileOwner& owner) {
+  command.insert(command.end(), {"-C", setting_name});
   // As for the server, which fails in a working directory that owner cannot enter.
   command.insert(command.begin(), {"env", "--chdir=/", "--unset=PAGESTORE_TOKEN"});
-  return ChildProcess::start(command, {.user = owner});
+  return ChildProcess::start(command, {.user = ChildProcess::User{owner.user_id, owner.group_id}});
 }
 
 }  // namespace pagestore::compute

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "fuse/file_owner.h"
 #include "node/child_process.h"
 
 namespace pagestore::compute {
@@ -19,8 +20,10 @@ Status check_program_version(const std::string& program, uint16_t major_version)
     const std::string& program, const std::string& data_directory,
     std::span<const std::string> user_options);
 
-// The process fails if command has an invalid option, or if owner cannot reach its data directory,
-// which may be empty.
-Result<ChildProcess> start_option_check(std::vector<std::string> command, ChildProcess::User owner);
+// The process prints the value of a setting. It fails if command has an invalid option, or if owner
+// cannot reach its data directory.
+Result<ChildProcess> start_setting_query(std::vector<std::string> command,
+                                         const std::string& setting_name,
+                                         const fuse::FileOwner& owner);
 
 }  // namespace pagestore::compute

@@ -21,7 +21,8 @@ RelationFile::RelationFile(PageCache& cache, const postgres::ForkSegment& segmen
     : MutableContent(cache.get_context().scheduler, block_count * kPageSize,
                      cache.get_context().on_loss),
       cache_(cache),
-      segment_(segment) {}
+      segment_(segment),
+      truncation_bound_(cache.get_context().store.get_truncation_bound()) {}
 
 bool RelationFile::exceeds_quota() const {
   // A logged relation can have a few empty pages that are in no record.
@@ -61,6 +62,7 @@ CacheEntry& RelationFile::reset_written_entry(BlockNumber block) {
 
 // An added page needs an entry: the store can still have one from before a truncation.
 void RelationFile::change_block_count(BlockNumber old_count, BlockNumber new_count) {
+  if (new_count < old_count) truncation_bound_ = cache_.get_context().store.get_truncation_bound();
   while (!entries_.empty() && entries_.rbegin()->first >= new_count)
     remove_entry(entries_.rbegin()->second);
   for (BlockNumber block = old_count; block < new_count; ++block) {

@@ -31,6 +31,8 @@ class RelationFile final : public MutableContent,
     return make_page_key(segment_.fork_id,
                          segment_.segment_number * postgres::kBlocksPerSegment + block);
   }
+  // Before this LSN, the store can have pages that a truncation or a removal has since discarded.
+  [[nodiscard]] Lsn get_truncation_bound() const { return truncation_bound_; }
   // Returns the entry of block if it still has source.
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
   // Also removes entry from its queue.
@@ -50,6 +52,7 @@ class RelationFile final : public MutableContent,
 
   PageCache& cache_;
   const postgres::ForkSegment segment_;
+  Lsn truncation_bound_;
   bool is_unlogged_ = false;
   size_t not_logged_count_ = 0;  // Of residuals with that cause.
   uint64_t write_count_ = 0;

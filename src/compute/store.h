@@ -12,7 +12,12 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  [[nodiscard]] virtual Lsn get_acknowledged_lsn() const = 0;
+  // Returns an LSN that the log has committed, and up to which the server has applied every record.
+  // It never decreases.
+  [[nodiscard]] virtual Lsn get_read_lsn() const = 0;
+  // Returns an LSN at or above the record of every truncation or removal of a file so far.
+  // get_read_lsn reaches it without further WAL.
+  [[nodiscard]] virtual Lsn get_truncation_bound() const = 0;
   // Returns the pages with valid checksums if the cluster has them. Without not_modified_since, the
   // same key and LSN always give the same bytes.
   virtual Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,

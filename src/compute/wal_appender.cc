@@ -1,5 +1,6 @@
 #include "compute/wal_appender.h"
 
+#include "compute/file_content.h"
 #include "compute/metrics.h"
 
 namespace pagestore::compute {
@@ -14,12 +15,14 @@ constexpr size_t kLargeChunkBytes = 2 * kMiB;
 
 }  // namespace
 
-WalAppender::WalAppender(Scheduler& scheduler, Writer& writer, const postgres::WalCursor& cursor,
-                         ByteSpan last_page, std::function<void(const Error&)> on_failure)
+WalAppender::WalAppender(Scheduler& scheduler, Database& database, Writer& writer,
+                         const postgres::WalCursor& cursor, ByteSpan last_page,
+                         std::function<void(const Error&)> on_failure)
     : scheduler_(scheduler),
       writer_(writer),
       on_failure_(std::move(on_failure)),
-      segment_size_(cursor.segment_size),
+      start_cursor_(cursor),
+      reader_(scheduler, database),
       parser_(cursor, last_page, transactions_),
       sent_lsn_(cursor.end_lsn),
       acknowledged_lsn_(cursor.end_lsn),
@@ -29,14 +32,14 @@ WalAppender::WalAppender(Scheduler& scheduler, Writer& writer, const postgres::W
   keep_pages(cursor.end_lsn - last_page.size(), Buffer::copy_from(page));
 }
 
-Task<Status> WalAppender::write_pages(Lsn lsn, Buffer pages) {
+Task<Status> WalAppender::write_bytes(Lsn lsn, Buffer pages) {
   CO_RETURN_IF_ERROR(status_);
   if (Result<std::vector<ParsedChunk>> chunks = parser_.parse_write(lsn, pages)) {
     for (ParsedChunk& chunk : *chunks) {
       if (chunk.bytes.size() > kLargeChunkBytes) {
         const Lsn last_lsn = chunk.start_lsn + (chunk.bytes.size() - 1);
         for (const Lsn boundary_lsn :
-             {chunk.start_lsn, last_lsn - last_lsn.value % segment_size_, last_lsn})
+             {chunk.start_lsn, last_lsn - last_lsn.value % start_cursor_.segment_size, last_lsn})
           boundary_pages_.try_emplace(boundary_lsn - boundary_lsn.value % kWalPageSize);
       }
       tasks_.spawn(append_chunk(std::move(chunk)));
@@ -62,7 +65,7 @@ Task<> WalAppender::append_chunk(ParsedChunk chunk) {
   get_metrics().appended_bytes.Increment(static_cast<double>(chunk.bytes.size()));
 }
 
-Task<Status> WalAppender::wait_for_acknowledgement() {
+Task<Status> WalAppender::sync_writes() {
   if (status_ && acknowledged_lsn_ < sent_lsn_ && !skips_wait_) co_await waiters_.wait(sent_lsn_);
   co_return status_;
 }
@@ -91,11 +94,18 @@ void WalAppender::release_pages(Lsn lsn) {
   boundary_pages_.erase(boundary_pages_.begin(), boundary_pages_.lower_bound(lsn));
 }
 
-const Buffer* WalAppender::find_recent_page(Lsn page_lsn) const {
+// PostgreSQL reads a prepared transaction from the WAL until the next checkpoint.
+Lsn WalAppender::get_oldest_needed_lsn(Lsn first_lsn) const {
+  const Lsn lsn = std::max(transactions_.get_oldest_lsn(), first_lsn);
+  return lsn - lsn.value % kWalPageSize;
+}
+
+Task<Result<Buffer>> WalAppender::read_page(Lsn page_lsn) {
   for (const auto* pages : {&recent_pages_, &boundary_pages_}) {
-    if (const auto entry = pages->find(page_lsn); entry != pages->end()) return &entry->second;
+    if (const auto entry = pages->find(page_lsn); entry != pages->end()) co_return entry->second;
   }
-  return nullptr;
+  if (page_lsn + kWalPageSize > acknowledged_lsn_) co_return get_zero_page();
+  co_return co_await reader_.read_wal(page_lsn, kWalPageSize);
 }
 
 }  // namespace pagestore::compute

@@ -5,31 +5,40 @@
 
 #include "base/test_hook.h"
 #include "client/writer.h"
+#include "compute/server_wal.h"
 #include "compute/wal_parser.h"
 #include "runtime/position_waiters.h"
+#include "wal_server/log_reader.h"
 
 namespace pagestore::compute {
 
 // After the first failure, every call fails.
-class WalAppender {
+class WalAppender final : public ServerWal {
  public:
   // The log ends at cursor. For last_page, see WalParser.
-  WalAppender(Scheduler& scheduler, Writer& writer, const postgres::WalCursor& cursor,
-              ByteSpan last_page, std::function<void(const Error&)> on_failure);
+  WalAppender(Scheduler& scheduler, Database& database, Writer& writer,
+              const postgres::WalCursor& cursor, ByteSpan last_page,
+              std::function<void(const Error&)> on_failure);
 
   // Sends the records that the pages complete. Waits only while too much is unacknowledged.
-  Task<Status> write_pages(Lsn lsn, Buffer pages);
+  Task<Status> write_bytes(Lsn lsn, Buffer pages) override;
   // Succeeds when the log has saved every complete record of the earlier writes.
-  Task<Status> wait_for_acknowledgement();
+  Task<Status> sync_writes() override;
+  Task<Result<Buffer>> read_page(Lsn page_lsn) override;
 
-  [[nodiscard]] Lsn get_acknowledged_lsn() const { return acknowledged_lsn_; }
+  [[nodiscard]] const postgres::WalCursor& get_start_cursor() const override {
+    return start_cursor_;
+  }
+  [[nodiscard]] Lsn get_read_lsn() const override { return acknowledged_lsn_; }
+  // A primary flushes the record before it truncates or removes a file.
+  [[nodiscard]] Lsn get_truncation_bound() const override { return acknowledged_lsn_; }
   // Returns when the last acknowledged append was sent. No successor had been opened by then.
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
-  [[nodiscard]] const TransactionTracker& get_transactions() const { return transactions_; }
-  // Returns nullptr if the page has not been written, or is acknowledged and old.
-  [[nodiscard]] const Buffer* find_recent_page(Lsn page_lsn) const;
-  // No page before lsn is read any more.
-  void release_pages(Lsn lsn);
+  [[nodiscard]] const TransactionTracker& get_transactions() const override {
+    return transactions_;
+  }
+  [[nodiscard]] Lsn get_oldest_needed_lsn(Lsn first_lsn) const override;
+  void release_pages(Lsn lsn) override;
 
  private:
   Task<> append_chunk(ParsedChunk chunk);
@@ -39,7 +48,8 @@ class WalAppender {
   Scheduler& scheduler_;
   Writer& writer_;
   const std::function<void(const Error&)> on_failure_;
-  const uint32_t segment_size_;
+  const postgres::WalCursor start_cursor_;
+  wal_server::LogReader reader_;
   const bool skips_wait_ = is_test_hook_active("defect.compute.acknowledge_before_append");
   TransactionTracker transactions_;
   WalParser parser_;

@@ -62,6 +62,7 @@ void Leader::stop() {
     for (const auto& [value, waiter] : *waiters) waiter.promise.set_value(check_leading());
     waiters->clear();
   }
+  entry_waiters_.fail_all();
   expiry_timer_.cancel();
   late_voter_timer_.cancel();
   staged_chunk_ = nullptr;
@@ -358,6 +359,7 @@ void Leader::advance_commit_index() {
     }
   };
   release_waiters(commit_waiters_, replica_->get_commit_index());
+  entry_waiters_.notify_through(replica_->get_commit_index());
   if (!confirmation_waiters_.empty()) {
     release_waiters(confirmation_waiters_,
                     find_quorum_value(confirmation_round_, [](const FollowerStream& stream) {

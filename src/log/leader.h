@@ -12,6 +12,7 @@
 #include "protocol/branch_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/node_messages.h"
+#include "runtime/position_waiters.h"
 
 namespace pagestore {
 
@@ -48,6 +49,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Result<PrepareBranchRequest::Response>> prepare_branch(std::optional<Lsn> lsn);
   Task<Result<LogStatus>> get_status();
   Task<Result<WalPosition>> get_wal_position();
+  // Succeeds when index is committed, or after timeout if this is still the leader.
+  Task<Status> wait_for_entry(uint64_t index, Duration timeout);
   Task<Result<EmptyResponse>> release_entries(ReleaseLogRequest request);
   // A FirstIndexCommitter.
   Task<Result<uint64_t>> commit_first_index(uint64_t first_index);
@@ -180,6 +183,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   uint64_t confirmation_round_ = 0;
   Waiters commit_waiters_;
   Waiters confirmation_waiters_;
+  PositionWaiters<uint64_t> entry_waiters_{environment_.runtime};  // Of readers.
   Timer expiry_timer_;
   bool is_expiry_timer_running_ = false;
   TimePoint archive_takeover_end_time_;

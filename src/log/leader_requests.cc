@@ -354,6 +354,14 @@ Task<Result<LogStatus>> Leader::get_status() {
   co_return *replica_->find_status();
 }
 
+Task<Status> Leader::wait_for_entry(uint64_t index, Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  if (index <= replica_->get_commit_index()) co_return {};
+  if (co_await entry_waiters_.wait_until(index, environment_.runtime.get_time() + timeout))
+    co_return {};
+  co_return co_await confirm_leadership();
+}
+
 // An import by an older release has not told the log on which timeline its backup ends.
 Task<Status> Leader::complete_inferred_backup() {
   const auto is_inferred = [](const LogTail& tail) {

@@ -21,6 +21,7 @@
 #include "protocol/candidate_messages.h"
 #include "protocol/log_release_messages.h"
 #include "protocol/route_copy_messages.h"
+#include "protocol/log_wait_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
 
@@ -52,6 +53,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<PrepareBranchRequest, GetRouteCopyRequest>();
     register_writer_handlers<OpenWriterRequest, AnnounceWriterRequest, AppendRequest,
                              AppendPartRequest, CompressibleAppendRequest>();
+    register_handlers<AwaitLogRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
     environment_.on_log_left = [this](DatabaseId database_id) {
       archive_verifier_.remove_log(database_id);
@@ -277,6 +279,13 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<LogStatus>> handle(GetLogStatusRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->get_status();
+  }
+
+  Task<Result<AwaitLogRequest::Response>> handle(AwaitLogRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    CO_RETURN_IF_ERROR(co_await leader->wait_for_entry(request.first_index, kMaxLogWait));
+    co_return co_await handle(
+        ReadLogRequest{request.database_id, request.first_index, request.max_bytes});
   }
 
   Task<Result<WalPosition>> handle(GetWalPositionRequest request) {

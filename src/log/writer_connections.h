@@ -39,7 +39,8 @@ class WriterConnections {
   }
   [[nodiscard]] bool has_predecessor(const AnnounceComputeRequest& request, TimePoint now) const {
     return has_peer(request.database_id, [&](const Peer& peer) {
-      return peer.compute_epoch > 0U && peer.compute_epoch < request.writer_epoch &&
+      return peer.compute_epoch > 0U &&
+             (request.writer_epoch == 0 || peer.compute_epoch < request.writer_epoch) &&
              now - peer.request_time < kComputeSilenceTimeout;
     });
   }

@@ -16,6 +16,7 @@
 #include "protocol/link_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/log_release_messages.h"
+#include "protocol/log_wait_messages.h"
 #include "protocol/manifest_copy_messages.h"
 #include "protocol/merge_messages.h"
 #include "protocol/node_messages.h"
@@ -54,6 +55,7 @@ size_t estimate_reply_bytes(const Request& request) {
   } else if constexpr (std::same_as<Request, ReadLogRequest> ||
                        std::same_as<Request, GetFsmUpdatesRequest> ||
                        std::same_as<Request, ExplainRequest> ||
+                       std::same_as<Request, AwaitLogRequest> ||
                        std::same_as<Request, ListForksRequest>) {
     return kLargeReplyBytes;
   }
@@ -117,6 +119,7 @@ AccessRules create_rules() {
       rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest, GetVersionsRequest>(rules, {kMonitor});
+  add_rules<AwaitLogRequest>(rules, {kRead});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(

@@ -77,6 +77,22 @@ Result<const VersionLayouts*> find_layouts(ByteSpan bytes) {
                     control_version, catalog_version, describe_supported_versions());
 }
 
+Bytes make_control_file(const ControlFileContent& earlier_content, const ServerStatus& status,
+                        const ServerParameters& parameters) {
+  std::array<uint8_t, kFileSize> bytes{};
+  store(bytes.data(), earlier_content);
+  store(&bytes[kStatusOffset], status);
+  store(&bytes[kWalLevelOffset], parameters.wal_level);
+  bytes[kWalLogHintsOffset] = parameters.has_wal_log_hints;
+  store(&bytes[kLimitsOffset], parameters.limits);
+  bytes[kCommitTimestampsOffset] = parameters.tracks_commit_timestamps;
+  const Result<const VersionLayouts*> layouts = find_layouts(bytes);
+  CHECK(layouts);
+  const size_t crc_offset = (*layouts)->control_crc_offset;
+  store(&bytes[crc_offset], compute_crc32c(ByteSpan(bytes).first(crc_offset)));
+  return Bytes(bytes);
+}
+
 }  // namespace
 
 Result<ControlFile> parse_control_file(ByteSpan bytes) {
@@ -129,20 +145,24 @@ Result<ControlFile> parse_control_content(const ControlFileContent& content) {
 
 Bytes make_shutdown_control_file(const ControlFileContent& earlier_content,
                                  const Checkpoint& checkpoint, const ServerParameters& parameters) {
-  std::array<uint8_t, kFileSize> bytes{};
-  store(bytes.data(), earlier_content);
-  store(&bytes[kStatusOffset], ServerStatus{.unix_time = checkpoint.unix_time,
-                                            .checkpoint_lsn = checkpoint.redo_lsn,
-                                            .checkpoint = checkpoint});
-  store(&bytes[kWalLevelOffset], parameters.wal_level);
-  bytes[kWalLogHintsOffset] = parameters.has_wal_log_hints;
-  store(&bytes[kLimitsOffset], parameters.limits);
-  bytes[kCommitTimestampsOffset] = parameters.tracks_commit_timestamps;
-  const Result<const VersionLayouts*> layouts = find_layouts(bytes);
-  CHECK(layouts);
-  const size_t crc_offset = (*layouts)->control_crc_offset;
-  store(&bytes[crc_offset], compute_crc32c(ByteSpan(bytes).first(crc_offset)));
-  return Bytes(bytes);
+  return make_control_file(earlier_content,
+                           {.unix_time = checkpoint.unix_time,
+                            .checkpoint_lsn = checkpoint.redo_lsn,
+                            .checkpoint = checkpoint},
+                           parameters);
+}
+
+Bytes make_standby_control_file(const ControlFileContent& earlier_content,
+                                const Checkpoint& checkpoint, const ServerParameters& parameters,
+                                Lsn checkpoint_lsn, Lsn min_recovery_lsn) {
+  return make_control_file(earlier_content,
+                           {.state = kShutDownInRecovery,
+                            .unix_time = checkpoint.unix_time,
+                            .checkpoint_lsn = checkpoint_lsn,
+                            .checkpoint = checkpoint,
+                            .min_recovery_lsn = min_recovery_lsn,
+                            .min_recovery_timeline = checkpoint.timeline},
+                           parameters);
 }
 
 }  // namespace pagestore::postgres

@@ -85,5 +85,11 @@ Result<ControlFile> parse_control_content(const ControlFileContent& content);
 [[nodiscard]] Bytes make_shutdown_control_file(const ControlFileContent& earlier_content,
                                                const Checkpoint& checkpoint,
                                                const ServerParameters& parameters);
+// Returns the file of a standby that has shut down at min_recovery_lsn, and whose last restartpoint
+// is the record at checkpoint_lsn.
+[[nodiscard]] Bytes make_standby_control_file(const ControlFileContent& earlier_content,
+                                              const Checkpoint& checkpoint,
+                                              const ServerParameters& parameters,
+                                              Lsn checkpoint_lsn, Lsn min_recovery_lsn);
 
 }  // namespace pagestore::postgres

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "postgres/page.h"
 
 namespace pagestore::postgres {
 namespace {
 
 // The optional sections.
 constexpr uint32_t kHasDatabase = 0x001;
-constexpr uint32_t kHasSubtransactions = 0x002;
 constexpr uint32_t kHasRelations = 0x004;
 constexpr uint32_t kHasInvalidations = 0x008;
 constexpr uint32_t kHasPreparedId = 0x010;
@@ -69,6 +69,22 @@ bool parse_transaction_end(const WalRecord& record, TransactionEnd& end) {
   end.timestamp = reader.read_fixed<int64_t>();
   if (type != record.info) read_sections(record.major_version, reader, end);
   return !reader.has_failed();
+}
+
+// The name follows the header, and the subtransactions follow that in ascending order.
+Result<uint32_t> parse_last_prepared_id(ByteSpan file) {
+  constexpr size_t kSubtransactionCountOffset = 28;
+  constexpr size_t kNameSizeOffset = 54;
+  if (file.size() >= sizeof(PrepareHeader)) {
+    const size_t count = load<uint32_t>(&file[kSubtransactionCountOffset]);
+    if (count == 0) return load<PrepareHeader>(file.data()).transaction_id;
+    const size_t end_offset = sizeof(PrepareHeader) +
+                              align_to_8(load<uint16_t>(&file[kNameSizeOffset])) +
+                              count * sizeof(uint32_t);
+    if (end_offset <= file.size()) return load<uint32_t>(&file[end_offset - sizeof(uint32_t)]);
+  }
+  return make_error(ErrorCode::kCorruption, "a prepared transaction of size={} is incomplete",
+                    file.size());
 }
 
 std::optional<ArrayExtent> find_unused_array(uint16_t major_version, uint8_t info,

@@ -14,6 +14,8 @@ constexpr uint8_t kTransactionAbort = 0x20;
 constexpr uint8_t kTransactionCommitPrepared = 0x30;
 constexpr uint8_t kTransactionAbortPrepared = 0x40;
 constexpr uint8_t kTransactionHasSections = 0x80;
+// One of the flags of the sections, which follow the timestamp.
+constexpr uint32_t kHasSubtransactions = 0x002;
 
 // The position and time of a transaction on the server from which it was replicated.
 struct OriginPosition {
@@ -62,5 +64,8 @@ struct PrepareHeader {
   OriginPosition origin;
 };
 static_assert(sizeof(PrepareHeader) == 72);
+
+// Returns the last ID of the transaction and its subtransactions in a file of pg_twophase.
+Result<uint32_t> parse_last_prepared_id(ByteSpan file);
 
 }  // namespace pagestore::postgres

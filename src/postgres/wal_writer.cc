@@ -94,21 +94,28 @@ WalWriter::WalWriter(const WalCursor& cursor) : cursor_(cursor) {
         "major_version={} segment_size={}", cursor.major_version, cursor.segment_size);
 }
 
-void WalWriter::append_page_header(size_t remaining_record_size) {
-  const size_t header_size = get_wal_page_header_size(cursor_.end_lsn, cursor_.segment_size);
+Bytes make_wal_page_header(const WalCursor& cursor, Lsn page_lsn, size_t remaining_record_size) {
+  const size_t header_size = get_wal_page_header_size(page_lsn, cursor.segment_size);
   const uint16_t flags = (header_size == sizeof(WalSegmentHeader) ? kPageHasSegmentHeader : 0) |
                          (remaining_record_size != 0 ? kPageContinuesRecord : 0);
   const WalSegmentHeader header{
-      .page = {.magic = find_wal_version(cursor_.major_version)->page_magic,
+      .page = {.magic = find_wal_version(cursor.major_version)->page_magic,
                .flags = flags,
-               .timeline = cursor_.timeline,
-               .page_lsn = cursor_.end_lsn.value,
+               .timeline = cursor.timeline,
+               .page_lsn = page_lsn.value,
                .remaining_record_size = static_cast<uint32_t>(remaining_record_size)},
-      .system_identifier = cursor_.system_identifier,
-      .segment_size = cursor_.segment_size,
+      .system_identifier = cursor.system_identifier,
+      .segment_size = cursor.segment_size,
       .page_size = kWalPageSize};
-  std::memcpy(chunk_.extend(header_size), &header, header_size);
-  cursor_.end_lsn.value += header_size;
+  Bytes bytes(header_size);
+  std::memcpy(bytes.data(), &header, header_size);
+  return bytes;
+}
+
+void WalWriter::append_page_header(size_t remaining_record_size) {
+  const Bytes header = make_wal_page_header(cursor_, cursor_.end_lsn, remaining_record_size);
+  chunk_.append(header);
+  cursor_.end_lsn.value += header.size();
 }
 
 void WalWriter::append_across_pages(ByteSpan record) {

@@ -15,6 +15,10 @@ namespace pagestore::postgres {
                                             Lsn start_lsn = Lsn{16 * kMiB},
                                             uint32_t segment_size = 16 * kMiB);
 
+// Returns the header of the page at page_lsn in the stream of the bound cursor.
+[[nodiscard]] Bytes make_wal_page_header(const WalCursor& cursor, Lsn page_lsn,
+                                         size_t remaining_record_size);
+
 // Writes records with their page headers, links and CRCs. Does not check that a record's content
 // is meaningful. Not thread-safe.
 class WalWriter {

@@ -46,7 +46,7 @@ struct AnnounceComputeRequest {
     uint64_t active_writer_epoch = 0;  // As in WalPosition.
     // These two are from the leader's memory of open connections with recent requests.
     bool has_other_writer = false;  // One that is not a compute, such as a follower.
-    bool has_predecessor = false;   // A compute with a lower writer epoch.
+    bool has_predecessor = false;   // A compute with a lower writer epoch; any for epoch 0.
   };
 
   DatabaseId database_id = DatabaseId::kNone;

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 
 import psycopg2
 import pytest
@@ -151,3 +152,28 @@ def test_followed_database_switches_to_a_compute_and_back(
     cluster.run("database", "create", "db", "--shards=2", f"--from-base-backup={backup}")
     cluster.run("wal", "append", "db", f"--wal-directory={backup / 'pg_wal'}")
     assert start_compute().run_sql("insert into t values (4)", "select sum(id) from t") == [(10,)]
+
+
+def test_unusable_configuration_does_not_fence(cluster, create_database, scratch_directory):
+    create_database()
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        Compute(cluster, "db", scratch_directory / "first") as first,
+        Compute(cluster, "db", scratch_directory / "second") as second,
+    ):
+        tcp_settings = {"listen_addresses": "127.0.0.1", "port": listener.getsockname()[1]}
+        first.start()
+        for settings, message in [
+            (tcp_settings, "Address already in use"),
+            ({"unix_socket_directories": scratch_directory / "missing"}, "missing directory"),
+            ({"superuser_reserved_connections": 200}, "must be less than"),
+            ({"shared_preload_libraries": "missing"}, "could not access file"),
+        ]:
+            with pytest.raises(RuntimeError, match=message):
+                second.start(settings=settings)
+            first.run_sql("create table t()", "drop table t")
+        listener.close()
+        second.start(settings=tcp_settings)
+        assert first.wait_for_exit() == 1
+        first.start(settings=tcp_settings)  # The port is that of its predecessor.
+        assert second.wait_for_exit() == 1

@@ -1,10 +1,10 @@
-#include "compute/retention_lease.h"
+#include "client/retention_lease.h"
 
 #include <gtest/gtest.h>
 
 #include "simulation/simulator.h"
 
-namespace pagestore::compute {
+namespace pagestore {
 namespace {
 
 class RetentionLeaseTest : public testing::Test {
@@ -56,4 +56,4 @@ TEST_F(RetentionLeaseTest, BaseOfAResidualStaysLeasedAcrossAControllerFailover) 
 }
 
 }  // namespace
-}  // namespace pagestore::compute
+}  // namespace pagestore

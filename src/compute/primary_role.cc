@@ -1,0 +1,109 @@
+#include "compute/listener_check.h"
+#include "compute/role.h"
+#include "compute/wal_appender.h"
+#include "compute/writer_lease.h"
+#include "postgres/redo/resource_manager.h"
+
+namespace pagestore::compute {
+namespace {
+
+constexpr uint8_t kXlogNoOperation = 0x20;
+
+class PrimaryRole final : public Role {
+ public:
+  PrimaryRole(const ComputeContext& context, uint64_t& writer_epoch, FailureHandler on_failure)
+      : context_(context), writer_epoch_(writer_epoch), on_failure_(std::move(on_failure)) {}
+
+  Task<Result<postgres::WalCursor>> attach_to_log() override {
+    Database& database = context_.database;
+    CO_ASSIGN_OR_RETURN(
+        writer_, co_await (writer_epoch_ == 0
+                               ? open_first_writer(database, context_.options.replaces_other_writer)
+                               : reopen_writer(context_.runtime, database, writer_epoch_)));
+    writer_epoch_ = writer_->get_epoch();
+    startup_wal_ = postgres::WalWriter(writer_->get_initial_cursor());
+    appended_lsn_ = writer_->get_initial_cursor().end_lsn;
+    // Only an append shows the predecessor that it has been replaced, so one precedes any read.
+    startup_wal_.append_record({.resource_manager = postgres::kXlogId, .info = kXlogNoOperation});
+    const TimePoint send_time = context_.runtime.get_time();
+    CO_RETURN_IF_ERROR(co_await append_startup_wal());
+    lease_.emplace(context_.runtime, database, writer_epoch_, send_time, on_failure_);
+    CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.host.read_skipped_ids(appended_lsn_));
+    append_aborts(startup_wal_, ids);
+    // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
+    startup_wal_.append_segment_switch();
+    CO_RETURN_IF_ERROR(co_await append_startup_wal());
+    co_return writer_->get_initial_cursor();
+  }
+
+  // A shutdown checkpoint continues the log on the same timeline, so PostgreSQL needs no recovery.
+  Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer) override {
+    // A restore puts its checkpoint into the segment after that of the point.
+    const postgres::RestorePoint point{.lsn = appended_lsn_ - 1,
+                                       .new_timeline = startup_wal_.get_cursor().timeline,
+                                       .unix_time = std::time(nullptr),
+                                       .replaces_source = true};
+    CO_ASSIGN_OR_RETURN(StartupState state,
+                        co_await context_.host.restore_state(writer, appended_lsn_, point));
+    CO_ASSIGN_OR_RETURN(const postgres::ControlFile control,
+                        postgres::parse_control_file(state.control_file));
+    Bytes main_data;
+    append_fixed(main_data, control.checkpoint);
+    startup_wal_.append_record({.resource_manager = postgres::kXlogId,
+                                .info = postgres::kXlogShutdownCheckpoint,
+                                .main_data = main_data});
+    CHECK(startup_wal_.get_cursor().last_record_lsn == control.checkpoint_lsn);
+    CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await append_startup_wal());
+    appender_.emplace(context_.runtime, context_.database, *writer_, startup_wal_.get_cursor(),
+                      chunk, on_failure_);
+    co_return state;
+  }
+
+  [[nodiscard]] ServerWal& get_wal() override { return *appender_; }
+
+  Task<Result<std::vector<std::string>>> prepare_server() override {
+    co_await lease_->wait_for_predecessor(get_confirmation_time() + context_.options.store_timeout);
+    co_return std::vector<std::string>();
+  }
+
+  [[nodiscard]] TimePoint get_confirmation_time() const override {
+    return std::max(lease_->get_confirmation_time(), appender_->get_confirmation_time());
+  }
+
+  Task<Status> check_server(MountedDirectory& directory) override {
+    if (port_marker_.is_open()) co_return {};
+    if (const std::optional<uint16_t> port = co_await directory.find_server_port()) {
+      port_marker_ = mark_port(context_.database.get_route().database_id,
+                               startup_wal_.get_cursor().system_identifier, *port);
+    }
+    co_return {};
+  }
+
+ private:
+  // Returns the appended chunk.
+  Task<Result<Buffer>> append_startup_wal() {
+    const Buffer chunk = startup_wal_.take_chunk();
+    const Lsn start_lsn = std::exchange(appended_lsn_, startup_wal_.get_cursor().end_lsn);
+    CO_RETURN_IF_ERROR(co_await writer_->append(WalChunk{start_lsn, chunk}));
+    co_return chunk;
+  }
+
+  const ComputeContext& context_;
+  uint64_t& writer_epoch_;
+  const FailureHandler on_failure_;
+  std::unique_ptr<Writer> writer_;
+  postgres::WalWriter startup_wal_;
+  Lsn appended_lsn_;
+  std::optional<WriterLease> lease_;
+  std::optional<WalAppender> appender_;
+  Descriptor port_marker_{-1};
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_primary_role(const ComputeContext& context, uint64_t& writer_epoch,
+                                        FailureHandler on_failure) {
+  return std::make_unique<PrimaryRole>(context, writer_epoch, std::move(on_failure));
+}
+
+}  // namespace pagestore::compute

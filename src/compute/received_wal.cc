@@ -1,0 +1,71 @@
+#include "compute/received_wal.h"
+
+#include "postgres/wal_format.h"
+
+namespace pagestore::compute {
+namespace {
+
+using postgres::kWalPageSize;
+
+constexpr size_t kMaxKeptBytes = 32 * kMiB;
+
+}  // namespace
+
+ReceivedWal::ReceivedWal(Scheduler& scheduler, Database& database,
+                         const postgres::WalCursor& start_cursor, Lsn base_lsn)
+    : start_cursor_(start_cursor),
+      reader_(scheduler, database),
+      replayed_lsn_(base_lsn),
+      restart_lsn_(base_lsn),
+      read_end_lsn_(start_cursor.end_lsn),
+      written_end_lsn_(start_cursor.end_lsn) {
+  reader_.omit_records_before(start_cursor);
+}
+
+void ReceivedWal::advance_restart_lsn(Lsn redo_lsn) {
+  if (redo_lsn <= restart_lsn_) return;
+  postgres::WalCursor cursor = start_cursor_;
+  cursor.end_lsn = restart_lsn_ = redo_lsn;
+  reader_.omit_records_before(cursor);
+}
+
+// A WAL receiver starts by writing its first segment again, with the same records.
+Task<Status> ReceivedWal::write_bytes(Lsn lsn, Buffer bytes) {
+  const Lsn end_lsn = lsn + bytes.size();
+  if (lsn > written_end_lsn_) {
+    co_return make_error(ErrorCode::kInvalidWal, "the write at lsn={} leaves a gap after lsn={}",
+                         lsn, written_end_lsn_);
+  }
+  if (end_lsn <= written_end_lsn_) co_return {};
+  writes_.push_back(
+      {written_end_lsn_, bytes.get_slice(written_end_lsn_ - lsn, end_lsn - written_end_lsn_)});
+  written_end_lsn_ = end_lsn;
+  while (writes_.size() > 1 && (writes_[1].lsn + kWalPageSize <= replayed_lsn_ ||
+                                writes_[1].lsn + kMaxKeptBytes <= end_lsn)) {
+    writes_.pop_front();
+  }
+  co_return {};
+}
+
+Task<Result<Buffer>> ReceivedWal::read_page(Lsn page_lsn) {
+  // Recovery reads the same page again, the next page, or the first page of the next segment.
+  const uint32_t segment_size = start_cursor_.segment_size;
+  if (page_lsn <= read_end_lsn_ + (page_lsn.value % segment_size == 0 ? segment_size : 0))
+    read_end_lsn_ = std::max(read_end_lsn_, page_lsn + kWalPageSize);
+  const size_t size = std::clamp(written_end_lsn_, page_lsn, page_lsn + kWalPageSize) - page_lsn;
+  Bytes page;
+  page.reserve(kWalPageSize);
+  if (writes_.empty() || page_lsn < writes_.front().lsn) {
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await reader_.read_wal(page_lsn, size));
+    page.append(bytes);
+  }
+  for (auto write = std::ranges::upper_bound(writes_, page_lsn, {}, &Write::get_end_lsn);
+       page.size() < size; ++write) {
+    const ByteSpan rest = ByteSpan(write->bytes).subspan(page_lsn + page.size() - write->lsn);
+    page.append(rest.first(std::min(rest.size(), size - page.size())));
+  }
+  std::fill_n(page.extend(kWalPageSize - size), kWalPageSize - size, 0);
+  co_return Buffer(std::move(page));
+}
+
+}  // namespace pagestore::compute

@@ -1,0 +1,34 @@
+// What differs between a primary and a replica. The functions are called in the order below.
+#pragma once
+
+#include "compute/mounted_directory.h"
+
+namespace pagestore::compute {
+
+using FailureHandler = std::function<void(const Error&)>;
+
+class Role {
+ public:
+  virtual ~Role() = default;
+
+  // Selects the state on which the server starts, and returns the end of the log. Can be cancelled.
+  virtual Task<Result<postgres::WalCursor>> attach_to_log() = 0;
+  virtual Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer) = 0;
+  [[nodiscard]] virtual ServerWal& get_wal() = 0;
+  // Returns further settings of the server, as NAME=VALUE, when it may start.
+  virtual Task<Result<std::vector<std::string>>> prepare_server() = 0;
+
+  // Returns when the last request was sent whose answer allows the server to run.
+  [[nodiscard]] virtual TimePoint get_confirmation_time() const = 0;
+  // Is called every few milliseconds. A failure replaces the server.
+  virtual Task<Status> check_server(MountedDirectory& directory) = 0;
+};
+
+// writer_epoch is 0 or that of the previous server of this process, and receives the new one.
+[[nodiscard]] std::unique_ptr<Role> make_primary_role(const ComputeContext& context,
+                                                      uint64_t& writer_epoch,
+                                                      FailureHandler on_failure);
+[[nodiscard]] std::unique_ptr<Role> make_replica_role(const ComputeContext& context,
+                                                      FailureHandler on_failure);
+
+}  // namespace pagestore::compute

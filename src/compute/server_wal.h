@@ -1,0 +1,32 @@
+// The WAL of one server, as its data directory sees it.
+#pragma once
+
+#include "compute/transaction_tracker.h"
+#include "postgres/wal_cursor.h"
+#include "runtime/task.h"
+
+namespace pagestore::compute {
+
+class ServerWal {
+ public:
+  virtual ~ServerWal() = default;
+
+  // Has the timeline and the version of the server.
+  [[nodiscard]] virtual const postgres::WalCursor& get_start_cursor() const = 0;
+  // For these two, see Store.
+  [[nodiscard]] virtual Lsn get_read_lsn() const = 0;
+  [[nodiscard]] virtual Lsn get_truncation_bound() const = 0;
+  // Returns the transactions of this server.
+  [[nodiscard]] virtual const TransactionTracker& get_transactions() const = 0;
+  // Returns the lowest LSN that PostgreSQL still needs, or kMaxLsn. pg_wal starts at first_lsn.
+  [[nodiscard]] virtual Lsn get_oldest_needed_lsn(Lsn first_lsn) const = 0;
+  // No page before lsn is read any more.
+  virtual void release_pages(Lsn /*lsn*/) {}
+
+  virtual Task<Status> write_bytes(Lsn lsn, Buffer bytes) = 0;
+  virtual Task<Status> sync_writes() = 0;
+  // Unwritten bytes are zeros.
+  virtual Task<Result<Buffer>> read_page(Lsn page_lsn) = 0;
+};
+
+}  // namespace pagestore::compute

@@ -1,0 +1,53 @@
+#include "compute/skipped_transactions.h"
+
+#include "base/codec.h"
+#include "postgres/redo/resource_manager.h"
+#include "postgres/state/control_state.h"
+#include "postgres/state/state_pages.h"
+#include "postgres/transaction_record.h"
+
+namespace pagestore::compute {
+namespace {
+
+using namespace postgres;
+
+// A standby has room for 65 IDs for each of its process slots, of which it has at least 4.
+constexpr uint64_t kIdsPerRecord = 128;
+
+void append_zero_pages(WalWriter& writer, const Slru& slru, uint8_t resource_manager,
+                       std::span<const uint32_t> ids) {
+  for (const uint32_t id : ids) {
+    if (id % slru.ids_per_page != 0 && id != kFirstNormalTransactionId) continue;
+    Bytes data;
+    append_fixed(data, uint64_t{slru.get_page_number(id)});
+    data.resize(get_layouts(writer.get_cursor().major_version).slru_page_number_size);
+    writer.append_record(
+        {.resource_manager = resource_manager, .info = kSlruZeroPage, .main_data = data});
+  }
+}
+
+}  // namespace
+
+void append_aborts(WalWriter& writer, TransactionIdRange ids) {
+  for (uint64_t next_id = ids.first_id; next_id < ids.end_id;) {
+    std::vector<uint32_t> batch;
+    for (; next_id < ids.end_id && batch.size() < kIdsPerRecord; ++next_id) {
+      if (static_cast<uint32_t>(next_id) >= kFirstNormalTransactionId) batch.push_back(next_id);
+    }
+    if (batch.empty()) return;
+    append_zero_pages(writer, kTransactionSlru, kClogId, batch);
+    if (writer.get_cursor().tracks_commit_timestamps)
+      append_zero_pages(writer, kCommitTimestampSlru, kCommitTsId, batch);
+    Bytes data;
+    append_fixed(data, int64_t{0});  // A timestamp at which no restore by time stops.
+    append_fixed(data, kHasSubtransactions);
+    append_fixed(data, static_cast<uint32_t>(batch.size() - 1));
+    for (const uint32_t id : std::span(batch).subspan(1)) append_fixed(data, id);
+    writer.append_record({.transaction_id = batch.front(),
+                          .resource_manager = kTransactionId,
+                          .info = kTransactionAbort | kTransactionHasSections,
+                          .main_data = data});
+  }
+}
+
+}  // namespace pagestore::compute

@@ -1,0 +1,18 @@
+// A start skips the rest of a pg_xact page. A hot standby takes every ID below the next one that it
+// sees for a running transaction, and fails if they are too many. So the start aborts them.
+#pragma once
+
+#include "postgres/wal_writer.h"
+
+namespace pagestore::compute {
+
+// The high halves are the epoch.
+struct TransactionIdRange {
+  uint64_t first_id = 0;
+  uint64_t end_id = 0;
+};
+
+// Appends what a server logs if it assigns and aborts the IDs.
+void append_aborts(postgres::WalWriter& writer, TransactionIdRange ids);
+
+}  // namespace pagestore::compute

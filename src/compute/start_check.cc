@@ -1,0 +1,78 @@
+#include "compute/start_check.h"
+
+#include "base/parse_number.h"
+#include "compute/listener_check.h"
+#include "compute/mounted_directory.h"
+#include "compute/postgres_command.h"
+#include "compute/received_wal.h"
+
+namespace pagestore::compute {
+namespace {
+
+Result<std::string> read_setting(const ChildProcess& process, const fuse::FileOwner& owner) {
+  Result<std::string> output = process.wait_for_output();
+  if (output) return output;
+  return make_error(ErrorCode::kInvalidArgument, "PostgreSQL cannot start as user_id={}: {}",
+                    owner.user_id, output.error().message);
+}
+
+}  // namespace
+
+Task<Result<bool>> check_database_and_program(const ComputeContext& context,
+                                              std::vector<std::string> command) {
+  Database& database = context.database;
+  const fuse::FileOwner& owner = context.options.owner;
+  command.insert(command.end(), {"-c", "config_file=/dev/null"});
+  CO_ASSIGN_OR_RETURN(const ChildProcess option_check, start_setting_query(command, "port", owner));
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
+  if (position.cursor.end_lsn == Lsn{} || position.pending_backup) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "database '{}' has no consistent PostgreSQL cluster; create it with "
+                         "--initdb, or import a base backup and append its WAL",
+                         database.get_route().name);
+  }
+  CO_RETURN_IF_ERROR(co_await context.host.check_restorable(position.cursor.end_lsn));
+  CO_RETURN_IF_ERROR(check_program_version(command.front(), position.cursor.major_version));
+  CO_RETURN_IF_ERROR(read_setting(option_check, owner));
+  if (context.options.is_read_only) co_return false;
+  CO_ASSIGN_OR_RETURN(const auto writers, co_await database.announce_compute(0));
+  co_return writers.has_predecessor || writers.has_other_writer;
+}
+
+Task<Status> check_configuration(const ComputeContext& context,
+                                 const CacheDirectory& cache_directory,
+                                 std::vector<std::string> command) {
+  CO_ASSIGN_OR_RETURN(const CacheFiles files,
+                      co_await cache_directory.create_files(context.runtime));
+  CO_ASSIGN_OR_RETURN(const LogStatus log_status, co_await context.database.get_log_status());
+  const postgres::WalCursor& cursor = log_status.cursor;
+  CO_ASSIGN_OR_RETURN(const auto writer,
+                      postgres::DataDirectoryWriter::create_private(
+                          cache_directory.get_startup_path(), cursor.major_version));
+  const postgres::RestorePoint point{cursor.end_lsn, cursor.timeline, std::time(nullptr), true};
+  CO_ASSIGN_OR_RETURN(const StartupState state,
+                      co_await context.host.restore_state(writer, cursor.end_lsn, point));
+  std::vector<ChildProcess> queries;  // Their destructors block, so the mount must end first.
+  ReceivedWal wal(context.runtime, context.database, cursor, cursor.end_lsn);
+  MountedDirectory directory(context, files, wal, state, [](const Error& /*error*/) {});
+  CO_RETURN_IF_ERROR(co_await directory.mount_files(writer.get_directory(), {}));
+  // For the last, PostgreSQL checks combinations of settings and loads shared_preload_libraries.
+  for (const char* name :
+       {"port", "listen_addresses", "unix_socket_directories", "shared_memory_size"}) {
+    CO_ASSIGN_OR_RETURN(auto query, start_setting_query(command, name, context.options.owner));
+    queries.push_back(std::move(query));
+  }
+  std::vector<std::string> values;
+  for (const ChildProcess& query : queries) {
+    while (!query.has_exited()) co_await sleep_for(context.runtime, 1ms);
+    CO_ASSIGN_OR_RETURN(values.emplace_back(), read_setting(query, context.options.owner));
+  }
+  const ListenSettings settings{parse_number<uint16_t>(values[0]).value_or(0), values[1],
+                                values[2]};
+  const bool is_port_of_predecessor =
+      !mark_port(context.database.get_route().database_id, cursor.system_identifier, settings.port)
+           .is_open();
+  co_return check_listeners(settings, is_port_of_predecessor);
+}
+
+}  // namespace pagestore::compute

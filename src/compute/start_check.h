@@ -1,0 +1,21 @@
+// The checks that precede the fencing, so that a compute that cannot start leaves the writer
+// running.
+#pragma once
+
+#include "compute/cache_directory.h"
+#include "compute/compute.h"
+
+namespace pagestore::compute {
+
+// Checks the database, the program and the syntax of its options. Returns true if a start would
+// fence a running writer. Can be cancelled.
+Task<Result<bool>> check_database_and_program(const ComputeContext& context,
+                                              std::vector<std::string> command);
+
+// Mounts the newest state without a writer, lets PostgreSQL evaluate its whole configuration there,
+// and checks the addresses of the server.
+Task<Status> check_configuration(const ComputeContext& context,
+                                 const CacheDirectory& cache_directory,
+                                 std::vector<std::string> command);
+
+}  // namespace pagestore::compute

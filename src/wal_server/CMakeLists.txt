@@ -1,0 +1,1 @@
+add_component(wal_server LIBRARIES pagestore_client pagestore_node)

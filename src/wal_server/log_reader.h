@@ -1,0 +1,40 @@
+// Reads raw WAL from the log by LSN.
+#pragma once
+
+#include "client/database.h"
+
+namespace pagestore::wal_server {
+
+// Returns the index of the entry that has the byte at lsn, the first index if the log has released
+// that entry, or the next index if lsn is the end of the log.
+Task<Result<uint64_t>> find_log_index(Database& database, Lsn lsn);
+
+// The padding after a segment switch is zeros. A read returns kLsnTooOld if the log has released
+// its range or never had it, and kNotFound within an abridged chunk.
+class LogReader {
+ public:
+  LogReader(Scheduler& scheduler, Database& database) : database_(database), mutex_(scheduler, 1) {}
+
+  // The bytes before cursor.end_lsn are then pages without records. PostgreSQL requests whole
+  // segments, but uses only the page headers before the start of its recovery.
+  void omit_records_before(const postgres::WalCursor& cursor) { start_cursor_ = cursor; }
+  // A read then returns kConflict instead of WAL of a later timeline.
+  void set_last_timeline(uint32_t timeline) { last_timeline_ = timeline; }
+
+  // The range must be committed.
+  Task<Result<Buffer>> read_wal(Lsn lsn, size_t byte_count);
+  // Returns up to max_bytes of committed WAL. The result can be empty, after a wait of at most
+  // kMaxLogWait.
+  Task<Result<Bytes>> wait_for_wal(Lsn lsn, size_t max_bytes);
+
+ private:
+  Task<Status> fetch_entries(Lsn lsn);
+
+  Database& database_;
+  Semaphore mutex_;
+  postgres::WalCursor start_cursor_;
+  std::optional<uint32_t> last_timeline_;
+  std::vector<LogEntry> entries_;  // Of the last response that had any.
+};
+
+}  // namespace pagestore::wal_server

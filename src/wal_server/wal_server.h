@@ -1,0 +1,29 @@
+// Serves the committed WAL of a database by PostgreSQL's physical replication protocol.
+#pragma once
+
+#include "client/database.h"
+#include "wal_server/authentication.h"
+
+namespace pagestore::wal_server {
+
+struct ServerOptions {
+  AccessPolicy access;
+  postgres::WalCursor start_cursor;  // If bound, for LogReader::omit_records_before.
+  // Between two requests for the progress of a client that has not replayed all WAL.
+  Duration feedback_interval = 10s;
+
+  // The functions may be empty.
+  // Is called to retain the WAL that a connected client would request after a restart.
+  std::function<Task<Status>(Lsn lsn, Duration duration)> request_lease;
+  std::function<void(Lsn replayed_lsn)> on_feedback;
+  // The log has answered a request that was sent at request_time.
+  std::function<void(TimePoint request_time)> on_log_response;
+  // The log will never have the WAL that a client needs next.
+  std::function<void(const Error&)> on_missing_wal;
+};
+
+// Accepts connections until it is cancelled, which closes them.
+Task<> serve_wal(SystemRuntime& runtime, Database& database, Descriptor listener,
+                 ServerOptions options);
+
+}  // namespace pagestore::wal_server

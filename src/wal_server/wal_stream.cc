@@ -1,0 +1,151 @@
+#include "wal_server/wal_stream.h"
+
+#include "client/retention_lease.h"
+#include "runtime/retry.h"
+#include "wal_server/log_reader.h"
+
+namespace pagestore::wal_server {
+namespace {
+
+constexpr size_t kMaxMessageBytes = 128 * kKiB;
+constexpr Duration kKeepaliveInterval = 10s;
+
+int64_t get_postgres_time() {
+  using namespace std::chrono;
+  return (system_clock::now() - sys_days(year(2000) / 1 / 1)) / 1us;
+}
+
+class WalStream {
+ public:
+  WalStream(Scheduler& scheduler, Database& database, Connection& connection,
+            const ServerOptions& options, const postgres::WalCursor& log_end, Lsn start_lsn)
+      : scheduler_(scheduler),
+        connection_(connection),
+        options_(options),
+        reader_(scheduler, database),
+        log_end_(log_end),
+        sent_lsn_(start_lsn),
+        flushed_lsn_(start_lsn) {
+    reader_.omit_records_before(options.start_cursor);
+    reader_.set_last_timeline(log_end.timeline);
+  }
+
+  Task<Status> run_stream() {
+    const Message copy_response{'W', Bytes(std::array<uint8_t, 3>{})};
+    CO_RETURN_IF_ERROR(co_await connection_.write_message(copy_response));
+    TaskGroup tasks;
+    tasks.spawn(end_stream_after(send_wal()));
+    tasks.spawn(end_stream_after(receive_feedback()));
+    tasks.spawn(end_stream_after(request_feedback()));
+    if (options_.request_lease) {
+      // After a restart, a client requests the whole of its last segment.
+      const auto select_lsn = [this](Lsn /*max_lsn*/) {
+        return flushed_lsn_ - flushed_lsn_.value % log_end_.segment_size;
+      };
+      tasks.spawn(hold_retention_lease(
+          scheduler_, {[] { return kMaxLsn; }, select_lsn, options_.request_lease}));
+    }
+    if (!status_) co_await stream_ended_.wait();
+    // No task may be cancelled within a message.
+    const Semaphore::Permit permit = co_await send_mutex_.acquire();
+    tasks.cancel_all();
+    co_return *status_;
+  }
+
+ private:
+  Task<> end_stream_after(Task<Status> task) {
+    const Status status = co_await task;
+    if (!status_) status_ = status;
+    stream_ended_.notify_all();
+  }
+
+  Task<Status> send_message(Message message) {
+    const Semaphore::Permit permit = co_await send_mutex_.acquire();
+    co_return co_await connection_.write_message(message);
+  }
+
+  Message& add_server_state(Message& message) const {
+    return message.add_integer(std::max(sent_lsn_, log_end_.end_lsn).value)
+        .add_integer(get_postgres_time());
+  }
+
+  Task<Status> send_keepalive(bool needs_reply) {
+    return send_message(
+        add_server_state(Message{'d'}.add_integer('k')).add_integer<uint8_t>(needs_reply ? 1 : 0));
+  }
+
+  Task<Status> send_wal() {
+    while (true) {
+      TimePoint request_time;
+      // A standby requires that a message ends with a record or a page.
+      const Result<Bytes> bytes = co_await retry(scheduler_, {}, [&] {
+        request_time = scheduler_.get_time();
+        return reader_.wait_for_wal(sent_lsn_, kMaxMessageBytes - sent_lsn_.value % kPageSize);
+      });
+      if (!bytes) {
+        if (options_.on_missing_wal) options_.on_missing_wal(bytes.error());
+        co_return Failure(bytes.error());
+      }
+      if (options_.on_log_response) options_.on_log_response(request_time);
+      if (bytes->empty()) continue;
+      Message message{'d'};
+      message.add_integer('w').add_integer(sent_lsn_.value);
+      sent_lsn_ = sent_lsn_ + bytes->size();
+      add_server_state(message).add_bytes(*bytes);
+      CO_RETURN_IF_ERROR(co_await send_message(std::move(message)));
+      if (bytes->size() > kMaxMessageBytes / 2) co_await yield_to_io(scheduler_);
+    }
+  }
+
+  Task<Status> request_feedback() {
+    for (TimePoint request_time = scheduler_.get_time();;) {
+      co_await sleep_for(scheduler_, options_.feedback_interval);
+      const TimePoint now = scheduler_.get_time();
+      if (replayed_lsn_ >= sent_lsn_ && now - request_time < kKeepaliveInterval) continue;
+      request_time = now;
+      CO_RETURN_IF_ERROR(co_await send_keepalive(true));
+    }
+  }
+
+  Task<Status> receive_feedback() {
+    while (true) {
+      connection_.set_deadline(scheduler_.get_time() + kClientTimeout);
+      CO_ASSIGN_OR_RETURN(const Message message, co_await connection_.read_message());
+      if (message.type == 'c') co_return {};
+      if (message.type != 'd')
+        co_return make_error(ErrorCode::kUnavailable, "the client has abandoned the stream");
+      ByteReader reader(message.body);
+      if (read_integer<char>(reader) != 'r') continue;  // No primary gets hot_standby_feedback.
+      std::ignore = read_integer<uint64_t>(reader);     // The written LSN.
+      const Lsn flushed_lsn{read_integer<uint64_t>(reader)};
+      flushed_lsn_ = std::clamp(flushed_lsn, flushed_lsn_, sent_lsn_);
+      replayed_lsn_ = Lsn{read_integer<uint64_t>(reader)};
+      if (options_.on_feedback) options_.on_feedback(replayed_lsn_);
+      std::ignore = read_integer<int64_t>(reader);  // The client's time.
+      if (read_integer<uint8_t>(reader) != 0) CO_RETURN_IF_ERROR(co_await send_keepalive(false));
+    }
+  }
+
+  Scheduler& scheduler_;
+  Connection& connection_;
+  const ServerOptions& options_;
+  LogReader reader_;
+  const postgres::WalCursor log_end_;  // At the start of the stream.
+  Lsn sent_lsn_;
+  Lsn flushed_lsn_;
+  Lsn replayed_lsn_;
+  Semaphore send_mutex_{scheduler_, 1};
+  std::optional<Status> status_;
+  Signal stream_ended_{scheduler_};
+};
+
+}  // namespace
+
+Task<Status> stream_wal(Scheduler& scheduler, Database& database, Connection& connection,
+                        const ServerOptions& options, postgres::WalCursor log_end, Lsn start_lsn) {
+  WalStream stream(scheduler, database, connection, options, log_end, start_lsn);
+  CO_RETURN_IF_ERROR(co_await stream.run_stream());
+  co_return co_await connection.write_message({'c'});
+}
+
+}  // namespace pagestore::wal_server
