@@ -8,10 +8,13 @@ A scale of 67 is a database of 1 GB. Everything syncs to DIR's disk.
 import argparse
 import json
 import os
+import random
 import re
+import statistics
 import sys
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, redirect_stdout
 from pathlib import Path
 from typing import Any
@@ -94,6 +97,60 @@ def measure_bulk_load(conninfo: str, scale: int) -> Figures:
     return {"bulk_wal_mb_per_s": round(byte_count / seconds / 1e6)}
 
 
+def measure_random_updates(conninfo: str, options: argparse.Namespace) -> Figures:
+    """Starts with a checkpoint, after which a stock server logs an image of each changed page."""
+    script = f"\\set id random(1, {options.scale * 100_000})\n"
+    script += "update pgbench_accounts set bid = bid + 1 where aid = :id;\n"
+    query = "select sum(bid) from pgbench_accounts"
+    initial_sum = query_value(conninfo, query, "checkpoint", query)
+    arguments = ["--no-vacuum", "--protocol=prepared", "--file=-", "--client=32", "--jobs=4"]
+    arguments += [f"--time={options.seconds}", conninfo]
+    output = postgres.run_program("pgbench", *arguments, input_text=script)[0]
+    update_count = int(re.findall(r"actually processed: (\d+)", output)[0])
+    assert query_value(conninfo, query) == initial_sum + update_count
+    return {"random_update_32_tps": update_count // options.seconds}
+
+
+def measure_replica_lag(conninfo: str, replica_conninfo: str, seconds: int) -> Figures:
+    """Times the interval from a commit's response until a query of the replica returns its row."""
+    primary, replica = Session(conninfo), Session(replica_conninfo)
+    [(lsn,)] = primary.run_sql("create table marker as select 0 id", "select pg_current_wal_lsn()")
+    query = f"select pg_last_wal_replay_lsn() >= '{lsn}'"
+    wait_until(lambda: replica.run_sql(query) == [(True,)], "the replica has caught up")
+    for relation in ("pgbench_accounts", "pgbench_accounts_pkey"):
+        replica.run_sql(f"select pg_prewarm('{relation}', 'read')")
+    os.sync()
+    arguments = ["--no-vacuum", "--protocol=prepared", "--client=32", "--jobs=4", f"-T{seconds}"]
+    lags_ms: list[float] = []
+    with closing(primary.connection), closing(replica.connection), ThreadPoolExecutor() as executor:
+        load = executor.submit(postgres.run_program, "pgbench", *arguments, conninfo)
+        while not load.done():
+            rows = primary.run_sql("update marker set id = id + 1 returning id")
+            commit_time = time.monotonic()
+            while replica.run_sql("table marker") != rows:
+                assert time.monotonic() - commit_time < 60
+            lags_ms.append(1000 * (time.monotonic() - commit_time))
+        load.result()
+    # Each sample counts in proportion to its duration, as it would for commits at a fixed rate.
+    interval_ms = 1000 * seconds / len(lags_ms) - statistics.mean(lags_ms)
+    weights = [lag_ms + interval_ms for lag_ms in lags_ms]
+    percentiles = statistics.quantiles(random.choices(lags_ms, weights, k=100_000), n=100)
+    return {f"replica_lag_p{rank}_ms": round(percentiles[rank - 1], 1) for rank in (50, 99)}
+
+
+def measure_cache_miss(compute: Compute) -> Figures:
+    """Reads pages of an index that neither the kernel nor the compute has cached."""
+    [(path,)] = compute.run_sql("select pg_relation_filepath('pgbench_accounts_pkey')")
+    latencies_us = []
+    with (compute.mount_point / path).open("rb") as file:
+        offsets = range(0, os.fstat(file.fileno()).st_size, 32 * 8192)
+        for offset in random.sample(offsets, min(500, len(offsets))):
+            start_time = time.perf_counter()
+            assert any(os.pread(file.fileno(), 8192, offset))
+            latencies_us.append(1e6 * (time.perf_counter() - start_time))
+    return {"cache_miss_p50_us": round(statistics.median(latencies_us))}
+
+
 def measure_compute(directory: Path, options: argparse.Namespace) -> Figures:
     database_mib = options.scale * MIB_PER_SCALE
     with ExitStack() as stack:
@@ -102,9 +159,9 @@ def measure_compute(directory: Path, options: argparse.Namespace) -> Figures:
             cluster.start()
         cluster.run("database", "create", "db", "--shards=8", "--initdb", "--", "--auth=trust")
 
-        def start_compute(name: str, cache_mib: int) -> Compute:
+        def start_compute(name: str, cache_mib: int, *arguments: str) -> Compute:
             compute = stack.enter_context(Compute(cluster, "db", directory / name))
-            compute.start(cache_mib=cache_mib)
+            compute.start(*arguments, cache_mib=cache_mib)
             return compute
 
         compute = start_compute("loader", 2 * database_mib)
@@ -117,7 +174,13 @@ def measure_compute(directory: Path, options: argparse.Namespace) -> Figures:
         figures = {"first_query_seconds": round(time.monotonic() - kill_time, 2)}
         figures |= measure_cold_scan(compute.conninfo, options.scale)
         os.sync()
+        figures |= measure_cache_miss(compute)
         figures |= measure_pgbench(compute.conninfo, directory, options.seconds)
+        figures |= measure_random_updates(compute.conninfo, options)
+        compute.run_sql("checkpoint")
+        replica = start_compute("replica", 2 * database_mib, "--read-only")
+        figures |= measure_replica_lag(compute.conninfo, replica.conninfo, options.seconds)
+        replica.stop()
         compute.stop()
         compute = start_compute("small_cache", database_mib // 8)
         figures |= measure_bulk_load(compute.conninfo, options.scale)
@@ -144,6 +207,9 @@ def measure_stock(directory: Path, options: argparse.Namespace, standby_count: i
         evict_cached_files(primary.data_directory)
         figures = measure_cold_scan(primary.conninfo, options.scale)
         figures |= measure_pgbench(primary.conninfo, directory, options.seconds)
+        figures |= measure_random_updates(primary.conninfo, options)
+        if standby_count:
+            figures |= measure_replica_lag(primary.conninfo, standby.conninfo, options.seconds)
         figures |= measure_bulk_load(primary.conninfo, options.scale)
     return figures
 

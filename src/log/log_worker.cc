@@ -20,8 +20,8 @@
 #include "protocol/audit_messages.h"
 #include "protocol/candidate_messages.h"
 #include "protocol/log_release_messages.h"
-#include "protocol/route_copy_messages.h"
 #include "protocol/log_wait_messages.h"
+#include "protocol/route_copy_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
 
