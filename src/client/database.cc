@@ -481,6 +481,16 @@ Task<Result<bool>> Database::append_finding(LogFinding finding) {
   return call_leader(AppendFindingRequest{get_route().database_id, std::move(finding)});
 }
 
+Task<Result<ComputeFiles>> Database::get_compute_files() {
+  return call_leader(GetComputeFilesRequest{get_route().database_id});
+}
+
+Task<Result<EmptyResponse>> Database::save_compute_files(uint64_t writer_epoch,
+                                                         ComputeFiles files) {
+  return call_leader(
+      SaveComputeFilesRequest{get_route().database_id, writer_epoch, std::move(files)});
+}
+
 Task<Result<std::vector<LogEntry>>> Database::await_log(uint64_t first_index, size_t max_bytes) {
   return call_leader(AwaitLogRequest{get_route().database_id, first_index, max_bytes});
 }

@@ -7,6 +7,7 @@
 #include "client/shard_call.h"
 #include "client/writer.h"
 #include "postgres/state/state_keys.h"
+#include "protocol/compute_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"
@@ -81,6 +82,9 @@ class Database {
   // Returns AnnounceFollowerRequest::Response::has_successor.
   Task<Result<bool>> announce_follower(uint64_t follower_id, TimePoint start_time);
   Task<Result<AnnounceComputeRequest::Response>> announce_compute(uint64_t writer_epoch);
+  Task<Result<ComputeFiles>> get_compute_files();
+  // See SaveComputeFilesRequest.
+  Task<Result<EmptyResponse>> save_compute_files(uint64_t writer_epoch, ComputeFiles files);
   // Also brings the cached map up to date.
   Task<Result<LogStatus>> get_log_status();
   Task<Result<WalPosition>> get_wal_position();

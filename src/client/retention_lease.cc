@@ -13,7 +13,7 @@ Task<Status> request_lease(Client* client, DatabaseId database_id, std::string h
                            Duration duration) {
   CO_RETURN_IF_ERROR(co_await client->call_controller(
       LeaseLsnRequest{database_id, lsn, static_cast<uint64_t>(duration / 1s), std::move(holder),
-                       /*is_renewed=*/true}));
+                      /*is_renewed=*/true}));
   co_return {};
 }
 

@@ -58,13 +58,16 @@ std::shared_ptr<FileContent> DataDirectory::create_content(const std::string& pa
   }
   if (is_temporary_path(path))
     return std::make_shared<TemporaryFile>(context.scheduler, context.local_space, context.on_loss);
-  if (is_slot_state_path(path))
-    return std::make_shared<SlotStateFile>(context.scheduler, parts_.state_blocks, context.on_loss);
+  if (auto check_write = make_write_check(tree_, path, parts_.saved_files == nullptr)) {
+    return std::make_shared<CheckedFile>(context.scheduler, parts_.state_blocks, context.on_loss,
+                                         std::move(check_write));
+  }
   return std::make_shared<LocalFile>(context.scheduler, parts_.state_blocks, context.on_loss);
 }
 
 Reply<> DataDirectory::check_change(std::string_view path) const {
-  if (parts_.is_replica && is_promotion_path(path, parts_.wal.get_start_cursor().timeline))
+  if (parts_.saved_files == nullptr &&
+      is_promotion_path(path, parts_.wal.get_start_cursor().timeline))
     return refuse_change("the promotion of a replica", "start a compute without --read-only");
   return check_changeable(path);
 }
@@ -116,6 +119,12 @@ Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
 Reply<> DataDirectory::add_name(Node& node, const EntryName& name) {
   Node& directory = tree_.get_node(name.parent_id);
   const std::string new_path = directory.get_child_path(name.name);
+  if (node.path == kNewSettingsPath && new_path == kAutomaticSettingsPath &&
+      parts_.saved_files != nullptr) {
+    parts_.saved_files->include_settings();
+    tree_.add_entry(directory, name.name, node);
+    return {};
+  }
   for (const std::string& path : {node.path, new_path}) {
     if (const Reply<> reply = check_change(path); !reply) return reply;
     if (postgres::parse_segment_path(path, get_major_version()) ||
@@ -214,7 +223,19 @@ Task<Reply<std::vector<fuse::DirectoryEntry>>> DataDirectory::list_directory(Nod
   co_return entries;
 }
 
-Task<Reply<>> DataDirectory::sync_directory(NodeId /*node_id*/) { co_return {}; }
+Task<Reply<>> DataDirectory::save_files() {
+  if (parts_.saved_files == nullptr) co_return {};
+  const Status status = co_await parts_.saved_files->save_changes(tree_);
+  if (status) co_return {};
+  parts_.cache.get_context().on_loss(status.error());
+  co_return ErrorReply(std::errc::io_error);
+}
+
+// This is the last step of ALTER SYSTEM, and of each change of a slot.
+Task<Reply<>> DataDirectory::sync_directory(NodeId node_id) {
+  if (node_id != fuse::kRootNodeId && tree_.get_node(node_id).path != kSlotDirectory) co_return {};
+  co_return co_await save_files();
+}
 
 Task<Reply<fuse::Statistics>> DataDirectory::get_statistics() {
   const LocalSpace& space = parts_.cache.get_context().local_space;
@@ -229,12 +250,14 @@ Task<Reply<fuse::Statistics>> DataDirectory::get_statistics() {
 
 Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags) {
   Node& node = tree_.get_node(node_id);
-  if ((flags & O_ACCMODE) != O_RDONLY) {
+  // ALTER SYSTEM opens the file for writing only to sync it, so each write is refused instead.
+  const bool has_settings = node.path == kAutomaticSettingsPath;
+  if ((flags & O_ACCMODE) != O_RDONLY && !has_settings) {
     if (const Reply<> reply = check_change(node.path); !reply) co_return ErrorReply(reply.error());
   }
   // Cached and direct access to one file are not coherent. A close writes back the cached pages.
   if (node.open_count++ == 0) {
-    node.bypasses_kernel_cache = node.content->needs_direct_writes();
+    node.bypasses_kernel_cache = has_settings || node.content->needs_direct_writes();
     open_node_ids_.insert(node_id);
   }
   ++node.kernel_reference_count;  // The kernel can release its references before the close.
@@ -255,6 +278,7 @@ Task<Reply<std::vector<Buffer>>> DataDirectory::read_file(fuse::OpenFile file, u
 Task<Reply<>> DataDirectory::write_file(fuse::OpenFile file, uint64_t offset, Buffer bytes) {
   const Node& node = tree_.get_node(file.node_id);
   const std::shared_ptr<FileContent> content = node.content;
+  if (node.path == kAutomaticSettingsPath) co_return check_change(node.path);
   if (node.bypasses_kernel_cache) {
     if (const Reply<> reply = content->check_write(offset, bytes); !reply) co_return reply;
   }
@@ -263,6 +287,8 @@ Task<Reply<>> DataDirectory::write_file(fuse::OpenFile file, uint64_t offset, Bu
 
 Task<Reply<>> DataDirectory::sync_file(fuse::OpenFile file, bool /*is_data_only*/) {
   const std::shared_ptr<FileContent> content = tree_.get_node(file.node_id).content;
+  if (tree_.get_node(file.node_id).path.starts_with(kMappingDirectory))
+    co_return co_await save_files();
   co_return co_await content->sync_content();
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "compute/relation_catalog.h"
+#include "compute/saved_files.h"
 #include "compute/wal_segment.h"
 
 namespace pagestore::compute {
@@ -16,7 +17,7 @@ class DataDirectory final : public fuse::FileSystem {
     PageCache& cache;
     BlockFile& state_blocks;
     ServerWal& wal;
-    bool is_replica;
+    SavedFiles* saved_files;  // Null unless the server is the writer.
     fuse::FileOwner owner;
   };
 
@@ -63,6 +64,7 @@ class DataDirectory final : public fuse::FileSystem {
   [[nodiscard]] std::optional<Lsn> parse_wal_path(std::string_view path) const;
   [[nodiscard]] std::shared_ptr<FileContent> create_content(const std::string& path) const;
   [[nodiscard]] Reply<> check_change(std::string_view path) const;
+  Task<Reply<>> save_files();
   [[nodiscard]] Reply<> add_name(Node& node, const fuse::EntryName& name);
   void mark_unlogged_files(const postgres::ForkSegment& new_segment);
 

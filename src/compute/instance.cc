@@ -86,7 +86,8 @@ Task<Status> Instance::mount_directory(CacheFiles files, uint16_t major_version)
   CO_ASSIGN_OR_RETURN(const auto writer, postgres::DataDirectoryWriter::create_private(
                                              cache_directory_.get_startup_path(), major_version));
   CO_ASSIGN_OR_RETURN(StartupState state, co_await role_->restore_state(writer));
-  directory_ = std::make_unique<MountedDirectory>(context_, files, role_->get_wal(), state,
+  directory_ = std::make_unique<MountedDirectory>(context_, files, role_->get_wal(),
+                                                  role_->find_saved_files(), state,
                                                   std::bind_front(&Instance::record_failure, this));
   co_return co_await directory_->mount_files(writer.get_directory(),
                                              std::move(state.deferred_files));

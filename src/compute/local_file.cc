@@ -1,7 +1,5 @@
 #include "compute/local_file.h"
 
-#include "compute/path_rules.h"
-
 namespace pagestore::compute {
 
 void LocalFile::set_loader(uint64_t size, Loader load_content) {
@@ -53,17 +51,6 @@ Task<Status> LocalFile::write_block(BlockNumber block, Buffer bytes) {
 void LocalFile::change_block_count(BlockNumber /*old_count*/, BlockNumber new_count) {
   blocks_.erase(blocks_.lower_bound(new_count), blocks_.end());
   loadable_block_count_ = std::min(loadable_block_count_, new_count);
-}
-
-// PostgreSQL writes its struct ReplicationSlotOnDisk with one call.
-Reply<> SlotStateFile::check_write(uint64_t offset, ByteSpan bytes) const {
-  constexpr size_t kPersistencyOffset = 84;
-  constexpr uint32_t kTemporaryPersistency = 2;
-  if (offset == 0 && bytes.size() >= kPersistencyOffset + sizeof(uint32_t) &&
-      load<uint32_t>(&bytes[kPersistencyOffset]) == kTemporaryPersistency) {
-    return {};
-  }
-  return refuse_change("a persistent replication slot", "create a temporary slot");
 }
 
 }  // namespace pagestore::compute

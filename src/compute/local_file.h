@@ -48,13 +48,22 @@ class TemporaryFile final : public LocalFile {
   const LocalSpace& space_;
 };
 
-// The state of a replication slot, which must be a temporary one.
-class SlotStateFile final : public LocalFile {
+// A file of SavedFiles. A write fails at once if its result could not be saved.
+class CheckedFile final : public LocalFile {
  public:
-  using LocalFile::LocalFile;
+  using WriteCheck = std::function<Reply<>(uint64_t offset, ByteSpan bytes)>;
+
+  CheckedFile(Scheduler& scheduler, BlockFile& storage, const LossHandler& on_loss,
+              WriteCheck check_write)
+      : LocalFile(scheduler, storage, on_loss), check_write_(std::move(check_write)) {}
 
   [[nodiscard]] bool needs_direct_writes() const override { return true; }
-  [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override;
+  [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override {
+    return check_write_(offset, bytes);
+  }
+
+ private:
+  const WriteCheck check_write_;
 };
 
 }  // namespace pagestore::compute

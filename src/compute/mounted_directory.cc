@@ -6,6 +6,7 @@
 #include "base/parse_number.h"
 #include "client/retention_lease.h"
 #include "compute/metrics.h"
+#include "compute/path_rules.h"
 #include "postgres/wal_files.h"
 
 namespace pagestore::compute {
@@ -46,7 +47,8 @@ Result<std::vector<StartupFile>> take_startup_files(const fs::path& directory) {
 }  // namespace
 
 MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFiles& files,
-                                   ServerWal& wal, const StartupState& state,
+                                   ServerWal& wal, SavedFiles* saved_files,
+                                   const StartupState& state,
                                    const MutableContent::LossHandler& on_failure)
     : context_(context),
       start_lsn_(state.lsn),
@@ -56,24 +58,28 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       state_blocks_(context.runtime, files.state),
       local_space_(local_blocks_, context.options.local_data_mib * kMiB),
       wal_(wal),
+      saved_files_(saved_files),
       store_(context.runtime, context.database, wal, state.set_checksum,
              context.options.store_timeout),
       cache_(make_cache_context(wal.get_start_cursor().major_version, state.set_checksum != nullptr,
                                 on_failure),
              page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
       catalog_(store_, cache_, tree_, state.fork_ids),
-      directory_({tree_, catalog_, cache_, state_blocks_, wal, context.options.is_read_only,
-                  context.options.owner}) {
+      directory_(
+          {tree_, catalog_, cache_, state_blocks_, wal, saved_files, context.options.owner}) {
   local_space_.set_min_base_lsn(start_lsn_);
-  if (context.options.is_read_only) {
+  if (saved_files == nullptr) {
     add_local_file("standby.signal");
     return;
   }
   const postgres::WalCursor& cursor = wal.get_start_cursor();
-  const Lsn segment_lsn = start_lsn_ - start_lsn_.value % cursor.segment_size;
-  tree_.add_file("pg_wal/" + postgres::get_segment_file_name(cursor.timeline, segment_lsn,
-                                                             cursor.segment_size),
-                 std::make_shared<WalSegment>(wal, segment_lsn));
+  for (Lsn lsn = std::min(saved_files->get_first_needed_lsn(),
+                          start_lsn_ - start_lsn_.value % cursor.segment_size);
+       lsn <= start_lsn_; lsn = lsn + cursor.segment_size) {
+    tree_.add_file(
+        "pg_wal/" + postgres::get_segment_file_name(cursor.timeline, lsn, cursor.segment_size),
+        std::make_shared<WalSegment>(wal, lsn));
+  }
 }
 
 CacheContext MountedDirectory::make_cache_context(uint16_t major_version, bool has_checksums,
@@ -100,6 +106,19 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
       auto files,
       co_await run_offloaded(context_.runtime, std::bind_front(take_startup_files, startup_path)));
   files.push_back({std::string(postgres::kControlFilePath), control_file_});
+  if (saved_files_ != nullptr) {
+    constexpr std::string_view kSlotSetting = "wal_level = 'logical'\n";
+    for (auto [path, content] : saved_files_->get_files()) {
+      if (path == kAutomaticSettingsPath) {
+        saved_files_->include_settings();
+        // PostgreSQL does not start without it, and it can have been an option of the predecessor.
+        if (saved_files_->get_restart_lsn() != kMaxLsn &&
+            content.find(kSlotSetting) == std::string::npos)
+          content += kSlotSetting;
+      }
+      files.push_back({path, Buffer::copy_from(to_bytes(content))});
+    }
+  }
   for (const auto& [path, content] : files) {
     if (!content) {
       tree_.add_directory(path);
@@ -130,6 +149,13 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
       {std::bind_front(&ServerWal::get_read_lsn, &wal_),
        std::bind_front(&MountedDirectory::select_leased_lsn, this),
        make_lease_requester(context_.client, context_.database, holder), options.is_read_only}));
+  // The log refuses to release the WAL of a slot. Under this lease, it is asked only for older WAL.
+  if (saved_files_ != nullptr) {
+    tasks_.spawn(hold_retention_lease(
+        context_.runtime, {[] { return kMaxLsn; },
+                           [this](Lsn /*max_lsn*/) { return saved_files_->get_first_needed_lsn(); },
+                           make_lease_requester(context_.client, context_.database, holder)}));
+  }
   tasks_.spawn(release_free_space());
   co_return {};
 }

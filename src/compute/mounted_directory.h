@@ -12,9 +12,11 @@ constexpr const char* kReplicaLeaseHolder = "compute-replica";
 
 class MountedDirectory {
  public:
-  // After a call of on_failure, the object must be destroyed before the event loop polls again.
+  // saved_files is null for a replica. After a call of on_failure, the object must be destroyed
+  // before the event loop polls again.
   MountedDirectory(const ComputeContext& context, const CacheFiles& files, ServerWal& wal,
-                   const StartupState& state, const MutableContent::LossHandler& on_failure);
+                   SavedFiles* saved_files, const StartupState& state,
+                   const MutableContent::LossHandler& on_failure);
 
   // Moves the content of startup_path into the directory, and mounts it.
   Task<Status> mount_files(std::filesystem::path startup_path,
@@ -49,6 +51,7 @@ class MountedDirectory {
   BlockFile state_blocks_;
   LocalSpace local_space_;
   ServerWal& wal_;
+  SavedFiles* const saved_files_;
   DatabaseStore store_;
   PageCache cache_;
   FileTree tree_;

@@ -38,7 +38,7 @@ class FakeStore final : public Store {
 
   [[nodiscard]] Lsn get_read_lsn() const override { return reported_lsn.value_or(lsn_); }
   [[nodiscard]] Lsn get_truncation_bound() const override { return lsn_; }
-  // Answers as of the lowest LSN that the caller allows.
+  // By default, answers as of the lowest LSN that the caller allows.
   Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,
                                                Lsn not_modified_since) override {
     read_page_count += keys.size();
@@ -52,14 +52,15 @@ class FakeStore final : public Store {
       if (key.block == corrupt_block)
         co_return make_error(ErrorCode::kCorruption, "the page is corrupt");
       const auto& versions = versions_[key.block];
-      const auto next =
-          versions.upper_bound(not_modified_since != Lsn{} ? not_modified_since : lsn);
+      const auto next = versions.upper_bound(
+          not_modified_since != Lsn{} && !answers_at_highest_lsn ? not_modified_since : lsn);
       pages.push_back(next == versions.begin() ? get_zero_page() : std::prev(next)->second);
     }
     co_return pages;
   }
 
   std::optional<Lsn> reported_lsn;  // Of a replica.
+  bool answers_at_highest_lsn = false;
   bool is_down = false;
   bool keeps_history = true;
   BlockNumber corrupt_block = kSizeBlock;
@@ -118,6 +119,21 @@ class PageCacheTest : public testing::Test {
   std::optional<PageCache> cache;
   std::shared_ptr<MutableContent> file;
 };
+
+TEST_F(PageCacheTest, ReplicaKeepsAZeroPageUntilItsPositionHasPassedTheTruncation) {
+  create_file(0);
+  store.reported_lsn = store.get_read_lsn();
+  store.log_page(0, make_page(1));
+  const Lsn written_lsn = store.get_truncation_bound();
+  ASSERT_TRUE(write_page(0, make_page(1)));
+  store.log_page(0, get_zero_page());
+  ASSERT_TRUE(simulator.run_task(file->set_size(0)));
+  ASSERT_TRUE(write_page(0, get_zero_page()));
+  simulator.run_for(10s);
+  store.reported_lsn = written_lsn;
+  store.answers_at_highest_lsn = true;
+  EXPECT_EQ(read_page(0), get_zero_page());
+}
 
 TEST_F(PageCacheTest, ReadsReturnTheLastWriteWhateverTheStoreHas) {
   std::vector<Buffer> expected_pages;

@@ -24,9 +24,10 @@ bool is_promotion_path(std::string_view path, uint32_t timeline) {
 }
 
 fuse::Reply<> check_changeable(std::string_view path) {
-  if (!path.ends_with(".conf") && path != "postgresql.auto.conf.tmp") return {};
-  return refuse_change(fmt::format("ALTER SYSTEM, or a write of {}", path),
-                       "pass settings to `pagestore compute` after --");
+  if (!path.ends_with(".conf")) return {};
+  return refuse_change(
+      fmt::format("a write of {}", path),
+      "use ALTER SYSTEM on a primary, or pass settings to `pagestore compute` after --");
 }
 
 fuse::ErrorReply refuse_change(std::string_view change, std::string_view alternative) {

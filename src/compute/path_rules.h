@@ -5,6 +5,12 @@
 
 namespace pagestore::compute {
 
+constexpr std::string_view kAutomaticSettingsPath = "postgresql.auto.conf";
+constexpr std::string_view kNewSettingsPath = "postgresql.auto.conf.tmp";
+constexpr std::string_view kSlotDirectory = "pg_replslot";
+// Has the new locations of the catalog rows that a rewrite has moved, for logical decoding.
+constexpr std::string_view kMappingDirectory = "pg_logical/mappings";
+
 // Returns true for temporary relations, and for the files of sorts, hash joins and logical
 // decoding.
 [[nodiscard]] bool is_temporary_path(std::string_view path);
@@ -12,7 +18,7 @@ namespace pagestore::compute {
 // Returns true for the files that a standby on timeline changes only to become a primary.
 [[nodiscard]] bool is_promotion_path(std::string_view path, uint32_t timeline);
 
-// Refuses the creation, change or removal of a configuration file, which ALTER SYSTEM attempts.
+// Refuses the creation, change or removal of a configuration file.
 [[nodiscard]] fuse::Reply<> check_changeable(std::string_view path);
 
 // Logs the refusal of a change that the WAL would not record, and returns its error.

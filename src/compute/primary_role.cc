@@ -33,6 +33,9 @@ class PrimaryRole final : public Role {
     // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
     startup_wal_.append_segment_switch();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
+    CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
+    saved_files_.emplace(context_.runtime, database, writer_epoch_,
+                         startup_wal_.get_cursor().segment_size, std::move(files));
     co_return writer_->get_initial_cursor();
   }
 
@@ -56,10 +59,12 @@ class PrimaryRole final : public Role {
     CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await append_startup_wal());
     appender_.emplace(context_.runtime, context_.database, *writer_, startup_wal_.get_cursor(),
                       chunk, on_failure_);
+    appender_->set_first_slot_lsn(saved_files_->get_restart_lsn());
     co_return state;
   }
 
   [[nodiscard]] ServerWal& get_wal() override { return *appender_; }
+  [[nodiscard]] SavedFiles* find_saved_files() override { return &*saved_files_; }
 
   Task<Result<std::vector<std::string>>> prepare_server() override {
     co_await lease_->wait_for_predecessor(get_confirmation_time() + context_.options.store_timeout);
@@ -96,6 +101,7 @@ class PrimaryRole final : public Role {
   Lsn appended_lsn_;
   std::optional<WriterLease> lease_;
   std::optional<WalAppender> appender_;
+  std::optional<SavedFiles> saved_files_;
   Descriptor port_marker_{-1};
 };
 

@@ -15,6 +15,7 @@ class Role {
   virtual Task<Result<postgres::WalCursor>> attach_to_log() = 0;
   virtual Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer) = 0;
   [[nodiscard]] virtual ServerWal& get_wal() = 0;
+  [[nodiscard]] virtual SavedFiles* find_saved_files() { return nullptr; }
   // Returns further settings of the server, as NAME=VALUE, when it may start.
   virtual Task<Result<std::vector<std::string>>> prepare_server() = 0;
 

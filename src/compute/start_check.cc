@@ -54,7 +54,11 @@ Task<Status> check_configuration(const ComputeContext& context,
                       co_await context.host.restore_state(writer, cursor.end_lsn, point));
   std::vector<ChildProcess> queries;  // Their destructors block, so the mount must end first.
   ReceivedWal wal(context.runtime, context.database, cursor, cursor.end_lsn);
-  MountedDirectory directory(context, files, wal, state, [](const Error& /*error*/) {});
+  CO_ASSIGN_OR_RETURN(const ComputeFiles saved, co_await context.database.get_compute_files());
+  // No writer has this epoch, so the log would refuse a save.
+  SavedFiles saved_files(context.runtime, context.database, UINT64_MAX, cursor.segment_size, saved);
+  MountedDirectory directory(context, files, wal, &saved_files, state,
+                             [](const Error& /*error*/) {});
   CO_RETURN_IF_ERROR(co_await directory.mount_files(writer.get_directory(), {}));
   // For the last, PostgreSQL checks combinations of settings and loads shared_preload_libraries.
   for (const char* name :

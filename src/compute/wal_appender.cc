@@ -105,6 +105,14 @@ Task<Result<Buffer>> WalAppender::read_page(Lsn page_lsn) {
     if (const auto entry = pages->find(page_lsn); entry != pages->end()) co_return entry->second;
   }
   if (page_lsn + kWalPageSize > acknowledged_lsn_) co_return get_zero_page();
+  Result<Buffer> page = co_await reader_.read_wal(page_lsn, kWalPageSize);
+  if (page || page.error().code != ErrorCode::kLsnTooOld || first_slot_lsn_ == kMaxLsn)
+    co_return page;
+  // The log had released the start of the segment when the slot was created. A decoder needs only
+  // its page headers.
+  postgres::WalCursor cursor = start_cursor_;
+  cursor.end_lsn = first_slot_lsn_;
+  reader_.omit_records_before(cursor);
   co_return co_await reader_.read_wal(page_lsn, kWalPageSize);
 }
 

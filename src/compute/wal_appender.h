@@ -20,6 +20,9 @@ class WalAppender final : public ServerWal {
               const postgres::WalCursor& cursor, ByteSpan last_page,
               std::function<void(const Error&)> on_failure);
 
+  // lsn is the lowest restart LSN of the inherited slots, or kMaxLsn.
+  void set_first_slot_lsn(Lsn lsn) { first_slot_lsn_ = lsn; }
+
   // Sends the records that the pages complete. Waits only while too much is unacknowledged.
   Task<Status> write_bytes(Lsn lsn, Buffer pages) override;
   // Succeeds when the log has saved every complete record of the earlier writes.
@@ -54,6 +57,7 @@ class WalAppender final : public ServerWal {
   TransactionTracker transactions_;
   WalParser parser_;
   Status status_;
+  Lsn first_slot_lsn_ = kMaxLsn;
   Lsn sent_lsn_;
   Lsn acknowledged_lsn_;
   TimePoint confirmation_time_;

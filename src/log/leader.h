@@ -47,6 +47,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Result<ShardMap>> change_map(MapChange change);
   Task<Result<bool>> append_finding(LogFinding finding);
   Task<Result<PrepareBranchRequest::Response>> prepare_branch(std::optional<Lsn> lsn);
+  Task<Result<ComputeFiles>> get_compute_files();
+  Task<Result<EmptyResponse>> save_compute_files(SaveComputeFilesRequest request);
   Task<Result<LogStatus>> get_status();
   Task<Result<WalPosition>> get_wal_position();
   // Succeeds when index is committed, or after timeout if this is still the leader.

@@ -415,6 +415,12 @@ Task<Result<uint64_t>> Leader::commit_first_index(uint64_t first_index) {
     const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
     CO_RETURN_IF_ERROR(check_leading());
     if (LogState state = make_next_state(); first_index > state.tail.first_index) {
+      if (const auto& files = state.compute_files;
+          files && first_index > files->first_needed_index.value_or(first_index)) {
+        co_return make_error(ErrorCode::kConflict,
+                             "a replication slot needs index={}, below first_index={}",
+                             *files->first_needed_index, first_index);
+      }
       state.tail.first_index = first_index;
       propose(state, MembershipEntry{get_voters()});
     }

@@ -31,12 +31,15 @@ StateChange make_state_change(const LogState& state, const LogState& previous) {
   StateChange change{state.tail};
   if (state.map != previous.map) change.map = *state.map;
   if (state.voters != previous.voters) change.voters = *state.voters;
+  if (state.compute_files != previous.compute_files) *change.compute_files = *state.compute_files;
   return change;
 }
 
 LogState apply_state_change(const StateChange& change, const LogState& previous) {
+  const std::optional<ComputeFiles>& files = *change.compute_files;
   return {change.tail, change.map ? std::make_shared<const ShardMap>(*change.map) : previous.map,
-          change.voters ? std::make_shared<const Voters>(*change.voters) : previous.voters};
+          change.voters ? std::make_shared<const Voters>(*change.voters) : previous.voters,
+          files ? std::make_shared<const ComputeFiles>(*files) : previous.compute_files};
 }
 
 Result<ReplicaRecord> decode_replica_record(const Buffer& bytes) {

@@ -5,6 +5,7 @@
 
 #include "postgres/pending_backup.h"
 #include "postgres/record_identity.h"
+#include "protocol/compute_messages.h"
 #include "protocol/log_entry.h"
 
 namespace pagestore {
@@ -50,6 +51,7 @@ struct LogState {
   LogTail tail;
   std::shared_ptr<const ShardMap> map;
   std::shared_ptr<const Voters> voters;
+  std::shared_ptr<const ComputeFiles> compute_files;
 };
 
 // The difference between two states.
@@ -57,6 +59,7 @@ struct StateChange {
   LogTail tail;
   std::optional<ShardMap> map;
   std::optional<Voters> voters;
+  Since<7, std::optional<ComputeFiles>> compute_files;
 };
 
 // With the default previous state, the result is a complete snapshot.

@@ -53,7 +53,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<PrepareBranchRequest, GetRouteCopyRequest>();
     register_writer_handlers<OpenWriterRequest, AnnounceWriterRequest, AppendRequest,
                              AppendPartRequest, CompressibleAppendRequest>();
-    register_handlers<AwaitLogRequest>();
+    register_handlers<AwaitLogRequest, GetComputeFilesRequest, SaveComputeFilesRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
     environment_.on_log_left = [this](DatabaseId database_id) {
       archive_verifier_.remove_log(database_id);
@@ -286,6 +286,16 @@ class LogWorkerImpl final : public LogWorker {
     CO_RETURN_IF_ERROR(co_await leader->wait_for_entry(request.first_index, kMaxLogWait));
     co_return co_await handle(
         ReadLogRequest{request.database_id, request.first_index, request.max_bytes});
+  }
+
+  Task<Result<ComputeFiles>> handle(GetComputeFilesRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->get_compute_files();
+  }
+
+  Task<Result<EmptyResponse>> handle(SaveComputeFilesRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->save_compute_files(std::move(request));
   }
 
   Task<Result<WalPosition>> handle(GetWalPositionRequest request) {

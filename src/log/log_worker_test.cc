@@ -222,6 +222,32 @@ TEST(LogWorkerTest, ReleaseRespectsIndexAndRetentionLsn) {
   EXPECT_EQ(log.get_status()->commit_position, status.commit_position);
 }
 
+TEST(LogWorkerTest, ComputeFilesOutlastTheirEntryAndRetainLaterOnes) {
+  LogScenario log;
+  const AppendRequest append = log.make_append();
+  ASSERT_TRUE(log.call(append));
+  const uint64_t epoch = append.entry.writer_epoch;
+  const ComputeFiles expected{2, {{"path", std::string(100'000, 'x')}}, 150};
+  ASSERT_TRUE(log.call(SaveComputeFilesRequest{kDatabaseId, epoch, expected}));
+  ASSERT_TRUE(log.call(SaveComputeFilesRequest{kDatabaseId, epoch, {.version = 1}}));
+  const ComputeFiles oversized{3, {{"path", std::string(kMaxComputeFileBytes, 'x')}}};
+  EXPECT_EQ(get_error_code(log.call(SaveComputeFilesRequest{kDatabaseId, epoch, oversized})),
+            ErrorCode::kInvalidArgument);
+  log.open_writer();
+  EXPECT_EQ(get_error_code(log.call(SaveComputeFilesRequest{kDatabaseId, epoch, {.version = 3}})),
+            ErrorCode::kFenced);
+  log.append(400, 3000);
+  ASSERT_TRUE(log.call(ReleaseLogRequest{kDatabaseId, 100, kMaxLsn}));
+  EXPECT_EQ(get_error_code(log.call(ReleaseLogRequest{kDatabaseId, 300, kMaxLsn})),
+            ErrorCode::kConflict);
+
+  for (size_t index = 0; index < 3; ++index) log.restart(index);
+  log.appoint(1);
+  EXPECT_LE(log.get_status()->first_index, 100);
+  EXPECT_GT(log.get_status()->first_index, 80);
+  EXPECT_EQ(log.call(GetComputeFilesRequest{kDatabaseId}).value().files, expected.files);
+}
+
 TEST(LogWorkerTest, CorruptArchiveObjectIsAnError) {
   LogScenario log;
   log.append(200, 3000);

@@ -73,7 +73,7 @@ Task<> ReplicaTable::recover_journal() {
 std::vector<StoredLog> ReplicaTable::list_stored_logs() const {
   std::vector<StoredLog> stored_logs;
   for (const auto& [database_id, log] : logs_) {
-    const auto& [tail, map, voters] = log.replica->get_last_state();
+    const auto& [tail, map, voters, compute_files] = log.replica->get_last_state();
     if (!voters) continue;
     const std::shared_ptr<const ShardMap>& committed_map = log.replica->get_committed_state().map;
     stored_logs.push_back({database_id, tail.position, tail.first_index, tail.writer_epoch, *voters,

@@ -15,12 +15,13 @@ EntrySlot SlotIndex::unpack_slot(uint64_t index) const {
     return changed->second;
   }
   PackedSlot slot = range->get_row(index);
-  return {.state = {slot.tail, range->summary.map, range->summary.voters},
-          .payload_crc = slot.payload_crc,
-          .is_copy = slot.is_copy,
-          .payload_bytes = slot.payload_bytes,
-          .cumulative_bytes = slot.cumulative_bytes,
-          .location = std::move(slot.location)};
+  return {
+      .state = {slot.tail, range->summary.map, range->summary.voters, range->summary.compute_files},
+      .payload_crc = slot.payload_crc,
+      .is_copy = slot.is_copy,
+      .payload_bytes = slot.payload_bytes,
+      .cumulative_bytes = slot.cumulative_bytes,
+      .location = std::move(slot.location)};
 }
 
 EntrySlot& SlotIndex::get_mutable_slot(uint64_t index) {
@@ -69,13 +70,16 @@ void SlotIndex::pack_old_slots(uint64_t commit_index) {
       !recent_slots_[kPackedRangeRowCount - 1].cached_payload.expired()) {
     return;
   }
-  RangeSummary summary{recent_slots_.front().state.map, recent_slots_.front().state.voters};
+  RangeSummary summary{recent_slots_.front().state.map, recent_slots_.front().state.voters,
+                       recent_slots_.front().state.compute_files};
   std::vector<PackedSlot> rows;
   for (; rows.size() < kPackedRangeRowCount; recent_slots_.pop_front()) {
     EntrySlot& slot = recent_slots_.front();
     // Every field but the tail must be in the summary.
-    const auto& [tail, map, voters] = slot.state;
-    if (map != summary.map || voters != summary.voters || slot.location.empty()) break;
+    const auto& [tail, map, voters, compute_files] = slot.state;
+    if (map != summary.map || voters != summary.voters || compute_files != summary.compute_files ||
+        slot.location.empty())
+      break;
     summary.max_segment_sequence =
         std::max(summary.max_segment_sequence, slot.location.front().segment_sequence);
     rows.push_back({tail, slot.payload_crc, slot.is_copy, slot.payload_bytes, slot.cumulative_bytes,

@@ -65,6 +65,7 @@ class SlotIndex {
   struct RangeSummary {
     std::shared_ptr<const ShardMap> map;
     std::shared_ptr<const Voters> voters;
+    std::shared_ptr<const ComputeFiles> compute_files;
     uint64_t max_segment_sequence = 0;  // In which an entry starts.
   };
 

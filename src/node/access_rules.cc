@@ -11,6 +11,7 @@
 #include "protocol/branch_messages.h"
 #include "protocol/candidate_messages.h"
 #include "protocol/compressible_append.h"
+#include "protocol/compute_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/link_messages.h"
@@ -56,6 +57,7 @@ size_t estimate_reply_bytes(const Request& request) {
                        std::same_as<Request, GetFsmUpdatesRequest> ||
                        std::same_as<Request, ExplainRequest> ||
                        std::same_as<Request, AwaitLogRequest> ||
+                       std::same_as<Request, GetComputeFilesRequest> ||
                        std::same_as<Request, ListForksRequest>) {
     return kLargeReplyBytes;
   }
@@ -120,6 +122,7 @@ AccessRules create_rules() {
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest, GetVersionsRequest>(rules, {kMonitor});
   add_rules<AwaitLogRequest>(rules, {kRead});
+  add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(

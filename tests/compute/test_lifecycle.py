@@ -174,9 +174,7 @@ def test_changes_outside_the_wal_are_refused(create_database, start_compute):
     location.mkdir()
     postgres.grant_to_server_user(location)
     statements = [
-        "alter system set work_mem = '8MB'",
         "select pg_create_physical_replication_slot('s')",
-        "select pg_create_logical_replication_slot('s', 'pgoutput')",
         f"create tablespace linked location '{location}'",
     ]
     for statement in statements:

@@ -3,7 +3,7 @@
 import pytest
 from pagestore import cut_wal_chunks
 
-from tests.compute import test_lifecycle, test_replica
+from tests.compute import test_lifecycle, test_replica, test_saved_files
 from tests.mount import test_mount
 from tests.mount.conftest import skip_without_fuse
 from tests.oracle import test_recovery
@@ -66,12 +66,18 @@ def test_initdb_and_compute(cluster, start_compute, major_version):
     cluster.verify_database("db")
 
 
-def test_read_replica(cluster, start_compute):
+@pytest.mark.parametrize(
+    "run_test",
+    [
+        test_replica.test_replica_replays_file_operations_and_a_replacement_of_its_primary,
+        test_saved_files.test_logical_slot_returns_every_change_after_a_kill,
+    ],
+    ids=["replica", "slot"],
+)
+def test_replication_of_a_compute(cluster, start_compute, run_test):
     skip_without_fuse()
     options = ["--shards=2", "--initdb", f"--bin-directory={postgres.BIN_DIRECTORY}"]
-    test_replica.test_replica_replays_file_operations_and_a_replacement_of_its_primary(
-        lambda: cluster.run("database", "create", "db", *options), start_compute
-    )
+    run_test(lambda: cluster.run("database", "create", "db", *options), start_compute)
 
 
 def test_library_cuts_wal_with_and_without_a_page_header(start_server):

@@ -1,0 +1,52 @@
+// Keeps postgresql.auto.conf and the logical replication slots in the state of the log.
+#pragma once
+
+#include "client/database.h"
+#include "compute/file_tree.h"
+#include "compute/local_file.h"
+#include "protocol/compute_messages.h"
+
+namespace pagestore::compute {
+
+// Returns an empty function unless path is that of a file that a primary saves.
+[[nodiscard]] CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path,
+                                                       bool is_replica);
+
+class SavedFiles {
+ public:
+  // files are those of the log when the writer with writer_epoch was opened.
+  SavedFiles(Scheduler& scheduler, Database& database, uint64_t writer_epoch, uint32_t segment_size,
+             ComputeFiles files)
+      : scheduler_(scheduler),
+        database_(database),
+        writer_epoch_(writer_epoch),
+        segment_size_(segment_size),
+        saved_(std::move(files)),
+        mutex_(scheduler, 1) {}
+
+  [[nodiscard]] const std::vector<ComputeFiles::File>& get_files() const { return saved_.files; }
+  // Returns the lowest restart_lsn of the saved slots, or kMaxLsn.
+  [[nodiscard]] Lsn get_restart_lsn() const;
+  // Returns the start of its segment, whose header a decoder reads, or kMaxLsn.
+  [[nodiscard]] Lsn get_first_needed_lsn() const { return get_segment_start(get_restart_lsn()); }
+
+  // Until this call, postgresql.auto.conf is that of the restore, and is not saved.
+  void include_settings() { includes_settings_ = true; }
+  // Succeeds when the log has the files of tree. No call may follow a failure.
+  Task<Status> save_changes(FileTree& tree);
+
+ private:
+  [[nodiscard]] Lsn get_segment_start(Lsn lsn) const {
+    return lsn == kMaxLsn ? lsn : lsn - lsn.value % segment_size_;
+  }
+
+  Scheduler& scheduler_;
+  Database& database_;
+  const uint64_t writer_epoch_;
+  const uint32_t segment_size_;
+  ComputeFiles saved_;
+  bool includes_settings_ = false;
+  Semaphore mutex_;
+};
+
+}  // namespace pagestore::compute
