@@ -36,6 +36,8 @@ struct CacheEntry
   const BlockNumber block;
   bool is_written = false;  // Only a comparison with the store may drop it.
   bool was_read = false;
+  // That read does not set was_read, or a scan would evict the pages ahead of it first.
+  bool awaits_first_read = false;
   uint8_t comparison_count = 0;  // Since the last write; saturates.
   TimePoint queue_time;
   PageSource source;  // Set by RelationFile::set_source.

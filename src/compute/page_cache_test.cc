@@ -85,7 +85,7 @@ class PageCacheTest : public testing::Test {
         return make_ready_future(std::vector(ranges.size(), can_invalidate));
       };
     }
-    cache.emplace(context, page_blocks, kSlotCount * kPageSize, kTimeout);
+    cache.emplace(context, page_blocks, slot_count * kPageSize, kTimeout);
     file = std::make_shared<RelationFile>(*cache, postgres::ForkSegment{}, stored_block_count);
   }
 
@@ -115,6 +115,7 @@ class PageCacheTest : public testing::Test {
   BlockFile local_blocks{runtime, open_disk_file("local")};
   LocalSpace space{local_blocks, kQuotaPageCount* kPageSize};
   std::optional<Error> loss;
+  size_t slot_count = kSlotCount;
   bool can_invalidate = true;
   std::optional<PageCache> cache;
   std::shared_ptr<MutableContent> file;
@@ -133,6 +134,23 @@ TEST_F(PageCacheTest, ReplicaKeepsAZeroPageUntilItsPositionHasPassedTheTruncatio
   store.reported_lsn = written_lsn;
   store.answers_at_highest_lsn = true;
   EXPECT_EQ(read_page(0), get_zero_page());
+}
+
+TEST_F(PageCacheTest, FetchesEachBlockOfAScanOnceAndNothingForRandomReads) {
+  slot_count = 2048;
+  create_file(4000);
+  const auto read_blocks = [&](BlockNumber block) {
+    ASSERT_TRUE(simulator.run_task(file->read_bytes(block * kPageSize, 16 * kPageSize)));
+  };
+  for (const BlockNumber block : {64, 896, 320, 640}) read_blocks(block);
+  EXPECT_EQ(store.read_page_count, 4 * 16);
+  for (BlockNumber block = 0; block < 4000; block += 16) {
+    read_blocks(block);
+    if (block < 1280) continue;
+    EXPECT_GE(store.read_page_count, std::min(block + 448, 4000U));
+    EXPECT_LE(store.read_page_count, block + 16 + 512);
+  }
+  EXPECT_EQ(store.read_page_count, 4000);
 }
 
 TEST_F(PageCacheTest, ReadsReturnTheLastWriteWhateverTheStoreHas) {
@@ -466,20 +484,6 @@ TEST_F(PageCacheTest, DeferredFileThatRetentionHasPassedIsALoss) {
   });
   EXPECT_FALSE(simulator.run_task(local_file.load_blocks()));
   EXPECT_TRUE(loss);
-}
-
-TEST(ReadAheadTest, FetchesEachBlockOfAScanOnceAndNothingForRandomReads) {
-  ReadAhead read_ahead;
-  BlockNumber planned_end = 48;
-  for (BlockNumber block = 0; block < 4000; block += 16) {
-    const BlockRange range = read_ahead.plan_fetch({block, block + 16}, 4000, 512);
-    if (range.first == range.end) continue;
-    EXPECT_EQ(range.first, std::exchange(planned_end, range.end));
-    EXPECT_LE(range.end, block + 16 + 512);
-  }
-  EXPECT_EQ(planned_end, 4000);
-  for (const BlockNumber block : {7, 900, 300, 2000})
-    EXPECT_EQ(read_ahead.plan_fetch({block, block + 1}, 4000, 512), BlockRange{});
 }
 
 }  // namespace

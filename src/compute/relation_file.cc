@@ -2,12 +2,16 @@
 
 #include "compute/metrics.h"
 #include "compute/page_cache.h"
+#include "fuse/read_ahead.h"
 
 namespace pagestore::compute {
 namespace {
 
 // The kernel repeats a failed read at once. That attempt gets the same error without a second wait.
 constexpr Duration kFailureValidity = 200ms;
+constexpr BlockNumber kMaxFetchSize = 64;
+// The kernel requests fewer blocks unless it has seen sequential reads itself.
+constexpr BlockNumber kMinSequentialReadSize = 4;
 
 bool is_not_logged(const PageSource& source) {
   const auto* residual = std::get_if<ResidualPtr>(&source);
@@ -56,6 +60,7 @@ CacheEntry& RelationFile::reset_written_entry(BlockNumber block) {
   CacheEntry& entry = entries_.try_emplace(block, *this, block).first->second;
   set_source(entry, ZeroPage{++write_count_});
   entry.is_written = true;
+  entry.awaits_first_read = false;
   entry.comparison_count = 0;
   return entry;
 }
@@ -94,10 +99,10 @@ Task<Result<std::vector<Buffer>>> RelationFile::read_blocks(BlockNumber first_bl
   std::vector<Task<Result<Buffer>>> reads;
   for (BlockNumber block = range.first; block < range.end; ++block) {
     CacheEntry& entry = entries_.at(block);
-    entry.was_read = true;
+    entry.was_read = !std::exchange(entry.awaits_first_read, false);
     reads.push_back(read_entry(block, entry.source, entry.is_written));
   }
-  start_fetches(read_ahead_.plan_fetch(range, size_ / kPageSize, cache_.get_read_ahead_limit()));
+  start_read_ahead(range);
   std::vector<Buffer> pages;
   for (Result<Buffer>& page :
        co_await wait_for_all(cache_.get_context().scheduler, std::move(reads))) {
@@ -125,8 +130,23 @@ Task<Result<Buffer>> RelationFile::read_entry(BlockNumber block, PageSource sour
   co_return pages.front();
 }
 
+void RelationFile::start_read_ahead(BlockRange read) {
+  if (read.end - read.first < kMinSequentialReadSize) return;
+  const BlockNumber max_block_count = cache_.get_read_ahead_limit();
+  const auto is_cached = [this](BlockNumber block) { return entries_.contains(block); };
+  const BlockNumber window_end =
+      read.end + fuse::count_read_ahead_blocks(read.first, max_block_count, is_cached);
+  const BlockNumber chunk_size = std::clamp<BlockNumber>(max_block_count / 2, 1, kMaxFetchSize);
+  for (BlockNumber first = read.end; first < size_ / kPageSize;) {
+    const BlockNumber end =
+        std::min<uint64_t>((first / chunk_size + 1) * chunk_size, size_ / kPageSize);
+    if (end > window_end) return;
+    if (!is_cached(end - 1)) start_fetches({first, end});
+    first = end;
+  }
+}
+
 void RelationFile::start_fetches(BlockRange range) {
-  constexpr BlockNumber kMaxFetchSize = 64;
   for (BlockNumber first = range.first, end = 0; first < range.end;
        first = std::max(end, first + 1)) {
     if (entries_.contains(first)) continue;
@@ -136,6 +156,7 @@ void RelationFile::start_fetches(BlockRange range) {
       const auto [entry, is_new] = entries_.try_emplace(end, *this, end);
       if (!is_new) break;
       set_source(entry->second, fetch);
+      entry->second.awaits_first_read = true;
     }
     cache_.spawn_task(run_fetch(shared_from_this(), {first, end}, fetch));
   }

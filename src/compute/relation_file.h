@@ -5,7 +5,6 @@
 
 #include "compute/cache_entry.h"
 #include "compute/file_content.h"
-#include "compute/read_ahead.h"
 #include "postgres/data_directory.h"
 
 namespace pagestore::compute {
@@ -40,6 +39,11 @@ class RelationFile final : public MutableContent,
   void remove_entry(CacheEntry& entry);
 
  private:
+  struct BlockRange {
+    BlockNumber first = 0;
+    BlockNumber end = 0;
+  };
+
   Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber first_block,
                                                 BlockNumber block_count) override;
   Task<Status> write_block(BlockNumber block, Buffer bytes) override;
@@ -47,6 +51,7 @@ class RelationFile final : public MutableContent,
 
   CacheEntry& reset_written_entry(BlockNumber block);
   void start_fetches(BlockRange range);
+  void start_read_ahead(BlockRange read);
   Task<> run_fetch(std::shared_ptr<RelationFile> self, BlockRange range, FetchPtr fetch);
   Task<Result<Buffer>> read_entry(BlockNumber block, PageSource source, bool is_written);
 
@@ -56,7 +61,6 @@ class RelationFile final : public MutableContent,
   bool is_unlogged_ = false;
   size_t not_logged_count_ = 0;  // Of residuals with that cause.
   uint64_t write_count_ = 0;
-  ReadAhead read_ahead_;
   std::map<BlockNumber, CacheEntry> entries_;
 };
 

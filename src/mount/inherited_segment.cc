@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "fuse/read_ahead.h"
 
 namespace pagestore::mount {
 namespace {
@@ -11,8 +12,6 @@ namespace {
 // and the kernel's retry of a failed read, would otherwise each wait for another timeout.
 constexpr std::chrono::milliseconds kFailureCacheDuration{500};
 
-constexpr uint64_t kMinSequentialBlockCount = 16;
-constexpr uint64_t kReadAheadFactor = 4;
 constexpr uint64_t kMaxReadAheadBlockCount = 64 * kMiB / kPageSize;
 constexpr int kMaxReadAttemptCount = 16;
 constexpr std::errc kCorruptPageError = std::errc::bad_message;
@@ -301,13 +300,10 @@ bool InheritedSegment::has_unsynced_bits() {
 std::vector<BlockRange> InheritedSegment::plan_read_ahead(BlockRange range) {
   if (range.end >= origin_.block_count) return {};
   const std::lock_guard lock(state_mutex_);
-  const uint64_t max_run_length = std::min(range.first, kMaxReadAheadBlockCount / kReadAheadFactor);
-  uint64_t run_length = 0;
-  while (run_length < max_run_length && is_local(range.first - run_length - 1)) ++run_length;
-  if (run_length < kMinSequentialBlockCount) return {};
-
-  const uint64_t end =
-      std::min<uint64_t>(range.end + kReadAheadFactor * run_length, origin_.block_count);
+  const uint64_t block_count = fuse::count_read_ahead_blocks(
+      range.first, kMaxReadAheadBlockCount, [this](uint64_t block) { return is_local(block); });
+  if (block_count == 0) return {};
+  const uint64_t end = std::min<uint64_t>(range.end + block_count, origin_.block_count);
   std::vector<BlockRange> chunks;
   for (uint64_t index = range.end / kMaxBlocksPerFetch; index * kMaxBlocksPerFetch < end; ++index) {
     if (is_chunk_planned_[index]) continue;
