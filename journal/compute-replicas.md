@@ -42,4 +42,10 @@ One case differs from a primary. After a truncation and an extension, a zero pag
 could be dropped at such a position, and read at a later one that still precedes the truncation. Each file now has a bound for its last truncation. The received
 LSN is too loose a bound for that, because recovery first receives all WAL up to its checkpoint record; the last page that recovery has read in sequence is tight.
 
+## A stress run
+
+Three writers ran inserts, deletes, truncations, multixacts and `VACUUM FULL` on tables with B-tree, hash, GIN and GiST indexes, through two kills of the primary, with a
+retention of 5 s. Three replicas had 1 MB of buffers and 1 MiB of cache, and two started under that load. With and without checksums, 344 snapshots were consistent,
+658,000 written pages were evicted, no replica was replaced, and the final rows and `pg_amcheck` were correct.
+
 Not built: a way past an abridged record, timeline switches within a stream, and `hot_standby_feedback`.

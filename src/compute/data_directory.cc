@@ -12,6 +12,14 @@ using fuse::Attributes;
 using fuse::EntryName;
 using fuse::NodeId;
 
+namespace {
+
+bool is_synced_read_only_path(std::string_view path) {
+  return path == kAutomaticSettingsPath || path == "standby.signal";
+}
+
+}  // namespace
+
 Attributes DataDirectory::make_attributes(const Node& node) const {
   Attributes attributes{};
   attributes.st_ino = node.id;
@@ -250,14 +258,14 @@ Task<Reply<fuse::Statistics>> DataDirectory::get_statistics() {
 
 Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags) {
   Node& node = tree_.get_node(node_id);
-  // ALTER SYSTEM opens the file for writing only to sync it, so each write is refused instead.
-  const bool has_settings = node.path == kAutomaticSettingsPath;
-  if ((flags & O_ACCMODE) != O_RDONLY && !has_settings) {
+  // PostgreSQL opens these for writing only to sync them, so each write is refused instead.
+  const bool is_synced = is_synced_read_only_path(node.path);
+  if ((flags & O_ACCMODE) != O_RDONLY && !is_synced) {
     if (const Reply<> reply = check_change(node.path); !reply) co_return ErrorReply(reply.error());
   }
   // Cached and direct access to one file are not coherent. A close writes back the cached pages.
   if (node.open_count++ == 0) {
-    node.bypasses_kernel_cache = has_settings || node.content->needs_direct_writes();
+    node.bypasses_kernel_cache = is_synced || node.content->needs_direct_writes();
     open_node_ids_.insert(node_id);
   }
   ++node.kernel_reference_count;  // The kernel can release its references before the close.
@@ -278,7 +286,9 @@ Task<Reply<std::vector<Buffer>>> DataDirectory::read_file(fuse::OpenFile file, u
 Task<Reply<>> DataDirectory::write_file(fuse::OpenFile file, uint64_t offset, Buffer bytes) {
   const Node& node = tree_.get_node(file.node_id);
   const std::shared_ptr<FileContent> content = node.content;
-  if (node.path == kAutomaticSettingsPath) co_return check_change(node.path);
+  if (is_synced_read_only_path(node.path)) {
+    if (const Reply<> reply = check_change(node.path); !reply) co_return reply;
+  }
   if (node.bypasses_kernel_cache) {
     if (const Reply<> reply = content->check_write(offset, bytes); !reply) co_return reply;
   }
