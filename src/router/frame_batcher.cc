@@ -5,13 +5,14 @@
 namespace pagestore {
 namespace {
 
-// The fixed cost of a send is a small part of the cost of a larger frame.
-constexpr size_t kMaxDelayedFrameBytes = 64 * kKiB;
+// The fixed cost of a send is a small part of the cost of more bytes, and the receiver's event loop
+// reads and decrypts them in one step.
+constexpr size_t kMaxDelayedBytes = 64 * kKiB;
 
-bool can_delay(const StreamFrame& frame) {
+size_t count_piece_bytes(const StreamFrame& frame) {
   size_t byte_count = 0;
   for (const StreamFrame::Batch& batch : frame.batches) byte_count += batch.pieces.size();
-  return byte_count <= kMaxDelayedFrameBytes && !frame.map && !frame.finding;
+  return byte_count;
 }
 
 }  // namespace
@@ -26,7 +27,9 @@ void FrameBatcher::add_frame(const RpcChannelPtr& channel, const StreamFrame& fr
   const bool only_confirms = frame.batches.empty() && frame.idle_shard_ids.empty();
   const bool is_demanded = frame.is_early || now < queue.demand_expiry_time ||
                            (now < queue.early_demand_expiry_time && !only_confirms);
-  if (is_demanded || now >= queue.next_send_time || !can_delay(frame)) {
+  queue.byte_count += count_piece_bytes(frame);
+  if (is_demanded || now >= queue.next_send_time || queue.byte_count > kMaxDelayedBytes ||
+      frame.map || frame.finding) {
     flush_queue(queue);
     return send_frame(*channel, frame);
   }
@@ -64,6 +67,7 @@ void FrameBatcher::flush_channel(const RpcChannel& channel) {
 
 void FrameBatcher::flush_queue(Queue& queue) {
   queue.timer.cancel();
+  queue.byte_count = 0;
   for (const StreamFrame& frame : std::exchange(queue.frames, {})) {
     send_frame(*queue.channel, frame);
   }

@@ -36,6 +36,7 @@ class FrameBatcher {
     RpcChannelPtr channel;
     Timer timer;  // Runs while frames is not empty.
     std::vector<StreamFrame> frames;
+    size_t byte_count = 0;  // Of the pieces in frames.
     TimePoint next_send_time;
     TimePoint demand_expiry_time;
     TimePoint early_demand_expiry_time;  // Of the demands with has_proof.

@@ -422,9 +422,11 @@ void ShardReplica::on_confirmation(const RpcChannel& channel, const StreamFrame&
 
 // A batch of frames would delay the reads of the worker's other shards by up to a millisecond.
 void ShardReplica::schedule_queued_frames() {
-  if (waiting_read_count_ > 0 || frames_.get_frame_count() > kMaxQueuedFrameCount) {
-    apply_queued_frames(kMaxLsn);
-  } else if (frames_.has_committed_frame() && ingest_task_.get_task_count() == 0) {
+  while (frames_.has_committed_frame() &&
+         (waiting_read_count_ > 0 || frames_.get_frame_count() > kMaxQueuedFrameCount)) {
+    apply_next_frame();
+  }
+  if (frames_.has_committed_frame() && ingest_task_.get_task_count() == 0) {
     ingest_task_.spawn(apply_frames_between_polls());
   }
 }

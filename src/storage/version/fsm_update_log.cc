@@ -4,6 +4,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kCellsPerChunk = 256;
+constexpr ptrdiff_t kCellPrefetchDistance = 24;
 // With their shares of the containers' spare capacity.
 constexpr size_t kGroupBytes = 128;
 constexpr size_t kRecordBytes = 40;
@@ -102,6 +103,8 @@ void FsmUpdateLog::collect_entries(const GroupRange& range, size_t max_count,
   };
   auto record = std::ranges::upper_bound(records, range.lsn, {}, &Record::lsn);
   while (record != records.begin()) {
+    // The cells of one group are scattered among those of all groups.
+    __builtin_prefetch((record - std::min(record - records.begin(), kCellPrefetchDistance))->cell);
     if (!collect_record(*--record)) return;
   }
   auto late_record = late_records.upper_bound(range.lsn);
