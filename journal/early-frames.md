@@ -46,6 +46,17 @@ Mean wait for the LSN among the slowest 2% of reads, in us. `main.toml` on other
 **The split read p99 did not fall in those runs:** 8.8 and 9.6 ms. Its largest stage is the request's wait for the shard's loop, which was preempted.
 In the simulator, no read at the acknowledged LSN waits any longer (`early_frame_test.cc`).
 
+With all files in memory, on a quiet VM (steal 0.03) and without a control. Stages are the median and the mean of the slowest 2%, in us:
+
+| | Read p50; median p99 of a second | Late | Request | LSN | Queue | Page | Reply | Commit p50; p99 |
+|---|---|---|---|---|---|---|---|---|
+| `main.toml` | 272; 1,912 | 21; 80 | 71; 314 | 1; 1,300 | 2; 88 | 27; 48 | 70; 408 | 1,561; 4,918 |
+| `whole_log.toml` | 212; 1,931 | 12; 22 | 50; 232 | 1; 1,234 | 2; 106 | 21; 44 | 59; 328 | 1,550; 4,865 |
+
+The latter's split read p99 was 2.3 ms, **so the targets are missed, and with fast commits the wait for the LSN is still 60% of the tail.** I had assumed that a quorum's millisecond always
+covers routing and sending. But each is a job of the leader's foreground pool, whose threads waited for a CPU for 0.6 cores, under each of ten placements. A send job also holds all of its
+connections until its slowest thread ends. Commit e23389c3 has switches for one sending thread, for sends from the loop, and for a short spin after each job.
+
 `main.toml --scale 0.01` on 12 cores of an overloaded machine, where wakeups merge and cost less than on an idle one:
 
 | Variant | Workers a server | Log + shard cores | Median wait for the LSN, us |

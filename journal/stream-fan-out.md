@@ -21,7 +21,7 @@ The intervals differ, because 20 simultaneous sends would delay one commit in te
 The price is one round trip for the first waiting read in every 5 s, and a warm replica that is up to 12 ms further behind at a failover.
 
 This change was not timed alone. A delay in the socket, built at the same time, cut the median read from 0.73 to 0.43 ms, and gained nothing further once the leader sent on several threads ([fan-out.md](fan-out.md)).
-A reader found that one hedged read at a warm replica ends that channel's batching for 5 s, so the fan-out can return under load. That is open.
+A reader found that one hedged read at a warm replica ends that channel's batching for 5 s, so the fan-out can return under load. [early-frames.md](early-frames.md) changes that.
 
 The shifted timing made `MigratedShardFetchesItsBlocksFromPeer` fail. I first blamed the test, whose counter covers all nodes. But it had found a defect: a merge replaced a layer whose publication was in progress,
 and the primary deleted its copy as soon as that publication ended, which is when peers ask for it. The 500 ms for peers now start at the end of its upload.
