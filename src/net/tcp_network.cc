@@ -18,7 +18,7 @@ constexpr size_t kMinParallelBytes = 40 * kKiB;
 // One send costs about as much as writing this many more bytes.
 constexpr size_t kSystemCallBytes = 8 * kKiB;
 constexpr size_t kBytesPerThread = 72 * kKiB;
-constexpr size_t kMaxThreadsPerJob = 4;
+const size_t kMaxThreadsPerJob = std::getenv("RD_THREADS") ? std::atoi(std::getenv("RD_THREADS")) : 4;
 using boost::asio::ip::tcp;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -206,7 +206,7 @@ void TcpNetwork::start_parallel_writes(const Connections& candidates) {
     if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) continue;
     if (connection->is_outgoing()) {
       start_job_if_large({connection});
-    } else {
+    } else if (kMaxThreadsPerJob > 0 || connection->get_queued_bytes() > 60 * kKiB) {
       accepted_connections.push_back(connection);
     }
   }

@@ -118,6 +118,9 @@ class ThreadPool::Worker {
   }
 
   Callback wait_for_job() {
+    static const Duration spin = (std::getenv("RD_SPIN") ? std::atoi(std::getenv("RD_SPIN")) : 0) * 1us;
+    const auto spin_end = std::chrono::steady_clock::now() + spin;
+    for (int value = 0; poller_.get_poll_duration() > 0s && value == 0 && std::chrono::steady_clock::now() < spin_end;) ::sem_getvalue(&semaphore_, &value);
     bool has_run_job = true;
     while (::sem_trywait(&semaphore_) != 0) {
       if (poller_.should_poll(std::chrono::steady_clock::now(), std::exchange(has_run_job, false)))
