@@ -21,6 +21,9 @@ constexpr Duration kRateGrowthDuration = 200ms;
 
 // At a write pressure just above 0, the writer may exceed its recent rate by this factor.
 constexpr double kRateHeadroom = 1.5;
+// After a shorter pause of the pressure, the measured rate is still that of the slowed writer.
+// Starting from it would compound the reduction.
+constexpr Duration kMaxPressurePause = 1s;
 constexpr Duration kMinRateMeasurement = 30ms;
 constexpr double kMinBytesPerSecond = 1e6;
 // A writer keeps the unused allowance of this time.
@@ -112,10 +115,11 @@ void WriterLimit::update_pressure_limit(double pressure, uint64_t byte_count, Ti
   if (pressure == 0) return pressure_limit_.reset();
   const double rate = std::max(kMinBytesPerSecond, kRateHeadroom * writer_rate_.get_rate());
   // The growth is bounded, because one large append looks like a high rate.
+  const Duration pause = now - std::exchange(pressure_time_, now);
   unpressured_rate_ =
-      pressure_limit_ ? std::clamp(rate, unpressured_rate_,
-                                   unpressured_rate_ * compute_growth(now - pressure_limit_->time))
-                      : rate;
+      pressure_limit_ || (unpressured_rate_ > 0 && pause < kMaxPressurePause)
+          ? std::clamp(rate, unpressured_rate_, unpressured_rate_ * compute_growth(pause))
+          : rate;
   set_rate(pressure_limit_, unpressured_rate_ * (1 - pressure) * (1 - pressure), byte_count, now);
 }
 

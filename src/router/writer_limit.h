@@ -76,6 +76,7 @@ class WriterLimit {
 
   RateMeter writer_rate_{200ms};
   double unpressured_rate_ = 0;
+  TimePoint pressure_time_;                  // Of the last report with write pressure.
   std::optional<RateLimit> pressure_limit_;  // Of the byte count.
 };
 
