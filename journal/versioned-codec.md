@@ -24,8 +24,8 @@ Log entries and journal records have no envelope, and are copied unchanged betwe
 around them says nothing. They start with a tag of three bytes. Its marker is `0x80 0x00`, an overlong zero that the encoder never writes. A plain
 zero byte was already the marker of a compressed entry.
 
-Messages are still decoded at the current version only. Clients of protocols 3 to 5 are refused, because `Error` has changed, and that deleted the
-per-connection version state. Nodes of two versions will need the frame's version passed to `decode`.
+Messages were still decoded at the current version only. Clients of protocols 3 to 5 are refused, because `Error` has changed, and that deleted the
+per-connection version state. [Rolling upgrades](rolling-upgrades.md) later passed the frame's version to `decode`.
 
 ## Error reasons
 
