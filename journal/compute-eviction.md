@@ -52,3 +52,11 @@ right after a load of 8 times the cache ran at 6,500 transactions a second, and 
 A residual needs its base. The first lease lasted 30 minutes and covered all local WAL segments, which at 120 MB/s retains 200 GB, and every idle compute renewed it. It now lasts a
 minute. Sequences and free space maps are stored without a base, so an idle compute usually holds none. Ordinary reads need no lease: they are at the end of the log,
 with the last written LSN as `not_modified_since`.
+
+## Findings from the comparison: not built
+
+A heap tuple whose data differs at the written page's own `pd_lsn` is evidence of a replay bug. Today it only leaves an `unexplained` residual. A finding needs three more parts:
+
+- Proof that the page is one version. Without data checksums its halves can be of two, and a false finding quarantines a healthy page. A forced writeback, after which the entry is unchanged, would do.
+- The right to report. Findings need the scope `admin`, which a compute lacks.
+- A repair from a supplied page. A shard rebuilds only from the log, which repeats the bug, and without `full_page_writes` no later image ends the quarantine.
