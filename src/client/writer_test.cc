@@ -21,7 +21,13 @@ class WriterTest : public testing::Test {
     CHECK(leader_endpoint_->listen("leader:1"));
     leader_endpoint_->handle_request<CompressibleAppendRequest>(
         tasks_, [this](const CompressibleAppendRequest& request, const auto&) {
-          return answer_append(std::get<AppendEntry>(request.entry).writer_epoch);
+          const auto* frames = std::get_if<Buffer>(&request.entry);
+          if (frames == nullptr) {
+            return answer_append(std::get<AppendEntry>(request.entry).writer_epoch);
+          }
+          const auto entry = decode<AppendEntry>(decode_frames(*frames).value()).value();
+          compressed_sequences_.push_back(entry.sequence);
+          return answer_append(entry.writer_epoch);
         });
   }
 
@@ -31,7 +37,7 @@ class WriterTest : public testing::Test {
       ignored_writer_epoch_ = 0;
       co_await sleep_for(leader_node_.get_runtime(), 1h);
     }
-    co_return CompressibleAppendRequest::Response{};
+    co_return CompressibleAppendRequest::Response{.prefers_compression = prefers_compression_};
   }
 
   Task<Result<DatabaseRoute>> fetch_route() { co_return routes_.get_route(); }
@@ -66,6 +72,8 @@ class WriterTest : public testing::Test {
       [this](DatabaseRoute::Version) { return fetch_route(); }};
   std::list<Writer> writers_;
   size_t request_count_ = 0;
+  bool prefers_compression_ = false;
+  std::vector<uint64_t> compressed_sequences_;
   uint64_t ignored_writer_epoch_ = 0;  // The next request of this writer gets no answer.
   TaskGroup tasks_;
 };
@@ -88,6 +96,15 @@ TEST_F(WriterTest, DuplicatesAfterNewEpochCauseNoFurtherDuplicates) {
   expect_acknowledgement(std::move(last_append));
   expect_acknowledgement(start_writer(1));
   EXPECT_LE(request_count_, 4 * kBacklogAppendCount + 2);
+}
+
+TEST_F(WriterTest, ConcurrentlyCompressedAppendsAreSentOnceAndInOrder) {
+  prefers_compression_ = true;
+  expect_acknowledgement(start_writer(1));
+  const WalChunk chunk{Lsn{}, Buffer::copy_from(encode(std::string(kAppendBytes, 'x')))};
+  for (int count = 0; count < 8; ++count) std::ignore = writers_.back().append(chunk);
+  expect_acknowledgement(writers_.back().append(chunk));
+  EXPECT_EQ(compressed_sequences_, (std::vector<uint64_t>{2, 3, 4, 5, 6, 7, 8, 9, 10}));
 }
 
 TEST_F(WriterTest, UnansweredAppendIsResentOnConnectionThatStaysCongested) {
