@@ -77,8 +77,8 @@ class Writer {
   uint64_t attempt_ = 0;
   uint64_t attempt_epoch_ = 0;
   bool compresses_ = false;  // As the leader's last response has asked.
-  RpcChannelPtr channel_;  // Null between attempts.
-  size_t sent_count_ = 0;  // The first pending appends, which this attempt has sent.
+  RpcChannelPtr channel_;    // Null between attempts.
+  size_t sent_count_ = 0;    // The first pending appends, which this attempt has sent.
   size_t sent_bytes_ = 0;
   TimePoint progress_time_;
   TimePoint timer_start_time_;         // The later of progress_time_ and the start of the attempt.

@@ -16,8 +16,8 @@ DurationHistogram append_durations("log_append_seconds",
                                    "Time from an append's arrival to its answer");
 Counter& throttled_seconds =
     get_counter("log_throttled_seconds_total", "Time for which appends waited for shards.");
-Counter& archive_wait_seconds = get_counter("log_archive_wait_seconds_total",
-                                            "Time for which appends waited for the archive.");
+Counter& archive_wait_seconds =
+    get_counter("log_archive_wait_seconds_total", "Time for which appends waited for the archive.");
 Counter& appended_bytes =
     get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
 
