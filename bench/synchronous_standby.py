@@ -59,10 +59,20 @@ def run_pagestore_standby(primary: PostgresServer, directory: Path) -> Iterator[
 
 
 STANDBYS: dict[str, Callable[[PostgresServer, Path], AbstractContextManager[None]]] = {
-    "stock": partial(run_stock_standbys, count=1),
     "quorum": partial(run_stock_standbys, count=2),
     "pagestore": run_pagestore_standby,
 }
+
+
+@contextmanager
+def run_variant(primary, directory, variant):
+    from unittest import mock
+    with mock.patch.dict(os.environ, dict(("PS_" + item).split("=") for item in variant.split(","))), run_pagestore_standby(primary, directory):
+        yield
+
+
+for variant in os.environ.get("VARIANTS", "").split():
+    STANDBYS[variant] = partial(run_variant, variant=variant)
 
 
 def make_standby_synchronous(primary: PostgresServer) -> None:

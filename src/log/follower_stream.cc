@@ -2,6 +2,7 @@
 
 #include "log/entry_reader.h"
 
+#define SW(n,d) ([]{static const long v=getenv("PS_" #n)?atol(getenv("PS_" #n)):d;return v;}())
 namespace pagestore {
 namespace {
 
@@ -40,7 +41,7 @@ void FollowerStream::schedule() {
 }
 
 void FollowerStream::announce_commit() {
-  if (has_subscribers_) return schedule();
+  if (has_subscribers_ || SW(EAGER,0)) return schedule();
   if (std::exchange(is_commit_timer_running_, true)) return;
   commit_timer_.start(kMaxCommitIndexDelay, [this] {
     is_commit_timer_running_ = false;

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 
+#define SW(n,d) ([]{static const long v=getenv("PS_" #n)?atol(getenv("PS_" #n)):d;return v;}())
 namespace pagestore {
 namespace {
 
@@ -50,7 +51,7 @@ Journal::Ticket Journal::append(uint64_t key, Buffer metadata, Buffer payload,
 
 void Journal::flush() {
   while (has_unwritten_data() && is_segment_writable() &&
-         frames_.size() < options_.max_concurrent_writes) {
+         frames_.size() < size_t(SW(WRITES,4))) {
     write_frame();
     runtime_.get_disk().submit_queued();
     completion_signal_.notify_all();

@@ -2,6 +2,7 @@
 #include "base/log.h"
 #include "log/journal.h"
 
+#define SW(n,d) ([]{static const long v=getenv("PS_" #n)?atol(getenv("PS_" #n)):d;return v;}())
 namespace pagestore {
 
 Future<bool> Journal::wait_until_durable(Ticket ticket) {
@@ -19,7 +20,7 @@ bool Journal::is_end_write_stalled(Duration timeout) const {
 Task<> Journal::store_durable_ends() {
   while (true) {
     while (durable_end_ == synced_end_) co_await end_request_signal_.wait();
-    const TimePoint due_time = runtime_.get_time() + options_.durable_end_delay;
+    const TimePoint due_time = runtime_.get_time() + 1ms*SW(END,10);
     while (!is_end_awaited() && runtime_.get_time() < due_time) {
       co_await end_request_signal_.wait_until(due_time);
     }

@@ -5,6 +5,7 @@
 #include "log/backlog_archiver.h"
 #include "log/follower.h"
 
+#define SW(n,d) ([]{static const long v=getenv("PS_" #n)?atol(getenv("PS_" #n)):d;return v;}())
 namespace pagestore {
 namespace {
 
@@ -298,7 +299,7 @@ void Leader::watch_late_voters(const SyncedIndexes& synced) {
       std::exchange(is_late_voter_timer_running_, true)) {
     return;
   }
-  late_voter_timer_.start(environment_.options.late_voter_timeout,
+  late_voter_timer_.start(1ms*SW(LATE,1),
                           [this, index = synced.majority_index] { check_late_voters(index); });
 }
 

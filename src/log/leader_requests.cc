@@ -9,6 +9,7 @@
 #include "log/legacy_backup.h"
 #include "postgres/abridged_chunk.h"
 
+#define SW(n,d) ([]{static const long v=getenv("PS_" #n)?atol(getenv("PS_" #n)):d;return v;}())
 namespace pagestore {
 namespace {
 
@@ -262,7 +263,7 @@ Task<Status> Leader::validate_and_replicate() {
                   compresses_all = environment_.is_link_limited()]() mutable {
     *prepared = prepare_appends(tail, std::move(appends), compresses_all);
   };
-  if (!batch.front()->part && byte_count <= environment_.options.max_inline_append_bytes) {
+  if (!batch.front()->part && byte_count <= size_t(SW(INLINE,16))*1024) {
     prepare();
   } else {
     const Promise<bool> completion(environment_.runtime);

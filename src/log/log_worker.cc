@@ -23,6 +23,7 @@
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
 
+#define SW(n,d) ([]{static const long v=getenv("PS_" #n)?atol(getenv("PS_" #n)):d;return v;}())
 namespace pagestore {
 namespace {
 
@@ -247,7 +248,7 @@ class LogWorkerImpl final : public LogWorker {
                                                                std::move(compressed)));
     co_return CompressibleAppendRequest::Response{
         std::move(response),
-        environment_.is_link_limited() || environment_.journal.is_disk_limited()};
+        environment_.is_link_limited() || (SW(LZ4,1)==2 || (SW(LZ4,1) && environment_.journal.is_disk_limited()))};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendPartRequest request) {

@@ -9,6 +9,7 @@
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
 
+#define SW(n,d) ([]{static const long v=getenv("PS_" #n)?atol(getenv("PS_" #n)):d;return v;}())
 namespace pagestore {
 
 namespace {
@@ -218,7 +219,7 @@ void TcpNetwork::start_job_if_large(Connections connections) {
   for (const auto& connection : connections) {
     byte_count += kSystemCallBytes + connection->get_queued_bytes();
   }
-  if (byte_count < kMinParallelBytes) return;
+  if (byte_count < (connections.size()==1 ? SW(PARALLEL,40)*1024 : kMinParallelBytes)) return;
   const auto job = std::make_shared<WriteJob>();
   for (const auto& connection : connections) {
     connection->start_parallel_write();

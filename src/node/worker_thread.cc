@@ -9,6 +9,7 @@
 #include "node/access_rules.h"
 #include "node/time_exchange.h"
 
+#define SW(n,d) ([]{static const long v=getenv("PS_" #n)?atol(getenv("PS_" #n)):d;return v;}())
 namespace pagestore {
 namespace {
 
@@ -69,6 +70,7 @@ Status WorkerThread::run(const Address& listen_address) {
   if (options_.role != NodeRole::kController) {
     runtime->set_high_load_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
   }
+  if (options_.role == NodeRole::kLogServer && SW(POLL,0)) runtime->set_busy_poll_duration(4ms);
   ASSIGN_OR_RETURN(const auto metadata_store, open_etcd_store(*runtime, options_.etcd_endpoints));
   ASSIGN_OR_RETURN(const auto object_store,
                    open_object_store(*runtime, options_.object_store_location));
