@@ -71,6 +71,8 @@ ReplicateRequest::Reply make_reply(Replica* replica, const ReplicateRequest::Ite
   reply.instance_id = replica->get_instance_id();
   reply.is_recovering = replica->is_recovering();
   reply.has_journal_space = !exceeds_journal_limits(replica->get_environment(), /*percent=*/75);
+  LogObserver* observer = replica->get_environment().observer;
+  reply.has_subscribers = observer != nullptr && observer->needs_entries(item.database_id);
   reply.archived_index = replica->get_archived_index();
   return reply;
 }

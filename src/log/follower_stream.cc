@@ -6,6 +6,7 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kLoadRetryDelay = 200ms;
+constexpr Duration kMaxCommitIndexDelay = 10ms;
 
 }  // namespace
 
@@ -15,12 +16,14 @@ FollowerStream::FollowerStream(StreamOwner& owner, ReplicaPtr replica, uint64_t 
       replica_(std::move(replica)),
       epoch_(epoch),
       member_(std::move(member)),
-      link_(std::move(link)) {}
+      link_(std::move(link)),
+      commit_timer_(replica_->get_environment().runtime) {}
 
 void FollowerStream::close() {
   ++generation_;
   phase_ = Phase::kClosed;
   link_ = nullptr;
+  commit_timer_.cancel();
 }
 
 void FollowerStream::restart() {
@@ -34,6 +37,15 @@ void FollowerStream::schedule() {
   if (is_queued_ || !has_work()) return;
   is_queued_ = true;
   link_->enqueue(shared_from_this());
+}
+
+void FollowerStream::announce_commit() {
+  if (has_subscribers_) return schedule();
+  if (std::exchange(is_commit_timer_running_, true)) return;
+  commit_timer_.start(kMaxCommitIndexDelay, [this] {
+    is_commit_timer_running_ = false;
+    schedule();
+  });
 }
 
 void FollowerStream::handle_handshake_request(InstanceId instance_id) {
@@ -109,7 +121,8 @@ Task<std::optional<ReplicateRequest::Item>> FollowerStream::load_item(size_t max
 
 ReplicateRequest::Item FollowerStream::make_item(std::vector<StoredEntry> entries) {
   const LogPosition previous = replica_->get_state(sent_index_).tail.position;
-  is_item_due_ = false;
+  is_item_due_ = is_commit_timer_running_ = false;
+  commit_timer_.cancel();
   sent_index_ += entries.size();
   sent_commit_index_ = replica_->get_commit_index();
   sent_archived_index_ = replica_->get_archived_index();
@@ -143,6 +156,7 @@ void FollowerStream::handle_reply(const ReplicateRequest::Reply& reply, uint64_t
   is_recovering_ = is_recovering_ && reply.is_recovering;
   if (!is_recovering_) confirmed_round_ = std::max(confirmed_round_, round);
   has_journal_space_ = reply.has_journal_space;
+  has_subscribers_ = *reply.has_subscribers;
   replica_->advance_archived_index(reply.archived_index);
   owner_.on_follower_progress();
 }

@@ -31,6 +31,9 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   void restart();
   // Queues the stream at its link if it has something to send.
   void schedule();
+  // Schedules the new commit index. Unless the follower has subscribers, it waits up to 10 ms for
+  // the next entry, which carries it without a further request.
+  void announce_commit();
   // The follower has a recovering replica with instance_id.
   void handle_handshake_request(InstanceId instance_id);
 
@@ -88,6 +91,7 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   InstanceId instance_id_ = InstanceId::kNone;
   bool is_recovering_ = true;
   bool has_journal_space_ = false;
+  bool has_subscribers_ = false;
   uint64_t recovery_index_ = 0;
   uint64_t match_index_ = 0;
   uint64_t durable_index_ = 0;
@@ -98,6 +102,9 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   uint64_t sent_commit_index_ = 0;
   uint64_t sent_archived_index_ = 0;
   uint64_t sent_round_ = 0;
+
+  Timer commit_timer_;
+  bool is_commit_timer_running_ = false;
 };
 
 }  // namespace pagestore

@@ -346,7 +346,7 @@ void Leader::advance_commit_index() {
     trace_event(TraceEvent::kEntryCommitted, index);
     update_delegation();
     replica_->advance_commit_index(index);
-    schedule_streams();
+    for (const auto& stream : streams_) stream->announce_commit();
     send_commit_index_to_primary_source();
     mark_active();
     start_archiving_backlog(replica_);

@@ -70,6 +70,7 @@ struct ReplicateRequest {
     uint64_t handling_us = 0;        // From the request's arrival to this reply.
     bool has_journal_space = false;  // It is a quarter below the limits of a leader.
     bool has_durable_end = false;    // It covers previous and the item's entries.
+    Since<7, bool> has_subscribers;   // Shards wait for this replica's commit index.
   };
   using Response = std::vector<Reply>;
 
