@@ -14,6 +14,8 @@ constexpr Duration kMonitorInterval = 10ms;
 constexpr Duration kSuspicionDelay = 100ms;
 constexpr size_t kPartBytes = kMiB;
 constexpr size_t kMinOffloadedBytes = 16 * kKiB;
+// One thread compresses under 600 MB/s, and is idle during the two wakeups of each append.
+constexpr size_t kMaxConcurrentCompressions = 4;
 
 // No other append is sent along with such a chunk.
 bool needs_parts(const AppendContent& content) {
@@ -91,11 +93,7 @@ void Writer::send_waiting_appends() {
     const PendingAppend& pending = pending_[sent_count_];
     const bool has_parts = needs_parts(pending.entry.content);
     if (has_parts && sent_count_ > 0) return;
-    if (compresses_ && !pending.is_compression_done && pending.byte_count >= kMinOffloadedBytes &&
-        pending.byte_count <= kMaxCompressedEntryBytes) {
-      if (!is_compressing_) compression_task_.spawn(compress_and_send(pending.entry));
-      return;
-    }
+    if (needs_compression(pending)) return start_compressions();
     ++sent_count_;
     sent_bytes_ += pending.byte_count;
     if (has_parts) {
@@ -117,12 +115,25 @@ void Writer::send_waiting_appends() {
   }
 }
 
+bool Writer::needs_compression(const PendingAppend& pending) const {
+  return compresses_ && !pending.is_compression_done && pending.byte_count >= kMinOffloadedBytes &&
+         pending.byte_count <= kMaxCompressedEntryBytes;
+}
+
+void Writer::start_compressions() {
+  const size_t end_index = std::min(pending_.size(), sent_count_ + kMaxConcurrentCompressions);
+  for (size_t index = sent_count_; index < end_index; ++index) {
+    PendingAppend& pending = pending_[index];
+    if (needs_compression(pending) && !std::exchange(pending.is_compression_started, true)) {
+      compression_tasks_.spawn(compress_and_send(pending.entry));
+    }
+  }
+}
+
 // The loop also serves reads, which would wait 2 microseconds for each KiB.
 Task<> Writer::compress_and_send(AppendEntry entry) {
-  is_compressing_ = true;
   const uint32_t version = channel_->get_version();
   std::optional<Buffer> frames = co_await start_compression(runtime_, entry, version);
-  is_compressing_ = false;
   // Meanwhile the append can have failed, or an earlier attempt can have saved it.
   if (!pending_.empty() && entry.sequence >= pending_.front().entry.sequence &&
       entry.sequence <= pending_.back().entry.sequence) {

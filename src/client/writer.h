@@ -36,12 +36,15 @@ class Writer {
     size_t byte_count = 0;
     Promise<Result<Lsn>> promise;
     size_t staged_bytes = 0;  // The parts that the leader has confirmed.
+    bool is_compression_started = false;
     bool is_compression_done = false;
     std::optional<Buffer> compressed_entry;  // Absent if compression saves too little.
     uint32_t compressed_version = 0;
   };
 
   void send_waiting_appends();
+  [[nodiscard]] bool needs_compression(const PendingAppend& pending) const;
+  void start_compressions();
   Task<> compress_and_send(AppendEntry entry);
   void resend_all();
   Task<> receive_response(uint64_t sequence, uint64_t attempt,
@@ -74,7 +77,6 @@ class Writer {
   uint64_t attempt_ = 0;
   uint64_t attempt_epoch_ = 0;
   bool compresses_ = false;  // As the leader's last response has asked.
-  bool is_compressing_ = false;
   RpcChannelPtr channel_;  // Null between attempts.
   size_t sent_count_ = 0;  // The first pending appends, which this attempt has sent.
   size_t sent_bytes_ = 0;
@@ -82,7 +84,7 @@ class Writer {
   TimePoint timer_start_time_;         // The later of progress_time_ and the start of the attempt.
   uint64_t received_frame_count_ = 0;  // Of channel_ at timer_start_time_.
   Error last_error_;
-  TaskGroup compression_task_;
+  TaskGroup compression_tasks_;
   TaskGroup monitor_task_;
   TaskGroup response_tasks_;
 };
