@@ -80,6 +80,8 @@ Future<Result<Lsn>> Writer::append(AppendContent content) {
                       .promise = Promise<Result<Lsn>>(runtime_)});
   Future<Result<Lsn>> future = pending_.back().promise.get_future();
   send_waiting_appends();
+  // Whatever else the caller does in this step would delay the commit.
+  if (channel_ && pending_.size() == 1) channel_->flush();
   if (monitor_task_.get_task_count() == 0) monitor_task_.spawn(monitor_progress());
   return future;
 }
