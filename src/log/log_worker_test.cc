@@ -1,6 +1,7 @@
 // Requests of clients and of the controller, without faults of the replicas.
 #include "log/testing/log_scenario.h"
 #include "log/traffic_counters.h"
+#include "log/traffic_counters.h"
 
 namespace pagestore::log_testing {
 namespace {
@@ -196,6 +197,27 @@ TEST(LogWorkerTest, OutageOfTheStoreIndexesFiveTimesTheEntryLimitAcrossARestart)
   log.simulator.run_for(30s);
   log.expect_complete_log(0);
   EXPECT_GT(log.servers[0].worker->get_trimmed_index(kDatabaseId), 2400);
+}
+
+TEST(LogWorkerTest, CommitIndexGoesWithTheNextEntryOrAfterADelay) {
+  LogScenario log(LogOptions{});
+  const auto count_replicated_bytes = [&](Duration append_interval) {
+    log.simulator.run_for(1s);
+    const double initial_bytes = replicated_bytes.Value();
+    for (int index = 0; index < 100; ++index) {
+      log.append(1, 200);
+      log.simulator.run_for(append_interval);
+    }
+    return replicated_bytes.Value() - initial_bytes;
+  };
+  const double subscribed_bytes = count_replicated_bytes(3ms);
+  log.history.has_subscribers = false;
+  const double busy_bytes = count_replicated_bytes(3ms);
+  // A request without an entry counts as 128 bytes, for each of two followers.
+  EXPECT_NEAR(subscribed_bytes - busy_bytes, 100 * 2 * 128, 2000);
+  EXPECT_NEAR(count_replicated_bytes(12ms) - busy_bytes, 100 * 2 * 128, 2000);
+  EXPECT_EQ(log.servers[1].worker->find_status(kDatabaseId)->commit_position,
+            log.servers[0].worker->find_status(kDatabaseId)->commit_position);
 }
 
 TEST(LogWorkerTest, ReleaseRespectsIndexAndRetentionLsn) {

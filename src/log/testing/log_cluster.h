@@ -34,6 +34,7 @@ class CommitHistory : public LogObserver {
   void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) override {
     for (const LogEntryPtr& entry : entries) add_entry(database_id, *entry);
   }
+  bool needs_entries(DatabaseId /*database_id*/) override { return has_subscribers; }
   void on_remove(DatabaseId /*database_id*/) override { ++removal_count; }
   bool should_throttle(DatabaseId /*database_id*/) override { return is_throttling; }
 
@@ -52,6 +53,7 @@ class CommitHistory : public LogObserver {
   std::string first_violation;
   size_t removal_count = 0;
   bool is_throttling = false;
+  bool has_subscribers = true;
 };
 
 class LogServer {
