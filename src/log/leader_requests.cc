@@ -16,6 +16,8 @@ DurationHistogram append_durations("log_append_seconds",
                                    "Time from an append's arrival to its answer");
 Counter& throttled_seconds =
     get_counter("log_throttled_seconds_total", "Time for which appends waited for shards.");
+Counter& archive_wait_seconds = get_counter("log_archive_wait_seconds_total",
+                                            "Time for which appends waited for the archive.");
 Counter& appended_bytes =
     get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
 
@@ -90,6 +92,7 @@ Task<Status> Leader::wait_for_consumers(TimePoint deadline) {
   while (archive_pacer_.should_wait(*replica_) &&
          environment_.runtime.get_time() < archive_deadline) {
     co_await sleep_for(environment_.runtime, kPollInterval);
+    archive_wait_seconds.Increment(kPollInterval / 1.0s);
   }
   co_return {};
 }
