@@ -233,7 +233,7 @@ class Journal {
   Semaphore reservation_mutex_{runtime_, 1};
   size_t reserving_call_count_ = 0;
   size_t reserving_bytes_ = 0;
-  size_t resumed_bytes_ = 0;  // Since reserve_space has last yielded.
+  size_t resumed_bytes_ = 0;                        // Since reserve_space has last yielded.
   std::optional<TimePoint> allocation_start_time_;  // Set while reserve_space waits for the disk.
 
   SegmentEnd durable_end_;
