@@ -40,7 +40,8 @@ void FollowerStream::schedule() {
 }
 
 void FollowerStream::announce_commit() {
-  if (has_subscribers_) return schedule();
+  // On a limited link, the reply that reports a new subscriber can take long.
+  if (has_subscribers_ || replica_->get_environment().is_link_limited()) return schedule();
   if (std::exchange(is_commit_timer_running_, true)) return;
   commit_timer_.start(kMaxCommitIndexDelay, [this] {
     is_commit_timer_running_ = false;
