@@ -148,6 +148,28 @@ TEST_F(ChainBudgetTest, MissesThatWaitForPermitsAreBoundedAndSlowTheWriter) {
   EXPECT_EQ(replica.engine->get_compaction_pressure(*replica.store), 0);
 }
 
+TEST_F(ChainBudgetTest, LongChainAboveTheLostImageOfACopyIsRefused) {
+  PageKey source_key = make_key(0);
+  source_key.relation.directory = {1663, 9};
+  append({make_base(source_key, 7)});
+  append({make_copy(source_key.relation.directory, kDirectory)});
+  write_deltas(make_key(0), 3 * cluster.options.chain_step_piece_count);
+  flush(replica);
+  LayerSet layers = *state.get_layers();
+  layers.materialized_copies = {{layers.get_copies(kMaxLsn).at(0).lsn, get_last_lsn()}};
+  Quarantine quarantine;
+  LostRange& range = quarantine.lost_ranges.emplace_back();
+  range.first_key = range.last_key = make_layer_key(make_key(0), kStripeSizePages);
+  range.first_lsn = range.last_lsn = get_last_lsn();
+  range.content = LostContent::kDependentAndCopiedImages;
+  layers.quarantine = std::make_shared<const Quarantine>(std::move(quarantine));
+  state.reader.erase_cached_value(make_key(0));
+  const Result<ValuePtr> value =
+      cluster.simulator.run_task(state.reader.read_value(layers, make_key(0), get_last_lsn()));
+  ASSERT_FALSE(value);
+  EXPECT_EQ(value.error().code, ErrorCode::kCorruption);
+}
+
 TEST_F(ChainBudgetTest, PermitsExpireOnlyWithoutRenewal) {
   bool should_renew = true;
   ChainBudget budget(runtime, 0, [&] { return should_renew; });

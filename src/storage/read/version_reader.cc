@@ -484,6 +484,10 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
     chain.device_read_count += parts.back().device_read_count;
     std::ranges::move(parts.back().buffers, std::back_inserter(chain.buffers));
   }
+  // A copy can be materialized at lsn, but not at the LSN of the step that has reached its barrier.
+  if (layers.quarantine) {
+    co_return check_lost_ranges(layers, make_layer_key(key, stripe_size_pages_), lsn, chain);
+  }
   co_return {};
 }
 
