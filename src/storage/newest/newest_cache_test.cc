@@ -114,6 +114,7 @@ TEST_F(NewestCacheTest, PendingRunsAboveTheirBudgetSlowTheWriter) {
   fill_cache();
   const auto get_pressure = [&] { return primary.engine->get_compaction_pressure(*primary.store); };
   std::vector<OwnedPiece> pieces;
+  pieces.reserve(size_t{32} * kPageCount);
   for (BlockNumber index = 0; index < 32 * kPageCount; ++index) {
     pieces.push_back(make_delta(make_key(index % kPageCount), draw_content(), 100));
   }

@@ -128,7 +128,7 @@ TEST_F(ChainBudgetTest, MissesThatWaitForPermitsAreBoundedAndSlowTheWriter) {
   run_for(30s);  // For the reads of the verifier.
   state.reader.erase_cached_value(make_key(0));
   ASSERT_TRUE(cluster.simulator.run_task(check_page(make_key(1))));
-  state.context.page_cache.set_capacity(kAllocatedValueBytes, runtime.get_time());
+  state.context.page_cache.set_capacity(0, runtime.get_time());
   MissQueue& queue = *state.reader.miss_queue;
   for (size_t index = 0; index < kReadCount; ++index) queue.record_miss(/*device_read_count=*/4);
   std::vector<std::unique_ptr<ChainBudget::Permit>> permits(ChainBudget::kPermitCount);
@@ -141,6 +141,7 @@ TEST_F(ChainBudgetTest, MissesThatWaitForPermitsAreBoundedAndSlowTheWriter) {
       start_task(runtime, tasks, run_concurrently(runtime, kWaiterCount, kWaiterCount, read_page));
   run_for(100ms);
   EXPECT_TRUE(queue.must_wait());
+  state.context.page_cache.set_capacity(cluster.options.page_cache_bytes, runtime.get_time());
   permits.clear();
   EXPECT_TRUE(cluster.simulator.run_task(std::move(status)));
   EXPECT_GT(replica.engine->get_compaction_pressure(*replica.store), 0.5);
