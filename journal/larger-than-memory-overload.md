@@ -4,6 +4,7 @@
 
 With partitions, the [cache of newest versions](newest-version-cache.md) and the new merge policy, `larger_than_memory.toml` held 27 of 120 MB/s
 on an idle machine, and 100,965 reads failed. **The rate is still missed.** This entry covers the failures, and ranks what limits the rate.
+[delta-runs.md](delta-runs.md) continues it.
 
 The runs below have half of that workload: two servers of 256 MiB, four shards, 60 MB/s and 10,000 reads/s, half of both on one shard, for 20 s with a split.
 They shared 12 cores and the disk with other jobs, at load averages of 40 to 125. The collapse depends on that load, so the table proves no gain by
