@@ -53,6 +53,10 @@ void LayeredStore::report_event(ReadEvent event) {
     state_.get_verifier().add_failure(std::move(failed->failure), failed->first_wrong_lsn);
   } else if (const auto* chain = std::get_if<LongDependentChainEvent>(&event)) {
     fsm_image_builder_.request_image(chain->key, state_.get_position().lsn);
+  } else if (const auto* page = std::get_if<LongChainEvent>(&event)) {
+    if (!state_.versions.is_primary()) return;
+    if (!image_builder_) image_builder_ = std::make_unique<ImageBuilder>(state_);
+    image_builder_->request_image(page->key, page->lsn);
   } else if (auto* truncation = std::get_if<ResolvedTruncationEvent>(&event)) {
     state_.add_image(truncation->key, truncation->lsn, std::move(truncation->value));
   }

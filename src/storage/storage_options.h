@@ -19,6 +19,8 @@ struct NewestCacheOptions {
   uint32_t min_excess_read_count = 1000;
   Duration idle_timeout = 15min;  // An unread stripe is removed after one to two times this.
   size_t max_open_file_count = 512;
+  // The bytes of delta runs that may be rewritten to save one device read (journal/delta-runs.md).
+  uint32_t read_cost_bytes = 32 * kKiB;
   // Also reads the layers for each answer, and ends the process if they differ. It is off because
   // that forgoes the whole gain (journal/newest-version-cache.md); turn it on in tests.
   bool compares_answers = false;

@@ -66,6 +66,7 @@ StorageOptions draw_storage_options(RandomSource& random) {
       .min_excess_read_count = options.compaction_fanout == 2 ? 1000U : 0U,
       .idle_timeout = 2 * options.idle_timeout,
       .max_open_file_count = options.max_open_file_count,
+      .read_cost_bytes = options.max_layer_count % 2 == 0 ? 0U : 256U,
       .compares_answers = !is_test_hook_active("skip.simulation.cache_comparison")};
   return options;
 }

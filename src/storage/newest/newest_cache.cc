@@ -15,7 +15,10 @@ constexpr double kMaxDiskShare = 2.0 / 3;
 constexpr double kMaxAdmissionShare = 0.75;
 // Of the memory that the indexes leave. The rest absorbs flushes while stripes are being written.
 constexpr double kWriteThresholdShare = 0.75;
-constexpr size_t kConcurrentWriterCount = 3;
+// Pending runs may exceed their budget by this fraction while the log's writers slow down.
+constexpr double kMaxPendingExcess = 0.25;
+static_assert(kMaxMemoryShare * (1 + kMaxPendingExcess) <= 1 - CacheTrimmer::kMinFraction);
+constexpr size_t kConcurrentWriterCount = 6;
 constexpr size_t kConcurrentUpdateCount = 3;
 constexpr size_t kConcurrentLoadCount = 8;
 constexpr size_t kStripesBetweenYields = 128;
@@ -51,6 +54,30 @@ std::span<const RunPtr> select_similar_runs(std::span<const RunPtr> runs) {
   return runs.subspan(index);
 }
 
+// Returns the input of a write that starts at first_index, or 0 if it rewrites no file.
+size_t count_merge_bytes(const CachedStripe& stripe, size_t first_index) {
+  if (first_index == stripe.count_file_runs()) return 0;
+  return count_block_bytes(std::span(stripe.runs).subspan(first_index));
+}
+
+// Returns the index of the oldest run that the write of the stripe's pending runs replaces. It
+// includes the runs whose credits cover their size.
+size_t choose_first_input(const CachedStripe& stripe, bool defers_merges) {
+  const size_t max_index = std::min(stripe.count_file_runs(), kMaxFileRunCount - 1);
+  if (defers_merges && max_index == stripe.count_file_runs()) return max_index;
+  size_t first_index = max_index;
+  uint64_t credit_bytes = 0;
+  uint64_t added_bytes = 0;
+  for (size_t index = max_index; index-- > 0;) {
+    credit_bytes += stripe.merge_credit_bytes[index];
+    added_bytes += stripe.runs[index]->get_block_bytes();
+    if (credit_bytes + count_merge_bytes(stripe, first_index) < added_bytes) continue;
+    first_index = index;
+    credit_bytes = added_bytes = 0;
+  }
+  return first_index;
+}
+
 }  // namespace
 
 void StripeExtension::set_runs(RunBuilder& builder) {
@@ -70,7 +97,9 @@ StripeExtension make_stripe_extension(const CachedStripe& stripe, Lsn end_lsn) {
 }
 
 NewestCache::NewestCache(CacheContext& context)
-    : update_permits(context.runtime, kConcurrentUpdateCount), context_(context) {
+    : update_permits(context.runtime, kConcurrentUpdateCount),
+      standby_update_mutex(context.runtime, 1),
+      context_(context) {
   tasks_.spawn(load_files());
 }
 
@@ -108,10 +137,15 @@ bool NewestCache::can_add_stripe() const {
          runtime_.get_time() >= pause_end_time_;
 }
 
+double NewestCache::get_pressure() const {
+  const double budget_bytes = std::max<double>(get_pending_budget(), 1);
+  return std::clamp((usage_.pending_bytes / budget_bytes - 1) / kMaxPendingExcess, 0.0, 1.0);
+}
+
 Task<bool> NewestCache::wait_for_memory() {
   const TimePoint deadline = runtime_.get_time() + kMemoryTimeout;
   start_writers();  // The budget can have shrunk.
-  while (usage_.pending_bytes >= get_pending_budget()) {
+  while (get_pressure() == 1) {
     if (!co_await stripe_written_.wait_until(deadline)) co_return false;
   }
   co_return true;
@@ -144,8 +178,7 @@ void NewestCache::replace_runs(CachedStripe& stripe, size_t first_index, size_t 
     count_usage(*run, 1);
     stripe.covered_lsn = std::max(stripe.covered_lsn, run->header.end_lsn);
     stripe.runs.insert(position, std::move(run));
-    CHECK(merge_headers(stripe.runs).is_base_run() &&
-          stripe.runs.size() - stripe.get_pending_runs().size() <= 2);
+    CHECK(merge_headers(stripe.runs).is_base_run() && stripe.count_file_runs() <= kMaxFileRunCount);
   }
   if (!std::exchange(is_reserving_, true)) tasks_.spawn(reserve_memory());
   context_.disk_cache.set_reserved_bytes(usage_.disk_bytes);
@@ -168,7 +201,7 @@ bool NewestCache::add_stripe(RunPtr base_run) {
   // Stripes that are added together must not all rewrite their base runs together. The sum of the
   // delta writes grows with the square of time.
   const double fraction = static_cast<double>(runtime_.get_random() >> 32) / UINT32_MAX;
-  entry->second.delta_write_bytes =
+  entry->second.merge_credit_bytes[0] =
       static_cast<uint64_t>(fraction * fraction * base_run->get_block_bytes());
   replace_runs(entry->second, 0, 0, std::move(base_run));
   if (!std::exchange(has_idle_task_, true)) tasks_.spawn(remove_idle_stripes());
@@ -243,9 +276,10 @@ void NewestCache::add_loaded_run(const RunPtr& run) {
     remove_stripe(header.stripe_id);
     CHECK(add_stripe(run));
   } else if (stripe != nullptr && is_newer && !stripe->is_being_written &&
-             header.start_lsn == stripe->runs.front()->header.end_lsn &&
+             stripe->count_file_runs() < kMaxFileRunCount &&
+             header.start_lsn == stripe->runs[stripe->count_file_runs() - 1]->header.end_lsn &&
              header.repair_hash == stripe->get_repair_hash()) {
-    replace_runs(*stripe, 1, stripe->runs.size() - 1, run);
+    replace_runs(*stripe, stripe->count_file_runs(), stripe->get_pending_runs().size(), run);
   } else {
     files_.remove_file(header.stripe_id.database_id, run->file_id);
   }
@@ -268,6 +302,14 @@ Task<> NewestCache::load_files() {
     co_return {};
   };
   std::ignore = co_await run_concurrently(runtime_, names.size(), kConcurrentLoadCount, load_file);
+  // They are added from the back: each after its predecessor, and before the runs that it replaced.
+  delta_runs = co_await run_offloaded(runtime_, [runs = std::move(delta_runs)]() mutable {
+    std::ranges::sort(runs, [](const RunPtr& left, const RunPtr& right) {
+      return std::tie(right->header.start_lsn, left->header.end_lsn, left->file_id) <
+             std::tie(left->header.start_lsn, right->header.end_lsn, right->file_id);
+    });
+    return std::move(runs);
+  });
   for (; !delta_runs.empty(); delta_runs.pop_back()) {
     add_loaded_run(delta_runs.back());
     co_await yield_to_io(runtime_);
@@ -320,22 +362,21 @@ Task<> NewestCache::write_stripes() {
 Task<Status> NewestCache::write_stripe(StripeId id) {
   CachedStripe* stripe = find_stripe(id);
   const RunPtr base_run = stripe->runs.front();
-  const size_t delta_bytes = count_block_bytes(std::span(stripe->runs).subspan(1));
-  // This equalizes the bytes of both kinds of writes, which minimizes their sum.
-  const bool writes_base = stripe->delta_write_bytes + delta_bytes >= base_run->get_block_bytes();
-  const size_t first_index = writes_base ? 0 : 1;
+  const size_t first_index = choose_first_input(*stripe, /*defers_merges=*/get_pressure() > 0);
+  const size_t merge_bytes = count_merge_bytes(*stripe, first_index);
+  std::vector<RunPtr> older_runs(stripe->runs.begin(), stripe->runs.begin() + first_index);
   const std::vector<RunPtr> inputs(stripe->runs.begin() + first_index, stripe->runs.end());
   RunFiles::Writer writer(files_, merge_headers(inputs));
   const Result<RunPtr> run =
-      co_await write_merged_run(runtime_, files_, writer, inputs, writes_base ? nullptr : base_run);
+      co_await write_merged_run(runtime_, files_, writer, inputs, std::move(older_runs));
   stripe = find_stripe(id);
   if (stripe == nullptr || stripe->runs.front() != base_run) co_return {};
   if (!run) co_return Failure(run.error());
   CHECK(std::ranges::equal(inputs, std::span(stripe->runs).subspan(first_index, inputs.size())));
   writer.keep_file();
   stripe->is_being_written = false;
-  stripe->delta_write_bytes =
-      writes_base ? 0 : stripe->delta_write_bytes + (*run)->get_block_bytes();
+  std::ranges::fill(std::span(stripe->merge_credit_bytes).subspan(first_index), 0);
+  if (first_index > 0) stripe->merge_credit_bytes[first_index - 1] += merge_bytes;
   replace_runs(*stripe, first_index, inputs.size(), *run);
   co_return {};
 }

@@ -9,12 +9,17 @@ namespace pagestore::storage {
 // The index of a larger stripe would not be bounded, nor the memory and time of its rewrite.
 constexpr uint32_t kMaxCachedStripePages = 32768;
 
+// The base run and the delta runs of one stripe.
+constexpr size_t kMaxFileRunCount = 5;
+
 struct CachedStripe {
-  // Adjacent in LSN: the base run, at most one delta run, and the pending runs.
+  // Adjacent in LSN: the base run, the delta runs, and the pending runs.
   std::vector<RunPtr> runs;
   // The stripe has no piece or barrier between the end of the last run and this LSN.
   Lsn covered_lsn;
-  uint64_t delta_write_bytes = 0;  // Since the base run was written.
+  // By index in `runs`: what reads and rewrites have cost because the newer runs are not merged
+  // into that run.
+  std::array<uint64_t, kMaxFileRunCount> merge_credit_bytes{};
   uint32_t bypass_read_count = 0;  // Device reads of layers for pages that the runs lack.
   bool is_being_written = false;
   bool is_recently_read = true;
@@ -23,6 +28,7 @@ struct CachedStripe {
   [[nodiscard]] std::span<const RunPtr> get_pending_runs() const {
     return {std::ranges::find_if(runs, &Run::is_pending), runs.end()};
   }
+  [[nodiscard]] size_t count_file_runs() const { return runs.size() - get_pending_runs().size(); }
 };
 
 // What the log adds to a stripe in (after_lsn, header.end_lsn].
@@ -60,7 +66,9 @@ class NewestCache {
   // Returns true once the files of the previous process have been loaded.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   [[nodiscard]] bool can_add_stripe() const;
-  // Returns false if the pending runs still fill their budget after a short timeout.
+  // Rises from 0 to 1 while the pending runs grow from their budget to their limit.
+  [[nodiscard]] double get_pressure() const;
+  // Returns false if the pending runs are still at their limit after a short timeout.
   Task<bool> wait_for_memory();
 
   // Returns false if the stripe is cached already. Otherwise the cache owns the file.
@@ -76,6 +84,9 @@ class NewestCache {
   Task<> erase_database(DatabaseId database_id, std::vector<std::string> local_names);
 
   Semaphore update_permits;  // For scans of stored layers.
+  // Updates that no read awaits hold this too, and start only while urgent_update_count is 0.
+  Semaphore standby_update_mutex;
+  size_t urgent_update_count = 0;
 
  private:
   struct Usage {

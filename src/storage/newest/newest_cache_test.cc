@@ -97,6 +97,35 @@ TEST_F(NewestCacheTest, MissReadsAtMostTwoBlocksWithinTheMemoryBudget) {
   }
 }
 
+TEST_F(NewestCacheTest, UnreadStripesKeepSeveralDeltaRunsUntilReadsPayForTheirMerge) {
+  fill_cache();
+  for (int round = 0; round < 100 && list_run_files().size() <= 2 * kStripeCount; ++round) {
+    write_layers(1, 8);
+  }
+  ASSERT_GT(list_run_files().size(), 2 * kStripeCount);
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_GE(read_pages(primary), kPageCount);
+    write_layers(1, 8);
+  }
+  for (const auto& [id, stripe] : get_stripes(primary)) EXPECT_LE(stripe.count_file_runs(), 2);
+}
+
+TEST_F(NewestCacheTest, PendingRunsAboveTheirBudgetSlowTheWriter) {
+  fill_cache();
+  const auto get_pressure = [&] { return primary.engine->get_compaction_pressure(*primary.store); };
+  std::vector<OwnedPiece> pieces;
+  for (BlockNumber index = 0; index < 32 * kPageCount; ++index) {
+    pieces.push_back(make_delta(make_key(index % kPageCount), draw_content(), 100));
+  }
+  append(std::move(pieces));
+  TaskGroup tasks;
+  std::ignore = start_task(primary.node.get_runtime(), tasks, primary.store->flush());
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return get_pressure() > 0; }));
+  run_for(100ms);
+  EXPECT_EQ(get_pressure(), 0);
+  EXPECT_EQ(read_pages(primary), kPageCount);
+}
+
 TEST_F(NewestCacheTest, EveryEarlierLsnStaysReadable) {
   fill_cache();
   write_layers(12, 8);

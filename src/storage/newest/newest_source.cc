@@ -15,6 +15,8 @@ constexpr Duration kBuildPeriod = 1min;
 // A stripe is built again after this many bypassing device reads for each of its pages. Its base
 // run then gets the images that have been stored below its LSN, such as those of a copied database.
 constexpr uint32_t kMaxBypassReadsPerPage = 8;
+// More than a secondary has from warming its page cache.
+constexpr uint32_t kMinServingMissesPerSecond = 1000;
 constexpr size_t kKeysBetweenYields = 128;
 constexpr Duration kUpdatePollInterval = 10ms;
 
@@ -41,6 +43,17 @@ bool visit_needed_runs(const CachedStripe& stripe, const KeyQuery& query, Visito
     if (run->pages_with_base.contains(page_index)) return true;
   }
   return false;
+}
+
+// Credits each delta run that the read needs besides a newer run. That includes a pending run,
+// which would otherwise become a delta run of its own.
+void add_merge_credits(CachedStripe& stripe, std::span<const RunPtr> needed_runs,
+                       uint32_t read_cost_bytes) {
+  for (const RunPtr& run : needed_runs | std::views::drop(1)) {
+    if (run->is_pending() || run->header.is_base_run()) continue;
+    stripe.merge_credit_bytes[std::ranges::find(stripe.runs, run) - stripe.runs.begin()] +=
+        read_cost_bytes;
+  }
 }
 
 Failure make_declined_error() {
@@ -140,12 +153,13 @@ Task<Result<LayerVersions>> NewestSource::read_versions(KeyQuery query) {
 }
 
 Task<Result<LayerVersions>> NewestSource::read_runs(KeyQuery query) {
-  const CachedStripe* const stripe = find_valid_stripe(*versions_.get_layers(), query);
+  CachedStripe* const stripe = find_valid_stripe(*versions_.get_layers(), query);
   RunList runs;
   if (stripe == nullptr || stripe->covered_lsn < query.lsn ||
       !visit_needed_runs(*stripe, query, [&](const RunPtr& run) { runs.push_back(run); })) {
     co_return make_declined_error();
   }
+  add_merge_credits(*stripe, runs, context_.options.newest_cache.read_cost_bytes);
   const uint32_t page_index = get_stripe_id(query).get_page_index(query.key);
   std::vector<Task<Result<Buffer>>> reads;
   size_t byte_count = 0;
@@ -278,6 +292,14 @@ bool NewestSource::count_uncached_miss(uint32_t device_read_count) {
   return now < build_end_time_;
 }
 
+bool NewestSource::count_recent_miss() {
+  if (const TimePoint now = context_.runtime.get_time(); now >= miss_window_end_time_) {
+    miss_window_end_time_ = now + 1s;
+    recent_miss_count_ = 0;
+  }
+  return ++recent_miss_count_ >= kMinServingMissesPerSecond;
+}
+
 // A split child has only the older versions of its sibling's keys.
 bool NewestSource::is_cacheable(const KeyQuery& query) const {
   return cache_.is_loaded() && query.key.get_class() == KeyClass::kPage &&
@@ -295,7 +317,7 @@ Task<> NewestSource::cache_stripes(std::vector<PageKey> keys, Duration timeout) 
     CachedStripe* const stripe = find_valid_stripe(*versions_.get_layers(), query);
     if (stripe != nullptr) stripe->is_recently_read = true;
     if (stripe == nullptr || get_updater().is_behind(*stripe)) {
-      get_updater().request_update(get_stripe_id(query));
+      get_updater().request_update(get_stripe_id(query), /*is_urgent=*/timeout > 0s);
     }
   }
   while (updater_ && updater_->has_queued_updates() && context_.runtime.get_time() < deadline) {
@@ -305,6 +327,7 @@ Task<> NewestSource::cache_stripes(std::vector<PageKey> keys, Duration timeout) 
 
 void NewestSource::record_miss(const KeyQuery& query, uint32_t device_read_count) {
   if (!is_cacheable(query)) return;
+  const bool is_urgent = versions_.is_primary() || count_recent_miss();
   const LayerSet& layers = *versions_.get_layers();
   CachedStripe* const stripe = find_valid_stripe(layers, query);
   if (stripe == nullptr && !count_uncached_miss(device_read_count)) return;
@@ -314,7 +337,7 @@ void NewestSource::record_miss(const KeyQuery& query, uint32_t device_read_count
     if (stripe->bypass_read_count < kMaxBypassReadsPerPage * identity_.stripe_size_pages) return;
     cache_.remove_stripe(get_stripe_id(query));
   }
-  get_updater().request_update(get_stripe_id(query));
+  get_updater().request_update(get_stripe_id(query), is_urgent);
 }
 
 void NewestSource::remove_stripe(const PageKey& key) {

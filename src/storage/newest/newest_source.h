@@ -44,6 +44,8 @@ class NewestSource final : public ChainSource {
   [[nodiscard]] CachedStripe* find_valid_stripe(const LayerSet& layers, const KeyQuery& query);
   // Returns true if the stripe of this miss is worth caching.
   bool count_uncached_miss(uint32_t device_read_count);
+  // Returns true if the store misses so often that clients must be reading from it.
+  bool count_recent_miss();
   Task<Result<LayerVersions>> read_runs(KeyQuery query);
   Task<Result<LayerVersions>> read_and_compare(KeyQuery query);
   // `cached` is the result of read_runs. Fails only if the layers contradict it.
@@ -57,6 +59,8 @@ class NewestSource final : public ChainSource {
   uint32_t compared_answer_count_ = 0;
   uint32_t excess_read_count_ = 0;  // Until window_end_time_.
   TimePoint window_end_time_ = TimePoint::min();
+  uint32_t recent_miss_count_ = 0;  // Until miss_window_end_time_.
+  TimePoint miss_window_end_time_ = TimePoint::min();
   TimePoint build_end_time_ = TimePoint::min();
   std::unique_ptr<StripeUpdater> updater_;  // Null until it has work.
 };

@@ -161,10 +161,15 @@ Status ChainTable::add_older_blocks(const Run& run, std::span<const RunBlock> se
   return reader.has_failed() ? make_malformed_block_error() : Status();
 }
 
-std::vector<uint32_t> ChainTable::select_long_chains(size_t byte_count) {
+std::vector<uint32_t> ChainTable::select_long_chains(size_t byte_count,
+                                                     std::span<const RunPtr> older_runs) {
   std::vector<uint32_t> page_indexes;
   for (uint32_t index = 0; index < chains_.size(); ++index) {
-    if (!finished_chains_.contains(index) && count_chain_bytes(chains_[index]) > byte_count) {
+    const auto has_base = [&](const RunPtr& run) {
+      return run->pages_with_base.contains(first_index_ + index);
+    };
+    if (!finished_chains_.contains(index) && count_chain_bytes(chains_[index]) > byte_count &&
+        std::ranges::any_of(older_runs, has_base)) {
       page_indexes.push_back(first_index_ + index);
     } else {
       finished_chains_.insert(index);

@@ -143,9 +143,10 @@ class ChainTable {
   // `stored` has selected_blocks of run, which precedes the runs that have been added.
   Status add_older_blocks(const Run& run, std::span<const RunBlock> selected_blocks,
                           const Buffer& stored);
-  // Returns the pages whose chains have no base and more than byte_count bytes. From now on,
-  // older blocks extend only those.
-  [[nodiscard]] std::vector<uint32_t> select_long_chains(size_t byte_count);
+  // Returns the pages whose chains have more than byte_count bytes, and their base in older_runs.
+  // From now on, older blocks extend only those.
+  [[nodiscard]] std::vector<uint32_t> select_long_chains(size_t byte_count,
+                                                         std::span<const RunPtr> older_runs);
   // Also frees them.
   void write_chains(RunBuilder& builder);
 

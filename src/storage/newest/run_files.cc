@@ -38,6 +38,23 @@ Status add_parts(ChainTable& table, const std::vector<StoredBlocks>& parts) {
   return {};
 }
 
+// Returns the blocks of `runs` with the chains of page_indexes, newest run first, and each once.
+std::vector<StoredBlocks> list_chain_blocks(std::span<const RunPtr> runs,
+                                            std::vector<uint32_t> page_indexes) {
+  std::vector<StoredBlocks> parts;
+  for (const RunPtr& run : std::views::reverse(runs)) {
+    for (const uint32_t index : page_indexes) {
+      if (!run->pages.contains(index)) continue;
+      const std::span<const RunBlock> block = run->find_blocks(index, index);
+      if (parts.empty() || parts.back().blocks.data() != block.data())
+        parts.push_back({run, block});
+    }
+    std::erase_if(page_indexes,
+                  [&](uint32_t index) { return run->pages_with_base.contains(index); });
+  }
+  return parts;
+}
+
 }  // namespace
 
 DatabaseId RunFiles::parse_local_name(std::string_view local_name) {
@@ -186,12 +203,12 @@ Task<Result<RunPtr>> RunFiles::Writer::finish_run() {
 
 Task<Result<RunPtr>> write_merged_run(Scheduler& scheduler, RunFiles& files,
                                       RunFiles::Writer& writer, std::vector<RunPtr> runs,
-                                      RunPtr base_run) {
+                                      std::vector<RunPtr> older_runs) {
   const uint32_t end_index = get_end_page_index(runs);
   size_t input_bytes = 0;
   for (const RunPtr& run : runs) input_bytes += run->get_block_bytes();
   const uint32_t step_page_count =
-      base_run ? end_index / (input_bytes / kDeltaStepBytes + 1) + 1 : kPagesPerBaseStep;
+      older_runs.empty() ? kPagesPerBaseStep : end_index / (input_bytes / kDeltaStepBytes + 1) + 1;
   for (uint32_t first_index = 0; first_index < end_index; first_index += step_page_count) {
     std::vector<StoredBlocks> parts;
     for (const RunPtr& run : std::views::reverse(runs)) {
@@ -200,24 +217,23 @@ Task<Result<RunPtr>> write_merged_run(Scheduler& scheduler, RunFiles& files,
     }
     // The second round, if any, adds the bases that the first has requested.
     auto table = std::make_shared<ChainTable>(first_index, step_page_count);
-    for (RunPtr base_source = base_run; !parts.empty(); base_source.reset()) {
-      CO_RETURN_IF_ERROR(co_await read_all_blocks(scheduler, files, parts));
-      auto merge_parts = [table, base_source, builder = writer.get_builder(),
+    for (std::vector<RunPtr> base_runs = older_runs; !parts.empty(); base_runs.clear()) {
+      std::vector<Task<Status>> operations;
+      operations.push_back(writer.write_finished_blocks());
+      operations.push_back(read_all_blocks(scheduler, files, parts));
+      for (const Status& status : co_await wait_for_all(scheduler, std::move(operations))) {
+        CO_RETURN_IF_ERROR(status);
+      }
+      auto merge_parts = [table, base_runs, builder = writer.get_builder(),
                           parts = std::move(parts)]() -> Result<std::vector<StoredBlocks>> {
         RETURN_IF_ERROR(add_parts(*table, parts));
-        std::vector<StoredBlocks> bases;
-        if (base_source) {
-          for (const uint32_t index : table->select_long_chains(kMaxDeltaChainBytes)) {
-            if (!base_source->pages.contains(index)) continue;
-            bases.push_back({base_source, base_source->find_blocks(index, index)});
-          }
-        }
+        std::vector<StoredBlocks> bases =
+            list_chain_blocks(base_runs, table->select_long_chains(kMaxDeltaChainBytes, base_runs));
         if (bases.empty()) table->write_chains(*builder);
         return bases;
       };
       CO_ASSIGN_OR_RETURN(parts, co_await run_offloaded(scheduler, std::move(merge_parts)));
     }
-    CO_RETURN_IF_ERROR(co_await writer.write_finished_blocks());
   }
   co_return co_await writer.finish_run();
 }

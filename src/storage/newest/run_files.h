@@ -85,10 +85,10 @@ class RunFiles::Writer {
   bool is_kept_ = false;
 };
 
-// Writes the union of `runs`, which are adjacent and oldest first. If base_run is not null, it
-// directly precedes them, and supplies the bases that replace their longest chains by images.
+// Writes the union of `runs`, which are adjacent and oldest first. older_runs are all runs before
+// them, and supply the bases that replace their longest chains by images.
 Task<Result<RunPtr>> write_merged_run(Scheduler& scheduler, RunFiles& files,
                                       RunFiles::Writer& writer, std::vector<RunPtr> runs,
-                                      RunPtr base_run);
+                                      std::vector<RunPtr> older_runs);
 
 }  // namespace pagestore::storage

@@ -29,7 +29,12 @@ void replay_runs(Simulator& simulator, RunFiles& files, const std::vector<RunPtr
   }
 }
 
-TEST(RunFilesTest, SkewedWritesToALargeStripeSurviveMergesRewritesAndRestarts) {
+// The parameter tells whether reads pay for the merges of delta runs.
+class RunFilesTest : public ::testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HasReads, RunFilesTest, ::testing::Bool());
+
+TEST_P(RunFilesTest, SkewedWritesToALargeStripeSurviveMergesRewritesAndRestarts) {
   Simulator simulator(1);
   SimulatedNode& node = simulator.add_node("node");
   RandomSource& random = simulator.get_random_source();
@@ -64,7 +69,9 @@ TEST(RunFilesTest, SkewedWritesToALargeStripeSurviveMergesRewritesAndRestarts) {
   }
   std::set<uint64_t> base_file_ids;
   std::set<uint64_t> delta_file_ids;
+  size_t max_file_count = 0;
   for (int round = 0; round < 150; ++round) {
+    if (GetParam()) cache->find_stripe(id)->merge_credit_bytes[1] = kGiB;
     StripeExtension extension = make_stripe_extension(*cache->find_stripe(id), lsn + kMiB);
     RunBuilder builder(extension.header, 0);
     for (BlockNumber block = 0; block < kPageCount; ++block) {
@@ -84,7 +91,8 @@ TEST(RunFilesTest, SkewedWritesToALargeStripeSurviveMergesRewritesAndRestarts) {
     replay_runs(simulator, cache->get_files(), runs, actual);
     ASSERT_TRUE(std::ranges::equal(actual, expected, {}, &Value::page, &Value::page)) << round;
     base_file_ids.insert(runs.front()->file_id);
-    if (runs.size() != 2 || runs.back()->is_pending()) continue;
+    max_file_count = std::max(max_file_count, node.get_disk().get_file_paths().size());
+    if (runs.size() == 1 || runs.back()->is_pending()) continue;
     delta_file_ids.insert(runs.back()->file_id);
     simulator.run_for(6s);  // Until the marker is stored.
     cache.emplace(context);
@@ -93,7 +101,7 @@ TEST(RunFilesTest, SkewedWritesToALargeStripeSurviveMergesRewritesAndRestarts) {
   }
   EXPECT_GT(base_file_ids.size(), 1);
   EXPECT_GT(delta_file_ids.size(), base_file_ids.size());
-  EXPECT_LE(node.get_disk().get_file_paths().size(), 2);
+  EXPECT_EQ(max_file_count, GetParam() ? 2 : kMaxFileRunCount);
 }
 
 }  // namespace

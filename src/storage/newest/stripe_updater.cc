@@ -1,5 +1,7 @@
 #include "storage/newest/stripe_updater.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/concurrency.h"
 #include "storage/newest/repair_hash.h"
 
@@ -12,6 +14,8 @@ constexpr size_t kMaxQueuedUpdateCount = 256;
 // Layers can be flushed during each round, but the rounds get shorter.
 constexpr int kMaxUpdateRoundCount = 4;
 constexpr Duration kFailurePause = 1s;
+constexpr Duration kStandbyPollInterval = 20ms;
+constexpr Duration kMaxStandbyDelay = 1s;
 
 // Returns an LSN above which the stored layers have, and have had, no piece or barrier.
 Lsn get_last_stored_lsn(const LayerSet& layers) {
@@ -106,10 +110,12 @@ Task<> StripeUpdater::absorb_layer(FlushedLayer flushed) {
   destroy_on_thread_pool(context_.runtime, std::move(divider));
 }
 
-void StripeUpdater::request_update(const StripeId& id) {
-  if (update_queue_.size() == kMaxQueuedUpdateCount || !queued_ids_.insert(id).second) return;
-  update_queue_.push_back(id);
-  if (update_task_count_ == kMaxUpdateTaskCount) return;
+void StripeUpdater::request_update(const StripeId& id, bool is_urgent) {
+  is_urgent_ = is_urgent || (is_urgent_ && has_queued_updates());
+  if (update_queue_.size() < kMaxQueuedUpdateCount && queued_ids_.insert(id).second) {
+    update_queue_.push_back(id);
+  }
+  if (update_queue_.empty() || update_task_count_ >= (is_urgent_ ? kMaxUpdateTaskCount : 1)) return;
   ++update_task_count_;
   tasks_.spawn(update_stripes());
 }
@@ -120,10 +126,25 @@ Task<> StripeUpdater::update_stripes() {
     update_queue_.pop_front();
     co_await yield_to_io(context_.runtime);
     // Reads and the scrub report the damage of a layer.
-    if (!co_await update_stripe(id)) co_await sleep_for(context_.runtime, kFailurePause);
+    if (!co_await update_stripe_in_turn(id)) co_await sleep_for(context_.runtime, kFailurePause);
     queued_ids_.erase(id);
   }
   --update_task_count_;
+}
+
+Task<Status> StripeUpdater::update_stripe_in_turn(StripeId id) {
+  if (is_urgent_) {
+    ++cache_.urgent_update_count;
+    const absl::Cleanup decrement_count = [this] { --cache_.urgent_update_count; };
+    co_return co_await update_stripe(id);
+  }
+  const Semaphore::Permit permit = co_await cache_.standby_update_mutex.acquire();
+  const TimePoint deadline = context_.runtime.get_time() + kMaxStandbyDelay;
+  while ((cache_.urgent_update_count > 0 || cache_.get_pressure() > 0) && !is_urgent_ &&
+         context_.runtime.get_time() < deadline) {
+    co_await sleep_for(context_.runtime, kStandbyPollInterval);
+  }
+  co_return co_await update_stripe(id);
 }
 
 Task<Status> StripeUpdater::update_stripe(StripeId id) {

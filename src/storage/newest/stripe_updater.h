@@ -22,8 +22,9 @@ class StripeUpdater {
   void absorb_flushed_layers(const LayerSet& previous);
   // Returns true if the stored layers have pieces that the stripe will not get by absorption.
   [[nodiscard]] bool is_behind(const CachedStripe& stripe) const;
-  // Builds the stripe from the stored layers, or catches it up.
-  void request_update(const StripeId& id);
+  // Builds the stripe from the stored layers, or catches it up. is_urgent applies to the whole
+  // queue until that is empty. Without it, updates yield to those of the worker's other stores.
+  void request_update(const StripeId& id, bool is_urgent);
   [[nodiscard]] bool has_queued_updates() const { return !queued_ids_.empty(); }
 
  private:
@@ -36,6 +37,7 @@ class StripeUpdater {
   Task<> absorb_layers();
   Task<> absorb_layer(FlushedLayer flushed);
   Task<> update_stripes();
+  Task<Status> update_stripe_in_turn(StripeId id);
   Task<Status> update_stripe(StripeId id);
   Task<Status> build_stripe(const LayerSet& layers, RunHeader header);
   Task<Status> catch_up_stripe(const LayerSet& layers, StripeExtension extension);
@@ -48,6 +50,7 @@ class StripeUpdater {
   std::deque<StripeId> update_queue_;
   absl::btree_set<StripeId> queued_ids_;  // Includes those that are being updated.
   size_t update_task_count_ = 0;
+  bool is_urgent_ = false;
   TaskGroup tasks_;
 };
 

@@ -120,6 +120,33 @@ TEST_F(ChainBudgetTest, ReadsOfLockedUncachedPageWaitWithoutReadingBlocks) {
   EXPECT_TRUE(cluster.simulator.run_task(std::move(status)));
 }
 
+TEST_F(ChainBudgetTest, MissesThatWaitForPermitsAreBoundedAndSlowTheWriter) {
+  for (int layer_index = 0; layer_index < 4; ++layer_index) {
+    write_pages(2, 300);
+    flush(replica);
+  }
+  run_for(30s);  // For the reads of the verifier.
+  ASSERT_TRUE(cluster.simulator.run_task(check_page(make_key(1))));
+  MissQueue& queue = *state.reader.miss_queue;
+  for (size_t index = 0; index < kReadCount; ++index) queue.record_miss(/*device_read_count=*/4);
+  state.reader.erase_cached_value(make_key(0));
+  std::vector<std::unique_ptr<ChainBudget::Permit>> permits(ChainBudget::kPermitCount);
+  for (auto& permit : permits) {
+    permit = cluster.simulator.run_task(state.context.chain_budget.acquire_permit());
+  }
+  const auto read_page = [this](size_t /*index*/) { return check_page(make_key(0)); };
+  constexpr size_t kWaiterCount = MissQueue::kMaxDeviceReadCount;
+  Future<Status> status =
+      start_task(runtime, tasks, run_concurrently(runtime, kWaiterCount, kWaiterCount, read_page));
+  run_for(100ms);
+  EXPECT_TRUE(queue.must_wait());
+  permits.clear();
+  EXPECT_TRUE(cluster.simulator.run_task(std::move(status)));
+  EXPECT_GT(replica.engine->get_compaction_pressure(*replica.store), 0.5);
+  run_for(5s);
+  EXPECT_EQ(replica.engine->get_compaction_pressure(*replica.store), 0);
+}
+
 TEST_F(ChainBudgetTest, PermitsExpireOnlyWithoutRenewal) {
   bool should_renew = true;
   ChainBudget budget(runtime, 0, [&] { return should_renew; });
@@ -135,6 +162,30 @@ TEST_F(ChainBudgetTest, PermitsExpireOnlyWithoutRenewal) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DeltaCounts, ChainBudgetTest, ::testing::Values(250, 1000));
+
+class WarmPageTest : public StoreFixture {};
+
+TEST_F(WarmPageTest, MissOfALongChainAcrossFlushesCreatesAnImage) {
+  const ScopedTestHook compaction_hold("hold.storage.compaction");
+  TestReplica& replica = cluster.add_primary();
+  VersionReader& reader = static_cast<LayeredStore&>(*replica.store).get_state().reader;
+  const auto count_replayed_pieces = [&] {
+    reader.erase_cached_value(make_key(0));
+    const CounterIncrease pieces(metrics.replayed_pieces);
+    read(replica, make_key(0), get_last_lsn());
+    return pieces.get_value();
+  };
+  const size_t delta_count = cluster.options.image_delta_count / 2;
+  for (int layer_index = 0; layer_index < 3; ++layer_index) {
+    write_pages(1, delta_count);
+    flush(replica);
+  }
+  write_pages(1, 1);
+  EXPECT_EQ(count_replayed_pieces(), 3 * delta_count + 1);
+  run_for(100ms);
+  flush(replica);
+  EXPECT_EQ(count_replayed_pieces(), 1);
+}
 
 class EmptyChainBudgetTest : public StoreFixture {
  protected:

@@ -90,6 +90,14 @@ void skip_unselected(std::span<const IndexEntry>& entries, const KeySelection& s
   }
 }
 
+bool is_layer_local(const DiskCache& disk_cache, const Layer& layer) {
+  for (size_t index = 0; const FileInfo& file : layer.info.files) {
+    const IndexEntry whole_file{.block = {.byte_count = static_cast<uint32_t>(file.byte_count)}};
+    if (!disk_cache.has_blocks(*layer.files[index++], {&whole_file, 1})) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& query) {
@@ -293,6 +301,10 @@ Task<Status> prefetch_layer_set(ReadContext& context, std::vector<StoredLayerEnt
   const Semaphore::Permit permit = co_await context.prefetch_permits.acquire();
   // Newest first, because the disk budget can end the prefetch.
   for (auto entry = layers.rbegin(); entry != layers.rend(); ++entry) {
+    // A secondary prefetches after each publication, and would evict the leaves that reads use.
+    if (context.index_cache.is_nearly_full() && is_layer_local(context.disk_cache, *entry->layer)) {
+      continue;
+    }
     LayerScanner scanner(context, entry->layer, {range});
     CO_RETURN_IF_ERROR(co_await scanner.prefetch_blocks());
   }

@@ -55,11 +55,15 @@ Task<Status> MissQueue::wait_for_turn(TimePoint deadline) {
   head_arrival_time_ = arrival_time;
   if (++turn_count_ % kTurnsBetweenYields == 0) co_await yield_in_foreground(scheduler_);
   while (is_device_busy()) co_await reads_finished_.wait_until(progress_time_ + kMaxDelay);
+  record_wait(arrival_time);
+  co_return {};
+}
+
+void MissQueue::record_wait(TimePoint arrival_time) {
   const TimePoint now = scheduler_.get_time();
   peak_delay_ = std::max(get_recent_delay(now), std::min(now - arrival_time, kMaxPressuredDelay));
   peak_time_ = now;
   wait_seconds.Increment(std::chrono::duration<double>(now - arrival_time).count());
-  co_return {};
 }
 
 Duration MissQueue::get_recent_delay(TimePoint now) const {

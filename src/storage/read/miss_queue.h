@@ -43,9 +43,11 @@ class MissQueue {
   Task<Status> wait_for_turn(TimePoint deadline);
 
   void record_miss(size_t device_read_count);
+  // A miss has waited from arrival_time until now, in this queue or another.
+  void record_wait(TimePoint arrival_time);
   // Returns a value from 0 to 1 that grows with the recent waits, if most device reads are of
   // deltas. A slower writer then makes reads cheaper. has_newest_cache implies such deltas,
-  // although that cache limits a miss to two device reads.
+  // although that cache limits a miss to about two device reads.
   [[nodiscard]] double get_pressure(bool has_newest_cache) const;
 
  private:

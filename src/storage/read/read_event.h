@@ -25,6 +25,12 @@ struct LongDependentChainEvent {
   PageKey key;
 };
 
+// An uncached page has needed the replay of an image's worth of pieces, the last of them at lsn.
+struct LongChainEvent {
+  PageKey key;
+  Lsn lsn;
+};
+
 // value is the sealed state of a dependent key at a truncation.
 struct ResolvedTruncationEvent {
   PageKey key;
@@ -41,8 +47,9 @@ struct MergeSavingsEvent {
 // An image in an in-memory layer fails its CRC.
 struct CorruptImageEvent {};
 
-using ReadEvent = std::variant<SuspectVersionEvent, FailedVersionEvent, LongDependentChainEvent,
-                               ResolvedTruncationEvent, MergeSavingsEvent, CorruptImageEvent>;
+using ReadEvent =
+    std::variant<SuspectVersionEvent, FailedVersionEvent, LongChainEvent, LongDependentChainEvent,
+                 ResolvedTruncationEvent, MergeSavingsEvent, CorruptImageEvent>;
 
 // Receives each event at once, so that the cancellation of the read cannot lose it.
 class ReadEventSink {

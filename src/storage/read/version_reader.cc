@@ -629,6 +629,11 @@ Result<ValuePtr> VersionReader::finish_read(const LayerSet& layers, const Versio
   if (read.is_cacheable) {
     cache_replayed_value(read.key, {*value, read.first_lsn, read.lsn}, read.piece_count);
   }
+  // Ingest counts only the deltas within one in-memory layer.
+  if (read.piece_count > context_.options.image_delta_count && !read.chain.base_value &&
+      !is_dependent(read.key)) {
+    events_.report_event(LongChainEvent{read.key, read.first_lsn});
+  }
   return value;
 }
 
@@ -651,8 +656,14 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
   }
   std::optional<StoreKeyMutexes::Lock> lock;
   std::unique_ptr<ChainBudget::Permit> permit;
+  // Waiting misses count as device reads, so that further ones wait in the bounded MissQueue, which
+  // slows the writer. That would not shorten a wait behind a fetch from the object store.
+  std::optional<MissQueue::Ticket> ticket;
   if (chain.is_partial) [[unlikely]] {
     chain = {};
+    if (!read.cached.value && context_.disk_cache.get_fetch_count() == 0) {
+      ticket.emplace(get_miss_queue());
+    }
     lock.emplace(co_await acquire_replay_lock(key));
     // The version that an earlier holder has cached usually makes a permit unnecessary.
     chain.is_partial = find_cached_lsn(layers, key, lsn) <= read.cached.last_lsn;
@@ -662,9 +673,13 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
   }
   if (chain.is_partial) [[unlikely]] {
     chain = {};
+    const TimePoint arrival_time = context_.runtime.get_time();
     permit = co_await context_.chain_budget.acquire_permit();
+    if (ticket && context_.disk_cache.get_fetch_count() == 0) miss_queue->record_wait(arrival_time);
     CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/true, read));
   }
+  if (ticket) ticket->record_completion();
+  ticket.reset();
   // The source can in turn be a copy of an earlier version of this key.
   if (chain.barrier && chain.barrier->is_copy()) {
     permit.reset();
