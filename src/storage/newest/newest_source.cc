@@ -123,7 +123,7 @@ std::string describe_chain(const PageKey& key, const Chain& chain) {
 }  // namespace
 
 StripeUpdater& NewestSource::get_updater() {
-  if (!updater_) updater_ = std::make_unique<StripeUpdater>(context_, cache_, identity_, versions_);
+  if (!updater_) updater_ = std::make_unique<StripeUpdater>(context_, cache_, identity_, versions_, reader_);
   return *updater_;
 }
 

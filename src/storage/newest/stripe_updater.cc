@@ -110,18 +110,24 @@ Task<> StripeUpdater::absorb_layer(FlushedLayer flushed) {
   destroy_on_thread_pool(context_.runtime, std::move(divider));
 }
 
+// On a saturated device, further scans only lengthen the queue in which misses wait.
+size_t StripeUpdater::get_max_task_count() const {
+  const bool is_congested = reader_.miss_queue && reader_.miss_queue->is_device_congested();
+  return is_urgent_ && !is_congested ? kMaxUpdateTaskCount : 1;
+}
+
 void StripeUpdater::request_update(const StripeId& id, bool is_urgent) {
   is_urgent_ = is_urgent || (is_urgent_ && has_queued_updates());
   if (update_queue_.size() < kMaxQueuedUpdateCount && queued_ids_.insert(id).second) {
     update_queue_.push_back(id);
   }
-  if (update_queue_.empty() || update_task_count_ >= (is_urgent_ ? kMaxUpdateTaskCount : 1)) return;
+  if (update_queue_.empty() || update_task_count_ >= get_max_task_count()) return;
   ++update_task_count_;
   tasks_.spawn(update_stripes());
 }
 
 Task<> StripeUpdater::update_stripes() {
-  while (!update_queue_.empty()) {
+  while (!update_queue_.empty() && update_task_count_ <= get_max_task_count()) {
     const StripeId id = update_queue_.front();
     update_queue_.pop_front();
     co_await yield_to_io(context_.runtime);

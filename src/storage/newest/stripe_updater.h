@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "storage/newest/stripe_scan.h"
-#include "storage/shard_store.h"
+#include "storage/read/version_reader.h"
 #include "storage/version/version_set.h"
 
 namespace pagestore::storage {
@@ -15,8 +15,8 @@ namespace pagestore::storage {
 class StripeUpdater {
  public:
   StripeUpdater(ReadContext& context, NewestCache& cache, const ShardIdentity& identity,
-                const ShardVersionSet& versions)
-      : context_(context), cache_(cache), identity_(identity), versions_(versions) {}
+                const ShardVersionSet& versions, const VersionReader& reader)
+      : context_(context), cache_(cache), identity_(identity), versions_(versions), reader_(reader) {}
 
   // Absorbs the in-memory layers of `previous` that stored layers have replaced.
   void absorb_flushed_layers(const LayerSet& previous);
@@ -24,6 +24,7 @@ class StripeUpdater {
   [[nodiscard]] bool is_behind(const CachedStripe& stripe) const;
   // Builds the stripe from the stored layers, or catches it up. is_urgent applies to the whole
   // queue until that is empty. Without it, updates yield to those of the worker's other stores.
+  // Urgent updates overlap unless the device is congested.
   void request_update(const StripeId& id, bool is_urgent);
   [[nodiscard]] bool has_queued_updates() const { return !queued_ids_.empty(); }
 
@@ -36,6 +37,7 @@ class StripeUpdater {
 
   Task<> absorb_layers();
   Task<> absorb_layer(FlushedLayer flushed);
+  [[nodiscard]] size_t get_max_task_count() const;
   Task<> update_stripes();
   Task<Status> update_stripe_in_turn(StripeId id);
   Task<Status> update_stripe(StripeId id);
@@ -46,6 +48,7 @@ class StripeUpdater {
   NewestCache& cache_;
   const ShardIdentity& identity_;
   const ShardVersionSet& versions_;
+  const VersionReader& reader_;
   std::deque<FlushedLayer> flushed_layers_;  // The first is being absorbed.
   std::deque<StripeId> update_queue_;
   absl::btree_set<StripeId> queued_ids_;  // Includes those that are being updated.

@@ -15,6 +15,7 @@ namespace {
 // its sockets and timers.
 constexpr uint32_t kTurnsBetweenYields = 16;
 constexpr double kAveragedMissCount = 256;
+constexpr int kAveragedReadCount = 1024;
 constexpr double kMinPressuredReadsPerMiss = 3;
 constexpr Duration kMinPressuredDelay = 4ms;
 constexpr Duration kMaxPressuredDelay = 60ms;
@@ -25,9 +26,13 @@ Counter& wait_seconds = get_counter("storage_miss_wait_seconds_total",
 
 }  // namespace
 
-MissQueue::Ticket::Ticket(MissQueue& queue) : queue_(queue) {
-  if (++queue.device_read_count_ == kMaxDeviceReadCount)
-    queue.progress_time_ = queue.scheduler_.get_time();
+MissQueue::Ticket::Ticket(MissQueue& queue) : queue_(queue), start_time_(queue.scheduler_.get_time()) {
+  if (++queue.device_read_count_ == kMaxDeviceReadCount) queue.progress_time_ = start_time_;
+}
+
+void MissQueue::Ticket::record_completion() {
+  const TimePoint now = queue_.progress_time_ = queue_.scheduler_.get_time();
+  queue_.mean_read_duration_ += (now - start_time_ - queue_.mean_read_duration_) / kAveragedReadCount;
 }
 
 MissQueue::Ticket::~Ticket() {

@@ -23,10 +23,11 @@ class MissQueue {
     ~Ticket();
 
     // Call it when the read has ended without a cancellation.
-    void record_completion() { queue_.progress_time_ = queue_.scheduler_.get_time(); }
+    void record_completion();
 
    private:
     MissQueue& queue_;
+    TimePoint start_time_;
   };
 
   explicit MissQueue(Scheduler& scheduler)
@@ -38,6 +39,8 @@ class MissQueue {
            scheduler_.get_time() < progress_time_ + kMaxDelay;
   }
   [[nodiscard]] bool must_wait() const { return waiter_count_ > 0 || is_device_busy(); }
+  // Returns true if recent reads have taken so long that they must have queued in the device.
+  [[nodiscard]] bool is_device_congested() const { return mean_read_duration_ > 1ms; }
   // Turns are granted in the order of the calls. Returns kOverloaded at once if the wait would
   // probably exceed kMaxDelay or half the time until deadline.
   Task<Status> wait_for_turn(TimePoint deadline);
@@ -58,6 +61,7 @@ class MissQueue {
   uint32_t waiter_count_ = 0;
   uint32_t turn_count_ = 0;
   double reads_per_miss_ = 0;    // A moving average.
+  Duration mean_read_duration_{};  // Likewise.
   TimePoint head_arrival_time_;  // Of the first waiter, if there is one.
   Duration peak_delay_{};        // Decays from peak_time_ on.
   TimePoint peak_time_;
