@@ -45,3 +45,25 @@ The second row is the client's doing: its status call has a timeout of 1 s, and 
 could leave before the new route had arrived. With a wait for the route it is 1.04 s in all three
 runs, at load average 45. Appends notice silence by themselves, and resume within 1 s in the
 simulator's test.
+
+## Leaders of busy logs
+
+A paused leader cost 274 ms in `failover.toml` at 6% of its size, and 355 ms at its full size. The target is 200 ms.
+
+| Option | Outcome |
+|---|---|
+| A suspicion timeout of 100 ms | Not built. Stalls of that length are common, and each would cause up to 10,000 elections |
+| The writer reports the stall | Not built. A writer cannot tell a pause from backpressure or from its own link |
+| **The controller probes the leaders of busy logs every 10 ms** | Kept |
+
+A probe is overdue after 30 ms plus twice its recent peak round trip, so a noisy or distant server gets more time. The controller then reads the followers'
+commit indexes twice, 30 ms apart. It appoints the next member only if all answer and none has advanced. That spares a leader with a full link,
+and one that only the controller cannot reach. A log is treated so at most once a minute, because of the 100 MB record above.
+In the simulator the longest commit after a pause is below 130 ms.
+
+## A shard server that resumes
+
+In `whole_log_paused.toml` the read p99 was 11 ms in the second of the pause, and 113 ms in that of the resumption. By the code, the resumed secondary
+takes its share of the reads again while it is 360 MB behind, because its queued frames are marked as live. It now declines a shared read that is over
+16 MiB ahead of it. A client also shares no read with a server for as long as that was silent, up to 2 s. Avoiding such a server for all reads would
+have broken `ClientTest.ReadsReturnToPrimaryAfterPause`, and a shard with little log needs no delay.

@@ -12,6 +12,9 @@ constexpr size_t kMaxSentBytes = 16 * kMiB;
 constexpr Duration kMonitorInterval = 10ms;
 // Without an acknowledgement for this long, the writer looks for a new leader.
 constexpr Duration kSuspicionDelay = 100ms;
+// The controller replaces the leader of a busy log sooner. This backlog identifies such a log.
+constexpr Duration kBusySuspicionDelay = 40ms;
+constexpr size_t kMinBusyPendingBytes = 256 * kKiB;
 constexpr size_t kPartBytes = kMiB;
 constexpr size_t kMinOffloadedBytes = 16 * kKiB;
 // One thread compresses under 600 MB/s, and is idle during the two wakeups of each append.
@@ -282,7 +285,8 @@ Task<> Writer::monitor_progress() {
     if (pending_.empty()) break;
     const TimePoint now = runtime_.get_time();
     const Duration stall_duration = now - progress_time_;
-    if (stall_duration < kSuspicionDelay) {
+    if (stall_duration <
+        (pending_bytes_ >= kMinBusyPendingBytes ? kBusySuspicionDelay : kSuspicionDelay)) {
       backoff.reset();
     } else {
       routes_.request_refresh();

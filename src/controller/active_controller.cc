@@ -223,6 +223,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
     }
     reconciler_.handle_log_report(*database, activity);
     if (activity.commit_lsn == Lsn{}) continue;
+    if (reconciler_.is_log_busy(database->id)) busy_leaders_.watch_leader(worker, database->id);
     retention_.record_activity(*database, activity.commit_lsn);
     log_balancer_.record_commit_lsn(database->id, activity.commit_lsn);
   }

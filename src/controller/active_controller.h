@@ -2,6 +2,7 @@
 
 #include "controller/backup_scrubber.h"
 #include "controller/branch_creator.h"
+#include "controller/busy_leader_monitor.h"
 #include "controller/change_sequencer.h"
 #include "controller/cold_shard_policy.h"
 #include "controller/database_lifecycle.h"
@@ -122,6 +123,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   ServerRegistry registry_{context_, monitor_};
   RoutePublisher publisher_{context_};
   Reconciler reconciler_{context_};
+  BusyLeaderMonitor busy_leaders_{context_};
   BranchFamilies families_{context_};
   SharedObjects shared_objects_{context_, backups_, families_, [this](DatabaseId database_id) {
                                   lifecycle_.on_references_released(database_id);

@@ -27,6 +27,8 @@ class Reconciler {
   [[nodiscard]] bool has_backlog() const { return idle_ids_.size() > kMinBacklogCount; }
   // Acts on the report of a log's appointed leader.
   void handle_log_report(const DatabaseRecord& database, const LogActivity& activity);
+  // See ControllerOptions::busy_log_bytes_per_second.
+  [[nodiscard]] bool is_log_busy(DatabaseId database_id) const;
 
  private:
   static constexpr size_t kMinBacklogCount = 512;
@@ -46,7 +48,6 @@ class Reconciler {
   LeaderRotation update_rotation(const DatabaseRecord& database);
   Task<> resume_drain(DatabaseId database_id);
   void sample_log_rate(const LogActivity& activity);
-  [[nodiscard]] bool is_log_busy(DatabaseId database_id) const;
   Task<> run_repairs();
   Task<> expire_activity();
   Status repair_database(CatalogWriter::DatabaseEdit& edit);
