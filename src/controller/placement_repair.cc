@@ -1,6 +1,7 @@
 #include "controller/placement_repair.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "controller/partitions.h"
 
@@ -247,6 +248,17 @@ void rotate_log_leader(const TermContext& context, DatabaseRecord& database) {
       candidates, [&](const LogMemberRecord& member) { return log.is_leader(member.worker); });
   const size_t next_index = (leader - candidates.begin() + 1) % candidates.size();
   appoint_leader(context, log, candidates[next_index]);
+}
+
+bool has_only_starting_successors(const TermContext& context, DatabaseId database_id,
+                                  const ShardRecord& shard) {
+  bool has_starting_successor = false;
+  for (const WorkerId& replica : shard.replicas | std::views::drop(1)) {
+    if (!context.monitor.is_up(replica.node_name)) continue;
+    if (!is_starting(context, database_id, shard.shard_id, replica)) return false;
+    has_starting_successor = true;
+  }
+  return has_starting_successor;
 }
 
 bool repair_shards(const TermContext& context, DatabaseRecord& database, bool is_log_busy) {

@@ -24,6 +24,10 @@ enum class LeaderRotation : uint8_t { kNever, kRecent, kEarlier };
 // Appoints the next member that is up, if a majority is up.
 void rotate_log_leader(const TermContext& context, DatabaseRecord& database);
 
+// Returns true if secondaries of shard are up, and none of them has caught up since its start.
+[[nodiscard]] bool has_only_starting_successors(const TermContext& context, DatabaseId database_id,
+                                                const ShardRecord& shard);
+
 // Promotes and replaces the replicas of servers that are down or cut off from the log, and adjusts
 // the number of replicas. For is_log_busy see ControllerOptions::busy_log_bytes_per_second.
 // Returns false if a repair has to wait for a server.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/placement_repair.h"
+
 namespace pagestore {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr Duration kReadyUptime = 3s;
 // Their sum is below the 25 s after which a node exits in any case.
 constexpr Duration kMaxPeerRecoveryWait = 18s;
 constexpr Duration kMaxHandOverDuration = 5s;
+// A shard server may have flushed for 18 s before its request.
+constexpr Duration kMaxSuccessorWait = 6s;
 
 // A removed server that had this name gets its registration back, so that a later server has a
 // higher incarnation than that server's record.
@@ -135,6 +139,20 @@ Task<Status> ServerRegistry::check_log_peers_recovered(std::string node_name) co
   co_return check_peers_up();  // A peer's own hand-over may have started meanwhile.
 }
 
+Status ServerRegistry::check_successors_ready(const std::string& node_name) const {
+  for (const DatabaseId id : context_.catalog.find_server(node_name)->database_ids) {
+    for (const ShardRecord& shard : context_.catalog.find_database(id)->shards) {
+      if (shard.replicas.front().node_name == node_name &&
+          has_only_starting_successors(context_, id, shard)) {
+        return make_error(ErrorCode::kTimeout,
+                          "the secondary of database_id={} shard_id={} has not caught up", id,
+                          shard.shard_id);
+      }
+    }
+  }
+  return {};
+}
+
 Task<Status> ServerRegistry::advance_hand_over(std::string node_name) {
   Runtime& runtime = context_.runtime;
   const auto get_incarnation = [&] {
@@ -144,6 +162,9 @@ Task<Status> ServerRegistry::advance_hand_over(std::string node_name) {
   PendingStop& stop = pending_stops_[node_name];
   if (stop.incarnation != incarnation) stop = {incarnation, runtime.get_time()};
   if (!stop.hand_over_start_time) {
+    if (runtime.get_time() < stop.request_time + kMaxSuccessorWait) {
+      CO_RETURN_IF_ERROR(check_successors_ready(node_name));
+    }
     if (runtime.get_time() < stop.request_time + kMaxPeerRecoveryWait) {
       CO_RETURN_IF_ERROR(co_await check_log_peers_recovered(node_name));
       if (get_incarnation() != incarnation) co_return {};
