@@ -63,6 +63,11 @@ With the fixes of planned stops too (74d69ec), three runs alternated with releas
 In the second run, the host took over 4 cores, and no append succeeded in the measured time. Why the log did not merely slow down is unknown.
 In the other two, reads failed only after the last restart.
 
+## The local spool
+
+A restarted shard server now takes most of its tails from [local files](tail-spool.md), and its stop waits for warm replicas that are catching up.
+That removes most of the replay in the second item below. `fleet-restart.toml` has not been run at its full size with these changes.
+
 ## Open
 
 - After the second or third restart of a log server, over 1% of the commits took 20 to 58 s while the log had most of its rate.
@@ -88,5 +93,5 @@ A shard server that hangs in its start after a planned stop loses its shards aft
 `LogProgressTest.ReadOfRecentEntriesDoesNotWaitForReadsOfOldEntries`, `FleetTest.LeaderThatRecoversWhileItsRepairIsQueuedIsNotReplaced` and `tests/faults/test_overlapping_stops.py`.
 For the later fixes: `ReadCapacityTest.*Planned*`, `HandOverTest.ShardServer*` and `WriterTest`.
 
-`ReadCapacityTest.ReadsContinueAfterRestartOfServerWithManyActiveDatabases` expects the failure of the replay, with 30 databases, and with
+`ReadCapacityTest.ReadsContinueAfterRestartOfServerWithManyActiveDatabases` failed in the replay before the spool, with 30 databases, and with
 limited links in place of CPU. A cost model for the log workers failed no read: it charged for a catch-up only after that had been sent.

@@ -13,6 +13,11 @@ constexpr Duration kIdleTimeout = 5s;
 // After this long without a probe, the first connection attempt is not delayed.
 constexpr Duration kBackoffResetInterval = 1s;
 
+// After a silence of at least the first duration, a server counts as catching up for as long as it
+// was silent, and at most for the second.
+constexpr Duration kMinCatchUpSilence = 100ms;
+constexpr Duration kMaxCatchUpDuration = 2s;
+
 // One pause of the server must not delay the detection of the next, so a sample at most doubles it.
 Duration update_round_trip_time(Duration estimate, Duration sample) {
   return sample < estimate ? (estimate + sample) / 2 : std::min(sample, 2 * estimate + 1ms);
@@ -25,6 +30,12 @@ const PeerMonitor::Outage* PeerMonitor::look_up_outage(const Address& address) {
   if (entry == peers_.end() || !entry->second.outage) return nullptr;
   entry->second.last_use_time = runtime_.get_time();
   return &*entry->second.outage;
+}
+
+bool PeerMonitor::is_catching_up(const Address& address, TimePoint now) const {
+  if (now >= last_catch_up_end_time_) return false;
+  const auto entry = peers_.find(address);
+  return entry != peers_.end() && now < entry->second.catch_up_end_time;
 }
 
 void PeerMonitor::check_silence(const Address& address) {
@@ -91,7 +102,13 @@ void PeerMonitor::start_outage(Peer& peer, Error error, bool is_silent) {
 }
 
 void PeerMonitor::end_outage(Peer& peer) {
-  if (std::exchange(peer.outage, std::nullopt)) --outage_count_;
+  const std::optional<Outage> outage = std::exchange(peer.outage, std::nullopt);
+  if (!outage) return;
+  --outage_count_;
+  const TimePoint now = runtime_.get_time();
+  if (!outage->is_silent || now - outage->start_time < kMinCatchUpSilence) return;
+  peer.catch_up_end_time = now + std::min(now - outage->start_time, kMaxCatchUpDuration);
+  last_catch_up_end_time_ = std::max(last_catch_up_end_time_, peer.catch_up_end_time);
 }
 
 }  // namespace pagestore

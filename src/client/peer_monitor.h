@@ -26,6 +26,9 @@ class PeerMonitor {
     return outage_count_ == 0 ? nullptr : look_up_outage(address);
   }
   [[nodiscard]] bool has_outage() const { return outage_count_ != 0; }
+  // Returns true if the server was silent so recently that it probably still lacks the log of that
+  // time. Unlike a restarted server, it does not know that, and lets reads wait.
+  [[nodiscard]] bool is_catching_up(const Address& address, TimePoint now) const;
   // Call while a reply is overdue. An outage starts if neither the probe's reply nor any other
   // frame arrives in time, so a server that is only slow stays reachable.
   void check_silence(const Address& address);
@@ -41,6 +44,7 @@ class PeerMonitor {
     Duration round_trip_time{};
     TimePoint last_use_time;
     TimePoint last_probe_end_time = TimePoint::min();
+    TimePoint catch_up_end_time = TimePoint::min();
     bool is_probing = false;
   };
 
@@ -54,6 +58,7 @@ class PeerMonitor {
   RpcEndpoint& endpoint_;
   absl::node_hash_map<Address, Peer> peers_;
   size_t outage_count_ = 0;
+  TimePoint last_catch_up_end_time_ = TimePoint::min();
   TaskGroup tasks_;
 };
 

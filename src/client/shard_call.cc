@@ -94,7 +94,8 @@ const Address* ShardCall::find_sharing_secondary(TimePoint now) {
   // A key stays at its server if the two replicas exchange their roles.
   const Address& address = *addresses[1];
   if (ReadSharing::get_partition(*key_) != (address < *addresses[0] ? 0 : 1) ||
-      context_.peers.find_outage(address) != nullptr) {
+      context_.peers.find_outage(address) != nullptr ||
+      context_.peers.is_catching_up(address, now)) {
     return nullptr;
   }
   const ShardCaller::Replica* replica = caller_.find_replica(target_.shard_id, address);

@@ -419,7 +419,7 @@ Task<Result<ReadDecision>> ReadService::admit(const ReadTarget& target,
   const ReadCheckOptions options{needs_lease, serves_above_cutover_};
   Result<ReadDecision> decision = check_readable(replica, target, keys, options);
   const bool is_refused = decision && std::holds_alternative<Refusal>(*decision);
-  if (target.is_hedge && !is_refused && !replica->accepts_hedges()) [[unlikely]] {
+  if (target.is_hedge && !is_refused && !replica->accepts_hedge(target.lsn)) [[unlikely]] {
     co_return make_error(ErrorCode::kUnavailable, "shard_id={} is catching up or cold",
                          target.shard_id);
   }

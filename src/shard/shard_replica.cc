@@ -26,6 +26,8 @@ constexpr double kMaxCatchUpPressure = 0.3;
 // Beyond either, committed frames are ingested at once, so that the channel's flow control applies.
 constexpr size_t kMaxQueuedFrameCount = 48;
 constexpr size_t kMaxQueuedBatchBytes = 128 * kKiB;
+// After a pause the queued frames are marked as live, so only the LSN of a read shows the lag.
+constexpr uint64_t kMaxHedgeLagBytes = 16 * kMiB;
 
 Counter& rejected_frame_counter = get_counter(
     "shard_rejected_frames_total", "Stream frames with a wrong position, range or checksum");
@@ -112,7 +114,14 @@ void ShardReplica::restart_stream() {
   stream_task_.spawn(follow_log());
 }
 
+// The spool may hold the piece that has caused a failure.
+void ShardReplica::on_failures_changed() {
+  context_.spool.discard_shard(get_spool_key());
+  get_finding_reporter().on_failures_changed();
+}
+
 void ShardReplica::on_rewind() {
+  context_.spool.discard_shard(get_spool_key());
   phase_.record_rewind();
   restart_stream();
   waiters_.notify_through(kMaxLsn);
@@ -121,6 +130,7 @@ void ShardReplica::on_rewind() {
 void ShardReplica::stop() {
   is_stopped_ = true;
   stream_task_.cancel_all();
+  context_.spool.release_shard(get_spool_key());
   read_lease_.stop_renewals();
   warmer_.stop();
   reporter_.stop();
@@ -150,8 +160,14 @@ bool ShardReplica::can_decide(Lsn lsn, Lsn replay_lsn) const {
          (has_replayed(replay_lsn) && map_confirmer_.get_confirmed_lsn() >= lsn);
 }
 
+bool ShardReplica::accepts_hedge(Lsn lsn) const {
+  const bool is_far_behind =
+      !has_reached_end() && lsn > store_->get_position().lsn + kMaxHedgeLagBytes;
+  return is_caught_up() && !is_far_behind && !warmer_.is_warming_up() && has_valid_lease();
+}
+
 bool ShardReplica::is_in_first_catch_up() const {
-  if (!phase_.awaits_parent()) return !phase_.has_been_live() && !source_address_.empty();
+  if (!phase_.awaits_parent()) return !phase_.has_been_live() && stream_epoch_ != 0;
   const ShardReplica* parent = find_local_parent();
   return parent != nullptr && parent->is_in_first_catch_up();
 }
@@ -232,6 +248,12 @@ Task<> ShardReplica::follow_log() {
     co_await sleep_for(runtime, kPollInterval);
   }
   stream_epoch_ = database_->get_route().log.epoch;
+  if (!has_replayed_spool_ && context_.spool.has_file(get_spool_key())) {
+    co_await context_.spool.replay_frames(
+        get_spool_key(), std::bind_front(&ShardReplica::apply_spooled_frame, this));
+    wake_readers();
+  }
+  has_replayed_spool_ = true;
   if (!is_primary_ && !std::exchange(has_asked_primary_, true)) co_await skip_to_primary();
   while (!has_reached_end()) {
     stream_epoch_ = database_->get_route().log.epoch;
@@ -256,6 +278,26 @@ Task<> ShardReplica::follow_log() {
   }
   finish_shard(/*is_stream_continued=*/false);
   wake_readers();
+}
+
+LogPosition ShardReplica::apply_spooled_frame(const TailSpool::Frame& frame) {
+  const LogPosition position = store_->get_position();
+  const bool is_within_empty_frame =
+      frame.pieces.empty() && frame.from.index < position.index && position.index < frame.to.index;
+  if ((frame.from == position || is_within_empty_frame) &&
+      frame.map_version <= database_->get_map().version && !must_pause_stream() &&
+      store_->ingest(frame.to, frame.pieces)) {
+    ingested_bytes_ += frame.pieces.size();
+  }
+  return store_->get_position();
+}
+
+// After a restart, a replica with a peer starts from that peer's flush.
+void ShardReplica::spool_frame(const StreamFrame& frame, const StreamFrame::Batch* batch) {
+  const ShardPlacement* placement = database_->get_route().find_placement(shard_id_);
+  if (placement == nullptr || placement->replicas.size() > 1) return;
+  context_.spool.add_frame(get_spool_key(), frame, batch != nullptr ? batch->pieces : Buffer(),
+                           database_->get_map().version);
 }
 
 ShardReplica* ShardReplica::find_local_parent() const {
@@ -466,6 +508,7 @@ void ShardReplica::apply_frame(const StreamFrame& frame, const StreamFrame::Batc
     }
     return reject_frame(status.error());
   }
+  spool_frame(frame, batch);
   if (frame.is_live || frame.to != frame.from) stream_failure_ = nullptr;
   sources_.record_delegate(is_primary_ ? frame.delegation.primary_source
                                        : frame.delegation.secondary_source);

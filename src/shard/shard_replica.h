@@ -15,6 +15,7 @@
 #include "shard/read_lease.h"
 #include "shard/replica_phase.h"
 #include "shard/source_selector.h"
+#include "shard/tail_spool.h"
 #include "storage/repair/branch_host.h"
 
 namespace pagestore {
@@ -31,6 +32,7 @@ struct ReplicaContext {
   IngestMeter& ingest_meter;
   TimeSlicer& ingest_slicer;
   LeaseRenewer& lease_renewer;
+  TailSpool& spool;
 };
 
 // One replica of one shard: follows the log into a ShardStore, and knows which LSNs it may serve.
@@ -101,9 +103,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   [[nodiscard]] bool can_close() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   // See ReadTarget::is_hedge.
-  [[nodiscard]] bool accepts_hedges() const {
-    return is_caught_up() && !warmer_.is_warming_up() && has_valid_lease();
-  }
+  [[nodiscard]] bool accepts_hedge(Lsn lsn) const;
   [[nodiscard]] bool is_prefetch_failing() const { return warmer_.is_prefetch_failing(); }
 
   void count_reads(size_t count) { read_count_ += count; }
@@ -130,7 +130,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   void on_rewind() override;
-  void on_failures_changed() override { get_finding_reporter().on_failures_changed(); }
+  void on_failures_changed() override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Status> replay_ancestor_log(DatabaseId ancestor_id, uint64_t first_index,
@@ -176,6 +176,9 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   void start_from_parent(const ShardReplica* parent);
   // Starts the waiting children. is_stream_continued tells that the log server has started theirs.
   void finish_shard(bool is_stream_continued);
+  LogPosition apply_spooled_frame(const TailSpool::Frame& frame);
+  void spool_frame(const StreamFrame& frame, const StreamFrame::Batch* batch);
+  [[nodiscard]] TailSpool::Key get_spool_key() const { return {database_->get_id(), shard_id_}; }
   Task<> skip_to_primary();
   void skip_to_pointer(ManifestPointer pointer);
   Task<> subscribe();
@@ -203,6 +206,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   bool is_stopped_ = false;
   bool is_live_ = false;
   bool is_used_ = true;
+  bool has_replayed_spool_ = false;
   bool has_asked_primary_ = false;
   bool is_referred_ = false;              // By the last subscription, so the next needs no delay.
   bool continues_parent_stream_ = false;  // For the next SubscribeRequest.

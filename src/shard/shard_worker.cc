@@ -51,11 +51,14 @@ class DefaultShardWorker : public ShardWorker {
         engine_(create_engine(context, options.storage)),
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
+        spool_(context, options.storage.write_buffer_bytes / 8,
+               options.storage.disk_cache_bytes / 16,
+               std::bind_front(&DefaultShardWorker::get_pointer_index, this)),
         replica_context_{
-            peer_context_, *engine_,
-            channels_,     std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
-            ingest_meter_, ingest_slicer_,
-            lease_renewer_},
+            peer_context_,  *engine_,
+            channels_,      std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
+            ingest_meter_,  ingest_slicer_,
+            lease_renewer_, spool_},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
         reads_(context, replicas_, options.storage),
@@ -88,7 +91,7 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   Task<> flush_long_tails(TimePoint deadline) override {
-    return flush_before_stop(context_.runtime, replicas_, deadline);
+    return flush_before_stop(context_.runtime, replicas_, spool_, deadline);
   }
 
  private:
@@ -111,7 +114,15 @@ class DefaultShardWorker : public ShardWorker {
     replicas_.apply_route(std::move(route));
   }
 
+  std::optional<uint64_t> get_pointer_index(const TailSpool::Key& key) const {
+    if (const ManifestPointer* pointer = replicas_.find_pointer(key))
+      return pointer->position.index;
+    if (!has_loaded_routes_ || replicas_.is_attaching()) return 0;
+    return std::nullopt;
+  }
+
   Task<> load_routes() {
+    co_await spool_.open_directory();
     Backoff backoff(context_.runtime, 20ms, 1s);
     Result<std::vector<DatabaseRoute>> routes = co_await load_worker_routes(context_);
     while (!routes) {
@@ -484,6 +495,7 @@ class DefaultShardWorker : public ShardWorker {
   IngestMeter ingest_meter_;
   TimeSlicer ingest_slicer_{context_.runtime, 20us};
   LeaseRenewer lease_renewer_{context_.runtime, context_.endpoint, channels_};
+  TailSpool spool_;
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;
   IdleShardManager idle_shards_;

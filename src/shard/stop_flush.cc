@@ -8,8 +8,8 @@ namespace {
 
 // Replaying less costs no more than a flush and the first reads of its objects.
 constexpr uint64_t kMinReplayCostBytes = 4 * kMiB;
-// An entry can be one read of the log server's disk.
-constexpr uint64_t kEntryCostBytes = 8 * kKiB;
+// The log that a spooled shard ingests during the stop is replayed, unless it exceeds this.
+constexpr uint64_t kMaxCostBytesAfterSpool = kMiB;
 // The flush of a small shard mostly waits for etcd and the object store. The storage engine has a
 // lower limit for the building of layers.
 constexpr size_t kMaxConcurrentFlushCount = 64;
@@ -28,7 +28,7 @@ struct FlushProgress {
 };
 
 // Returns the tails of the open shards that have no other replica, in descending order of cost.
-std::vector<Tail> list_tails(const ShardReplicaTable& replicas) {
+std::vector<Tail> list_tails(const ShardReplicaTable& replicas, const TailSpool& spool) {
   std::vector<Tail> tails;
   for (const auto& [key, replica] : replicas.get_open_replicas()) {
     const ShardPlacement* placement =
@@ -36,9 +36,14 @@ std::vector<Tail> list_tails(const ShardReplicaTable& replicas) {
     if (placement == nullptr || placement->replicas.size() > 1) continue;
     const LogPosition start = replica->get_store()->get_pointer().position;
     const LogPosition end = replica->get_store()->get_position();
-    const uint64_t log_bytes =
-        start.lsn != Lsn{} ? end.lsn - start.lsn : replica->get_ingested_bytes();
-    tails.push_back({log_bytes + (end.index - start.index) * kEntryCostBytes, replica});
+    const uint64_t cost_bytes =
+        compute_replay_cost(start, end) + (start.lsn == Lsn{} ? replica->get_ingested_bytes() : 0);
+    const LogPosition spool_end = spool.get_written_end(key, start);
+    const bool is_spooled =
+        spool_end != start && (spool_end.index >= end.index ||
+                               compute_replay_cost(spool_end, end) <= kMaxCostBytesAfterSpool);
+    // A long tail is flushed nevertheless, because another server may have to take over.
+    if (!is_spooled || cost_bytes >= kMinReplayCostBytes) tails.push_back({cost_bytes, replica});
   }
   std::ranges::sort(tails, std::greater(), &Tail::cost_bytes);
   return tails;
@@ -82,15 +87,21 @@ Task<bool> flush_tails(Scheduler& scheduler, std::vector<Tail> tails, TimePoint 
 
 }  // namespace
 
-Task<> flush_before_stop(Scheduler& scheduler, const ShardReplicaTable& replicas,
+Task<> flush_before_stop(Scheduler& scheduler, const ShardReplicaTable& replicas, TailSpool& spool,
                          TimePoint deadline) {
-  std::vector<Tail> tails = list_tails(replicas);
+  const TimePoint spool_deadline = scheduler.get_time() + kProgressTimeout;
+  TaskGroup spool_task;
+  spool_task.spawn(spool.write_all_tails());
+  while (spool_task.get_task_count() > 0 && scheduler.get_time() < spool_deadline) {
+    co_await sleep_for(scheduler, 5ms);
+  }
+  std::vector<Tail> tails = list_tails(replicas, spool);
   remove_negligible_tails(tails);
   if (!co_await flush_tails(scheduler, std::move(tails), deadline - kMaxSecondPassDuration)) {
     co_return;
   }
   // The busiest shards were flushed first, and have ingested log since.
-  std::vector<Tail> long_tails = list_tails(replicas);
+  std::vector<Tail> long_tails = list_tails(replicas, spool);
   std::erase_if(long_tails, [](const Tail& tail) { return tail.cost_bytes < kMinReplayCostBytes; });
   co_await flush_tails(scheduler, std::move(long_tails),
                        std::min(deadline, scheduler.get_time() + kMaxSecondPassDuration));

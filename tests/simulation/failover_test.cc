@@ -288,6 +288,163 @@ TEST_F(FailoverTest, PauseOfAllLogServersMovesNoShard) {
   EXPECT_EQ(primary_changes.get_value(), 0);
 }
 
+TEST_F(FailoverTest, PausedLeaderOfBusyLogIsReplacedBeforeItsServerIsSuspected) {
+  start_load();
+  get_server(fetch_route().log.leader_name).get_node().pause();
+  simulator.run_for(1s);
+  EXPECT_LT(max_commit_duration, 130ms);
+  EXPECT_EQ(failed_read_count, 0);
+}
+
+TEST_F(FailoverTest, LeaderThatCommitsSurvivesBriefCutFromController) {
+  start_load();
+  const LogPlacement log = fetch_route().log;
+  network.partition("controller", log.leader_name);
+  simulator.run_for(150ms);
+  network.heal();
+  simulator.run_for(1s);
+  EXPECT_EQ(fetch_route().log.epoch, log.epoch);
+}
+
+TEST_F(FailoverTest, RepeatedBriefStallsOfLeadersCauseOneElection) {
+  start_load();
+  const uint64_t first_epoch = fetch_route().log.epoch;
+  for (int stall_count = 0; stall_count < 3; ++stall_count) {
+    SimulatedNode& leader = get_server(fetch_route().log.leader_name).get_node();
+    leader.pause();
+    simulator.run_for(150ms);
+    leader.resume();
+    simulator.run_for(2s);
+  }
+  EXPECT_EQ(fetch_route().log.epoch, first_epoch + 1);
+}
+
+TEST_F(FailoverTest, PlannedStopWaitsUntilRestartedSecondariesHaveCaughtUp) {
+  options.controller.warm_replica_reads_per_second = 1;
+  start_load();
+  const ShardPlacement placement = *fetch_route().find_placement(kFirstShardId);
+  SimulatedServer& secondary = get_server(placement.replicas.at(1).node_name);
+  // The secondary waits for its primary's flush.
+  ServiceFaults& faults = simulator.get_object_store_state().faults;
+  faults.min_latency = faults.max_latency = 1s;
+  secondary.crash(CrashKind::kProcessKill);
+  secondary.start();
+  simulator.run_for(1500ms);
+  const ChangeServerRequest request{placement.replicas[0].node_name, ServerAction::kHandOver};
+  ASSERT_TRUE(simulator.run_task(client->call_controller(request, 10s)));
+  const GetShardStatusRequest status_request{database->get_route().database_id, kFirstShardId};
+  EXPECT_TRUE(simulator.run_task(endpoint->call(secondary.get_address(), status_request, 1s))
+                  .value()
+                  .is_caught_up);
+}
+
+TEST_F(FailoverTest, SecondaryDeclinesSharedReadThatIsFarAheadOfIt) {
+  options.controller.warm_replica_reads_per_second = 1;
+  start_load();
+  const DatabaseRoute route = fetch_route();
+  const PageKey key = make_page_key(compute.list_forks().front(), 0);
+  const Lsn lsn = compute.get_cursor().end_lsn + 100 * kMiB;
+  const ShardId shard_id = route.map.find_owner(key, lsn)->id;
+  const GetPagesRequest request{{.database_id = route.database_id,
+                                 .shard_id = shard_id,
+                                 .range = route.map.get_shard(shard_id).range,
+                                 .map_version = route.map.version,
+                                 .lsn = lsn,
+                                 .max_replay_wait_ms = 5000,
+                                 .is_hedge = true},
+                                {key}};
+  const Address& address = route.find_placement(shard_id)->replicas.at(1).address;
+  const auto response = simulator.run_task(endpoint->call(address, request, 50ms));
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kUnavailable);
+}
+
+// No shard flushes or moves, so a restarted server needs the whole log.
+class SpoolTest : public FailoverTest {
+ protected:
+  SpoolTest() {
+    options.controller.busy_log_bytes_per_second = kGiB;
+    options.shard.storage.max_unflushed_log_bytes = kGiB;
+    start_load();
+  }
+
+  std::vector<std::string> list_spool_files() {
+    std::vector<std::string> paths = get_disk().get_file_paths();
+    std::erase_if(paths, [](const std::string& path) {
+      return path.find("/tail-spool/") == std::string::npos || !std::isdigit(path.back());
+    });
+    return paths;
+  }
+  SimulatedDisk& get_disk() { return get_server("shard1").get_node().get_disk(); }
+
+  // Returns the log that the log servers have replayed, in seconds of the writer.
+  double start_server() {
+    const CounterIncrease replayed_bytes("stream_catch_up_distinct_bytes_total");
+    const Lsn first_lsn = compute.get_cursor().end_lsn;
+    get_server("shard1").start();
+    simulator.run_for(3s);
+    EXPECT_EQ(failed_read_count, 0);
+    return 3 * replayed_bytes.get_value() /
+           static_cast<double>(compute.get_cursor().end_lsn - first_lsn);
+  }
+};
+
+TEST_F(SpoolTest, EachRestartReplaysOnlyTheLastSecondFromLog) {
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    get_server("shard1").crash(CrashKind::kProcessKill);
+    EXPECT_LT(start_server(), 1.5);
+  }
+}
+
+TEST_F(SpoolTest, FileContinuesAfterFlush) {
+  const DatabaseRoute route = fetch_route();
+  for (const ShardPlacement& shard : route.shards) {
+    const FlushShardRequest request{route.database_id, shard.shard_id};
+    ASSERT_TRUE(simulator.run_task(endpoint->call(shard.replicas.front().address, request, 5s)));
+  }
+  const CounterIncrease written_bytes("shard_spool_written_bytes_total");
+  simulator.run_for(3s);
+  get_server("shard1").crash(CrashKind::kProcessKill);
+  size_t file_bytes = 0;
+  for (const std::string& path : list_spool_files())
+    file_bytes += get_disk().read_file(path)->size();
+  EXPECT_LT(file_bytes, written_bytes.get_value() / 2);  // Three servers have written.
+  EXPECT_LT(start_server(), 1.5);
+}
+
+TEST_F(SpoolTest, LogReplacesDamagedBlocks) {
+  get_server("shard1").crash(CrashKind::kProcessKill);
+  ASSERT_EQ(list_spool_files().size(), kShardCount / 3);
+  for (const std::string& path : list_spool_files()) {
+    get_disk().flip_bit(path, get_disk().read_file(path)->size() / 3);
+  }
+  EXPECT_GT(start_server(), 2.5);
+  get_server("shard1").crash(CrashKind::kPowerLoss);
+  start_server();
+}
+
+TEST_F(SpoolTest, FilesAreIgnoredIfEtcdIsRevertedToAnEarlierTime) {
+  const MetadataStoreState snapshot = simulator.get_metadata_store_state();
+  simulator.run_for(2s);
+  get_server("shard1").crash(CrashKind::kProcessKill);
+  get_server("controller").crash(CrashKind::kProcessKill);
+  tasks.cancel_all();
+  ASSERT_FALSE(list_spool_files().empty());
+  simulator.get_metadata_store_state() = snapshot;
+  get_server("shard1").start();
+  simulator.run_for(1s);
+  EXPECT_TRUE(list_spool_files().empty());
+}
+
+TEST_F(SpoolTest, FilesOfDeletedDatabaseAreRemoved) {
+  tasks.cancel_all();
+  ASSERT_FALSE(list_spool_files().empty());
+  ASSERT_TRUE(simulator.run_task(
+      client->call_controller(DeleteDatabaseRequest{database->get_route().database_id})));
+  simulator.run_for(11s);
+  EXPECT_TRUE(list_spool_files().empty());
+}
+
 TEST_F(FailoverTest, ShardsOfKilledServerShareOnePassAndDelayNoCommit) {
   const TimePoint start_time = runtime.get_time();
   start_load();

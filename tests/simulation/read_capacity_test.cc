@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "postgres/wal_test_support.h"
+#include "tests/hooks/hooks.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
@@ -134,13 +135,12 @@ TEST_F(ReadCapacityTest, ReadsContinueAfterLossOfZoneWithSlowObjectStore) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failed_reads(5s), 0), "count_failed_reads");
 }
 
-// journal/bug-dense-restart-fails-reads.md
 TEST_F(ReadCapacityTest, ReadsContinueAfterRestartOfServerWithManyActiveDatabases) {
   SimulatedServer& shard_server = start_active_databases();
   ASSERT_EQ(count_failed_reads(55s), 0);
   shard_server.crash(CrashKind::kProcessKill);
   shard_server.start();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failed_reads(15s), 0), "count_failed_reads");
+  EXPECT_EQ(count_failed_reads(15s), 0);
 }
 
 // After 30 s each tail is short, but their total takes over 10 s to replay.
@@ -155,6 +155,7 @@ TEST_F(ReadCapacityTest, ReadsContinueAfterPlannedRestartOfServerWithManyShortTa
 }
 
 TEST_F(ReadCapacityTest, PlannedStopFlushesWhileSlowObjectStoreMakesProgress) {
+  const ScopedTestHook hook("defect.shard.skip_tail_spool");
   SimulatedServer& shard_server = start_active_databases(/*shard_count=*/8);
   ASSERT_EQ(count_failed_reads(5s), 0);
   ServiceFaults& faults = simulator.get_object_store_state().faults;
@@ -167,6 +168,7 @@ TEST_F(ReadCapacityTest, PlannedStopFlushesWhileSlowObjectStoreMakesProgress) {
 }
 
 TEST_F(ReadCapacityTest, PlannedStopAbandonsFlushesWithoutObjectStore) {
+  const ScopedTestHook hook("defect.shard.skip_tail_spool");
   SimulatedServer& shard_server = start_active_databases();
   ASSERT_EQ(count_failed_reads(5s), 0);
   ServiceFaults& faults = simulator.get_object_store_state().faults;

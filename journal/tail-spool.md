@@ -1,0 +1,52 @@
+# Restarting shards from a local spool
+
+## Problem
+
+A restarted shard server replayed the unflushed log of all its databases at once, and a slow database flushes once an hour
+([bug-dense-restart-fails-reads.md](bug-dense-restart-fails-reads.md)). The log servers read and route that log entry by entry, beside their appends.
+A planned stop flushed the tails instead, at two objects and an etcd transaction for each shard. A worker reached 2,000 of its 3,100 in 15 s.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Flush whenever the sum of a worker's tails exceeds a limit | Not built. At 8 KiB for each entry, the fleet adds about 100 MB of replay cost a second, and every server has shards of every database. Even a limit of 3 GiB would flush its 25,000 active shards every minute, which [made that workload fail](slow-databases.md) |
+| Write the memory layers at a planned stop | Not built. It does nothing for a crash |
+| One spool file for each worker | Not built. Tails live from seconds to an hour, so it needs a cleaner, and a scan at the start |
+| **One append-only file of frames for each shard** | Kept. A replica reads it when it opens, and a flush makes it obsolete |
+
+## Design
+
+A shard with one replica copies each committed frame. It gets a file at a replay cost of 512 KiB, and a block for each further 256 KiB: every 23 s for
+the fleet's small databases, and about once a second at most. A shard that exceeds 2 MiB between two writes is left out for 30 s. A planned stop writes the
+remaining frames, and skips the flush of a tail below 4 MiB if its file reaches from the manifest to near the position.
+
+Every intact block is true, so no file is synced, and a race between a write, a removal and a read only lengthens the replay from the log. The exceptions:
+
+- **A reverted cluster** reuses database IDs and positions. Before each round of writes, the worker stores a controller's transaction that is later than the round's frames.
+  A start removes all files unless etcd's history has it. That costs two or three reads of etcd and one synced file. A marker key would cost a transaction for each
+  worker and round. Without etcd or a controller, nothing is written.
+- **A finding** is not spooled, so the replay stops before it, and the log delivers it.
+- **A frame names its map version**, and is not applied by a replica with an older map.
+- **A failed verification or a rewind** removes the file, which could hold the cause.
+
+## Results
+
+| Case | Before | After |
+|---|---|---|
+| Simulator: 30 databases, killed after 55 s, links at a third of their capacity | Reads fail | None fails |
+
+The cost for a fleet without restarts was not measured. By the design, it writes each piece of a slow shard once more.
+
+## Mistakes
+
+- Consecutive empty frames are merged. The last frame kept growing between its selection and its write, so a shard without pieces was never written. A test that
+  expected a replay of 1 s saw 2.5 s; I first blamed its counter.
+- The first replay ended at a gap, and later frames were appended only beyond the file's end, so a gap lasted until the next flush.
+- Blocks were encoded and checked on the event loop, which the simulator's step budget caught.
+
+## Open
+
+- A tail whose first frames were dropped for lack of memory is spooled in vain until the next flush or restart.
+- Files are read, and the rest of each tail is replayed, in the order of the replicas' opening. Waiting reads get no priority.
+- The spool does not help another server. After a stop that outlasts the failover delay, the successors now replay the short tails that the stop used to flush.
