@@ -122,14 +122,14 @@ bool ActiveController::can_defer_route(const DatabaseRecord& previous,
   const auto has_failed = [this](const ShardRecord& shard) {
     return monitor_.get_health(shard.replicas.front().node_name) >= ServerHealth::kFailed;
   };
-  return (reconciler_.has_backlog() || publisher_.has_deferred_routes()) &&
-         !reconciler_.is_active(current.id) && !current.is_deleted &&
+  return (repairs_.has_backlog() || publisher_.has_deferred_routes()) &&
+         !repairs_.is_active(current.id) && !current.is_deleted &&
          std::ranges::any_of(previous.shards, has_failed);
 }
 
 void ActiveController::record_activity(const DatabaseRecord& database) {
-  if (!reconciler_.is_active(database.id)) publisher_.publish_if_deferred(database);
-  reconciler_.record_activity(database.id);
+  if (!repairs_.is_active(database.id)) publisher_.publish_if_deferred(database);
+  repairs_.record_activity(database.id);
   validator_.record_activity(database.id);
 }
 
@@ -154,7 +154,7 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
   if (previous == nullptr || previous->map.version != current.map.version) {
     warm_replicas_.adopt_database(current);
   }
-  if (!current.is_deleted) reconciler_.schedule_database(current.id);
+  if (!current.is_deleted) repairs_.schedule_database(current.id);
   lifecycle_.on_database_change(previous, current);
   validator_.on_database_change(previous, current);
   splits_.on_database_change(previous, current);
@@ -183,7 +183,7 @@ void ActiveController::on_server_change(const ServerRecord* previous, const Serv
       publisher_.publish_route(*catalog_.find_database(id));
     }
   }
-  reconciler_.schedule_server(node.name);
+  repairs_.schedule_server(node.name);
   if (is_loaded_ && current.is_draining) {
     rebalancer_.get_displaced_shards().record_primaries(node.name);
   }
@@ -196,7 +196,7 @@ void ActiveController::on_health_change(const std::string& node_name, ServerHeal
   if (health >= ServerHealth::kSuspected) {
     rebalancer_.get_displaced_shards().record_primaries(node_name);
   }
-  reconciler_.schedule_server(node_name);
+  repairs_.schedule_server(node_name);
   rebalancer_.on_availability_change();
 }
 
@@ -221,9 +221,9 @@ void ActiveController::on_ping_response(const WorkerId& worker,
     if (activity.epoch < database->log.epoch) {
       publisher_.publish_route_to(worker, database->id);
     }
-    reconciler_.handle_log_report(*database, activity);
+    repairs_.handle_log_report(*database, activity);
     if (activity.commit_lsn == Lsn{}) continue;
-    if (reconciler_.is_log_busy(database->id)) busy_leaders_.watch_leader(worker, database->id);
+    if (repairs_.is_log_busy(database->id)) busy_leaders_.watch_leader(worker, database->id);
     retention_.record_activity(*database, activity.commit_lsn);
     log_balancer_.record_commit_lsn(database->id, activity.commit_lsn);
   }

@@ -13,7 +13,7 @@
 #include "controller/map_pruner.h"
 #include "controller/partition_policy.h"
 #include "controller/rebalancer.h"
-#include "controller/reconciler.h"
+#include "controller/repair_queue.h"
 #include "controller/retention_manager.h"
 #include "controller/route_publisher.h"
 #include "controller/server_registry.h"
@@ -104,7 +104,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   void on_server_change(const ServerRecord* previous, const ServerRecord& current) override;
   void on_health_change(const std::string& node_name, ServerHealth health) override;
   void on_log_connectivity_change(const std::string& node_name) override {
-    reconciler_.schedule_server(node_name);
+    repairs_.schedule_server(node_name);
   }
   void on_ping_response(const WorkerId& worker, const PingRequest::Response& response) override;
 
@@ -122,7 +122,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   BackupScrubber backup_scrubber_{context_, backups_};
   ServerRegistry registry_{context_, monitor_};
   RoutePublisher publisher_{context_};
-  Reconciler reconciler_{context_};
+  RepairQueue repairs_{context_};
   BusyLeaderMonitor busy_leaders_{context_};
   BranchFamilies families_{context_};
   SharedObjects shared_objects_{context_, backups_, families_, [this](DatabaseId database_id) {
@@ -142,7 +142,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   PartitionPolicy partitions_{context_, loads_, splits_, merges_};
   LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_, partitions_};
   LogBalancer log_balancer_{context_};
-  Rebalancer rebalancer_{context_, loads_, reconciler_, migrator_};
+  Rebalancer rebalancer_{context_, loads_, repairs_, migrator_};
   RetentionManager retention_{context_, backups_, families_, shared_objects_};
   ColdShardPolicy cold_shards_{context_, loads_, merges_};
   WorkerMover worker_mover_{context_};

@@ -58,8 +58,8 @@ double Rebalancer::ServerCount::get_density(int change) const {
 }
 
 Rebalancer::Rebalancer(const TermContext& context, const LoadTracker& loads,
-                       const Reconciler& reconciler, ShardMigrator& migrator)
-    : context_(context), loads_(loads), reconciler_(reconciler), migrator_(migrator) {
+                       const RepairQueue& repairs, ShardMigrator& migrator)
+    : context_(context), loads_(loads), repairs_(repairs), migrator_(migrator) {
   if (context.options.max_rebalance_move_count != 0) tasks_.spawn(run_rebalancings());
 }
 
@@ -256,8 +256,7 @@ std::optional<Rebalancer::Move> Rebalancer::find_move(MoveKind kind, const Catal
     }
     // An idle database that has had no move yet is preferred.
     const auto moved = moved_keys.lower_bound({id, ShardId::kNone});
-    if (!reconciler_.is_active(id) && (moved == moved_keys.end() || moved->first != id))
-      return move;
+    if (!repairs_.is_active(id) && (moved == moved_keys.end() || moved->first != id)) return move;
     if (!active_move) active_move = move;
   }
   return active_move;

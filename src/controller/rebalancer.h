@@ -2,7 +2,7 @@
 
 #include "controller/displaced_shards.h"
 #include "controller/load_tracker.h"
-#include "controller/reconciler.h"
+#include "controller/repair_queue.h"
 #include "controller/shard_migrator.h"
 
 namespace pagestore {
@@ -12,7 +12,7 @@ namespace pagestore {
 // a takeover. It moves a busy shard only back to its former server, and prefers idle logs.
 class Rebalancer {
  public:
-  Rebalancer(const TermContext& context, const LoadTracker& loads, const Reconciler& reconciler,
+  Rebalancer(const TermContext& context, const LoadTracker& loads, const RepairQueue& repairs,
              ShardMigrator& migrator);
 
   // Makes sure that a rebalancing starts after rebalance_delay.
@@ -66,7 +66,7 @@ class Rebalancer {
 
   const TermContext& context_;
   const LoadTracker& loads_;
-  const Reconciler& reconciler_;
+  const RepairQueue& repairs_;
   ShardMigrator& migrator_;
   DisplacedShards displaced_shards_{context_};
   // When the oldest and the newest change that no rebalancing has followed yet are due.

@@ -164,7 +164,7 @@ Task<Status> watch_migration_source(const TermContext& context, DatabaseId datab
   }
 }
 
-// The reconciler then removes the last replica, which must not be the only one that can serve.
+// RepairQueue then removes the last replica, which must not be the only one that can serve.
 void abandon_migration(const ServerMonitor& monitor, ShardRecord& shard,
                        const std::string& source_name) {
   if (shard.leaving_node_name != source_name) return;
@@ -331,7 +331,7 @@ void ShardMigrator::on_database_change(const DatabaseRecord& current) {
 }
 
 Task<> ShardMigrator::drive_migration(DatabaseId database_id, ShardId shard_id) {
-  // Lets the reconciler add the replica that replaces a warm one.
+  // Lets RepairQueue add the replica that replaces a warm one.
   co_await sleep_for(context_.runtime, 10ms);
   for (auto shard = find_shard(database_id, shard_id);
        shard && !(*shard)->leaving_node_name.empty(); shard = find_shard(database_id, shard_id)) {

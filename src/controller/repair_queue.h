@@ -9,9 +9,9 @@ namespace pagestore {
 
 // Applies placement_repair.h to the databases that an event may have affected, active databases
 // first. Nothing is done for a database without such an event.
-class Reconciler {
+class RepairQueue {
  public:
-  explicit Reconciler(const TermContext& context);
+  explicit RepairQueue(const TermContext& context);
 
   void schedule_database(DatabaseId database_id);
   // Schedules the databases with a replica on the server, and those whose repair had to wait.

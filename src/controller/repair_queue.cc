@@ -1,4 +1,4 @@
-#include "controller/reconciler.h"
+#include "controller/repair_queue.h"
 
 #include "controller/placement_repair.h"
 
@@ -17,29 +17,29 @@ constexpr Duration kDrainingLeaderDuration = 5s;  // See LeaderRotation.
 
 }  // namespace
 
-Reconciler::Reconciler(const TermContext& context) : context_(context) {
+RepairQueue::RepairQueue(const TermContext& context) : context_(context) {
   tasks_.spawn(run_repairs());
   tasks_.spawn(expire_activity());
 }
 
-void Reconciler::schedule_database(DatabaseId database_id) {
+void RepairQueue::schedule_database(DatabaseId database_id) {
   (activity_times_.contains(database_id) ? urgent_ids_ : idle_ids_).insert(database_id);
   signal_.notify_all();
 }
 
-void Reconciler::schedule_server(const std::string& node_name) {
+void RepairQueue::schedule_server(const std::string& node_name) {
   for (const DatabaseId id : context_.catalog.find_server(node_name)->database_ids) {
     schedule_database(id);
   }
   for (const DatabaseId id : std::exchange(blocked_ids_, {})) schedule_database(id);
 }
 
-void Reconciler::record_activity(DatabaseId database_id) {
+void RepairQueue::record_activity(DatabaseId database_id) {
   activity_times_[database_id] = context_.runtime.get_time();
   if (idle_ids_.erase(database_id) != 0) urgent_ids_.insert(database_id);
 }
 
-void Reconciler::sample_log_rate(const LogActivity& activity) {
+void RepairQueue::sample_log_rate(const LogActivity& activity) {
   const TimePoint now = context_.runtime.get_time();
   LogSample& sample =
       log_samples_.try_emplace(activity.database_id, LogSample{now, activity.commit_lsn})
@@ -50,13 +50,13 @@ void Reconciler::sample_log_rate(const LogActivity& activity) {
   sample = {now, activity.commit_lsn, activity.commit_lsn >= sample.commit_lsn + min_bytes};
 }
 
-bool Reconciler::is_log_busy(DatabaseId database_id) const {
+bool RepairQueue::is_log_busy(DatabaseId database_id) const {
   const auto sample = log_samples_.find(database_id);
   return sample != log_samples_.end() && sample->second.is_busy &&
          context_.runtime.get_time() - sample->second.time < kLogSampleLifetime;
 }
 
-void Reconciler::handle_log_report(const DatabaseRecord& database, const LogActivity& activity) {
+void RepairQueue::handle_log_report(const DatabaseRecord& database, const LogActivity& activity) {
   if (activity.commit_lsn != Lsn{}) sample_log_rate(activity);
   const bool has_left = activity.has_desired_members && !database.log.leaving_members.empty();
   if (activity.epoch != database.log.epoch) return;
@@ -72,7 +72,7 @@ void Reconciler::handle_log_report(const DatabaseRecord& database, const LogActi
   schedule_database(database.id);
 }
 
-Status Reconciler::repair_database(CatalogWriter::DatabaseEdit& edit) {
+Status RepairQueue::repair_database(CatalogWriter::DatabaseEdit& edit) {
   DatabaseRecord& database = edit.record;
   const auto report = reports_.extract(database.id);
   const auto is_reported = [&](bool LogActivity::* flag) {
@@ -97,7 +97,7 @@ Status Reconciler::repair_database(CatalogWriter::DatabaseEdit& edit) {
   return {};
 }
 
-LeaderRotation Reconciler::update_rotation(const DatabaseRecord& database) {
+LeaderRotation RepairQueue::update_rotation(const DatabaseRecord& database) {
   const auto entry = rotations_.find(database.id);
   if (entry == rotations_.end() || entry->second.epoch != database.log.epoch) {
     rotations_.erase(database.id);
@@ -108,12 +108,12 @@ LeaderRotation Reconciler::update_rotation(const DatabaseRecord& database) {
              : LeaderRotation::kEarlier;
 }
 
-Task<> Reconciler::resume_drain(DatabaseId database_id) {
+Task<> RepairQueue::resume_drain(DatabaseId database_id) {
   co_await sleep_for(context_.runtime, kDrainingLeaderDuration);
   schedule_database(database_id);
 }
 
-Task<> Reconciler::run_repairs() {
+Task<> RepairQueue::run_repairs() {
   while (true) {
     while (urgent_ids_.empty() && idle_ids_.empty()) co_await signal_.wait();
     absl::btree_set<DatabaseId>& ids = urgent_ids_.empty() ? idle_ids_ : urgent_ids_;
@@ -133,7 +133,7 @@ Task<> Reconciler::run_repairs() {
   }
 }
 
-Task<> Reconciler::expire_activity() {
+Task<> RepairQueue::expire_activity() {
   while (true) {
     co_await sleep_for(context_.runtime, kActivityLifetime);
     const TimePoint oldest_time = context_.runtime.get_time() - kActivityLifetime;
