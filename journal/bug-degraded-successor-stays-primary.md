@@ -25,3 +25,8 @@ manifest. Being degraded is not enough: in a common outage that would return sha
 `tests/faults/test_suspicion_with_degraded_successor.py`.
 
 A test of a successor with only some layers would need a migration on suspicion, which starts only at a measured 4 MB/s, and an outage that begins between two of its downloads.
+
+## Later
+
+The watch now also asks whether the degraded successor is warm, and restores the source if it is not. It omits that if the source was degraded when the migration began, which covers the source whose disk fails.
+No test covers this addition, so the known issue stays listed.

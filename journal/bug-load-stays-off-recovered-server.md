@@ -1,4 +1,4 @@
-# Load does not return to a server that was degraded or cut off
+# Load did not return to a server that was degraded or cut off
 
 **Found by** an independent test of a fix, by a model. A sibling of [that bug](bug-load-stays-off-restarted-server.md).
 
@@ -8,7 +8,7 @@
 **Cause.** `ActiveController` calls `record_primaries` and `on_availability_change` only for changes of a server's health or record. A degraded or cut-off server stays up,
 so its shards are not recorded and no rebalancing is scheduled.
 
-**Why it is open.** No fix was built. A server reports these faults only while its shards need the store or the log, so one without shards looks recovered.
-Returning its shards at that point would move them back and forth for as long as the fault lasts. `shard migrate` returns them.
+**Fix.** [The reconciler](reconciler.md) treats every change of a server's health alike. It had been feared that a server without shards looks recovered. But it keeps probing the store until that works, and the log servers
+for 5 minutes. A return to a server that is still cut off is abandoned before the promotion, and each relapse doubles the delay.
 
 **Test.** `tests/faults/test_return_after_degradation.py`.

@@ -32,4 +32,6 @@ A controller that takes over after the failover has no records, and the children
 
 `ReadCapacityTest.LoadReturnsToRestartedServerWhenOtherLinksAreFull`, and the tests of returns in `rebalancer_test.cc`.
 
-`tests/faults/test_return_after_takeover.py` shows the limit after a takeover, and is expected to fail. It passes without the controller's restart.
+## Later
+
+[The reconciler](reconciler.md) replaced `DisplacedShards` with a field of the shard's record, which survives takeovers and splits. `tests/faults/test_return_after_takeover.py` passes.

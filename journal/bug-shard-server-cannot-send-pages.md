@@ -17,4 +17,5 @@ The first version used the latest read. A review by a model showed that, with 30
 
 **Test.** `test_shard_leaves_server_that_cannot_send_pages`.
 
-`tests/faults/test_stalled_replies_with_working_uploads.py` shows the limit, and is expected to fail.
+**Later.** The controller [probes each shard server with large packets](reconciler.md#large-packets), so working uploads no longer hide the fault.
+`tests/faults/test_stalled_replies_with_working_uploads.py` passes.

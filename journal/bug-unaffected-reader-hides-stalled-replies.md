@@ -24,3 +24,7 @@ One hash lookup for each read of pages, and one `getsockopt` for each sampled co
 `tests/faults/test_stalled_replies_with_unaffected_reader.py`.
 
 A test of the limit would need 128 readers that take every expired entry before the stalled reader does, which depends on scheduling outside the simulator.
+
+## Later
+
+The controller's [periodic probe](reconciler.md#large-packets) needs no symptom, so no number of readers hides the fault from it.

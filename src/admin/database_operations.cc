@@ -280,8 +280,12 @@ Task<Result<Json>> merge_shards(AdminSession session, MergeShardsRequest request
                  {"shard", describe_shard(merge.route, merge.shard)}};
 }
 
-Task<Result<Json>> migrate_shard(AdminSession session, DatabaseRoute route, ShardId shard_id,
-                                 std::string target_name) {
+namespace {
+
+// Returns the migrations that remain until the shard's primary is on target_name.
+Result<std::vector<MigrateShardRequest>> list_migrations(const DatabaseRoute& route,
+                                                         ShardId shard_id,
+                                                         const std::string& target_name) {
   const ShardInfo shard = route.map.get_logical_map().get_shard(shard_id);
   // An active partition takes the others of its shard along. A sealed one migrates alone.
   std::vector<MigrateShardRequest> requests;
@@ -294,13 +298,38 @@ Task<Result<Json>> migrate_shard(AdminSession session, DatabaseRoute route, Shar
     }
   }
   if (requests.empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
-                         route.name, shard_id);
+    return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
+                      route.name, shard_id);
   }
+  std::erase_if(requests,
+                [&](const auto& request) { return request.source_node_name == target_name; });
+  return requests;
+}
+
+// The controller first completes a running migration, which can give the shard another source.
+Task<Result<DatabaseRoute>> request_migration(Client& client, std::string name,
+                                              MigrateShardRequest request) {
+  Result<DatabaseRoute> result = co_await client.call_controller(request, kMaxShardOperationTime);
+  if (request.target_node_name.empty() || (!result && result.error().code != ErrorCode::kConflict))
+    co_return result;
+  CO_ASSIGN_OR_RETURN(const DatabaseRoute route, co_await client.call_controller(GetRouteRequest{
+                                                     std::move(name), request.database_id}));
+  const ShardPlacement* placement = route.find_placement(request.shard_id);
+  if (placement == nullptr) co_return result;
+  const std::string& primary_name = placement->replicas.front().node_name;
+  if (primary_name == request.source_node_name || primary_name == request.target_node_name)
+    co_return result;
+  request.source_node_name = primary_name;
+  co_return co_await client.call_controller(std::move(request), kMaxShardOperationTime);
+}
+
+}  // namespace
+
+Task<Result<Json>> migrate_shard(AdminSession session, DatabaseRoute route, ShardId shard_id,
+                                 std::string target_name) {
+  CO_ASSIGN_OR_RETURN(const auto requests, list_migrations(route, shard_id, target_name));
   for (const MigrateShardRequest& request : requests) {
-    if (request.source_node_name == target_name) continue;
-    CO_ASSIGN_OR_RETURN(route,
-                        co_await session.client.call_controller(request, kMaxShardOperationTime));
+    CO_ASSIGN_OR_RETURN(route, co_await request_migration(session.client, route.name, request));
   }
   co_return describe_shard(route, route.map.get_logical_map().get_shard(shard_id));
 }

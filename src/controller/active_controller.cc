@@ -184,20 +184,12 @@ void ActiveController::on_server_change(const ServerRecord* previous, const Serv
     }
   }
   repairs_.schedule_server(node.name);
-  if (is_loaded_ && current.is_draining) {
-    rebalancer_.get_displaced_shards().record_primaries(node.name);
-  }
   migrator_.on_server_change(current);
-  rebalancer_.on_availability_change();
 }
 
 void ActiveController::on_health_change(const std::string& node_name, ServerHealth health) {
   kHealthChanges.get_counter({{"health", to_string(health)}}).Increment();
-  if (health >= ServerHealth::kSuspected) {
-    rebalancer_.get_displaced_shards().record_primaries(node_name);
-  }
   repairs_.schedule_server(node_name);
-  rebalancer_.on_availability_change();
 }
 
 const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& worker,
@@ -371,7 +363,6 @@ Task<Result<EmptyResponse>> ActiveController::handle_request(ChangeServerRequest
 
 Task<Result<DatabaseRoute>> ActiveController::handle_request(MigrateShardRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
-  rebalancer_.get_displaced_shards().forget_shard({request.database_id, request.shard_id});
   co_return co_await migrator_.migrate_shard(std::move(request));
 }
 

@@ -12,7 +12,7 @@
 #include "controller/log_balancer.h"
 #include "controller/map_pruner.h"
 #include "controller/partition_policy.h"
-#include "controller/rebalancer.h"
+#include "controller/reconciler.h"
 #include "controller/repair_queue.h"
 #include "controller/retention_manager.h"
 #include "controller/route_publisher.h"
@@ -142,7 +142,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   PartitionPolicy partitions_{context_, loads_, splits_, merges_};
   LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_, partitions_};
   LogBalancer log_balancer_{context_};
-  Rebalancer rebalancer_{context_, loads_, repairs_, migrator_};
+  Reconciler reconciler_{context_, placer_, loads_, repairs_, migrator_, log_balancer_};
   RetentionManager retention_{context_, backups_, families_, shared_objects_};
   ColdShardPolicy cold_shards_{context_, loads_, merges_};
   WorkerMover worker_mover_{context_};

@@ -22,6 +22,7 @@ class MockServer {
 
   // Returns the logs of a ping response.
   std::function<std::vector<LogActivity>()> list_logs = [] { return std::vector<LogActivity>(); };
+  uint64_t journal_lag_ms = 0;
 
  private:
   template <typename Response>
@@ -34,8 +35,10 @@ class MockServer {
         *co_await register_node(node_.get_runtime(), node_.get_metadata_store(), registration);
     CHECK(endpoint_->listen(registration.worker_addresses.front()));
     endpoint_->handle_request<PingRequest>(tasks_, [this, identity](auto, const auto&) {
-      return reply_with(PingRequest::Response{
-          .node_name = identity.name, .incarnation = identity.incarnation, .logs = list_logs()});
+      return reply_with(PingRequest::Response{.node_name = identity.name,
+                                              .incarnation = identity.incarnation,
+                                              .logs = list_logs(),
+                                              .journal_lag_ms = journal_lag_ms});
     });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with(LogStatus{}); });
@@ -187,6 +190,27 @@ TEST_F(FleetTest, RoutesOfIdleDatabasesAreSentInBatchesAfterTheLossOfAZone) {
   EXPECT_TRUE(std::ranges::all_of(routes, is_delivered));
 }
 
+// Takes too long for each run of the tests. See docs/capacity.md.
+TEST_F(FleetTest, DISABLED_ShardsOfLostZoneArePlacedAtFullScale) {
+  start_fleet(9, 99);
+  create_databases(30'000);
+  simulator_.get_metadata_store_state().faults = {.min_latency = 20ms, .max_latency = 20ms};
+  for (int index = 0; MockServer & mock : mocks_) {
+    if (index++ % kZoneCount == 0) mock.get_node().pause();
+  }
+  const auto count_unplaced = [&] {
+    uint64_t count = 0;
+    for (const auto servers = call_controller(ListServersRequest{});
+         const ServerSummary& server : *servers) {
+      if (server.zone == "zone0") count += server.leader_count;
+    }
+    return count;
+  };
+  fmt::print("primary_and_leader_count={}\n", count_unplaced());
+  measure_phase("zone loss",
+                [&] { EXPECT_LT(wait_until([&] { return count_unplaced() == 0; }), 15s); });
+}
+
 TEST_F(FleetTest, AwaitedRouteIsAnsweredAtItsChange) {
   start_fleet(3, 3);
   create_databases(1);
@@ -223,6 +247,36 @@ TEST_F(FleetTest, LeaderThatRecoversWhileItsRepairIsQueuedIsNotReplaced) {
       logs, [&](const LogActivity& log) { return load_log(log.database_id).epoch != log.epoch; });
   EXPECT_GT(replaced_count, 0);
   EXPECT_LT(replaced_count, logs.size() / 2);
+}
+
+TEST_F(FleetTest, LeaderIsReplacedOnlyIfItsJournalAloneLags) {
+  start_fleet(3, 1);
+  create_databases(1);
+  const auto load_log = [&] {
+    return read_record<DatabaseRecord>(make_database_key(DatabaseId{1})).record.log;
+  };
+  ASSERT_EQ(load_log().leader_name, "l0");
+  uint64_t commit_lsn = 0;
+  mocks_.front().list_logs = [&] {
+    return std::vector<LogActivity>{{DatabaseId{1}, 1, Lsn{++commit_lsn}}};
+  };
+  simulator_.run_for(15s);
+  // Common stalls, each of which starts earlier and ends later at the leader.
+  for (int count = 0; count < 10; ++count) {
+    for (const uint64_t lag_ms : {0, 2000, 0}) {
+      for (MockServer& mock : mocks_) mock.journal_lag_ms = lag_ms;
+      mocks_.front().journal_lag_ms = 2000;
+      simulator_.run_for(lag_ms == 0 ? 400ms : 5s);
+    }
+    mocks_.front().journal_lag_ms = 0;
+    simulator_.run_for(3s);
+  }
+  EXPECT_EQ(load_log().epoch, 1);
+  mocks_.front().journal_lag_ms = 2000;
+  simulator_.run_for(1s);
+  EXPECT_EQ(load_log().epoch, 2);
+  simulator_.run_for(5min);
+  EXPECT_EQ(load_log().epoch, 2);
 }
 
 TEST_F(FleetTest, BusyLogsOfOneLeaderAreSpreadAndThenStay) {

@@ -131,7 +131,8 @@ std::optional<WorkerId> LoadBalancer::choose_target(const WorkerId& source,
     if (node.name == source.node_name || !context_.placer.accepts_replicas(node.name)) continue;
     for (uint32_t index = 0; index < node.worker_addresses.size(); ++index) {
       WorkerId worker{node.name, index};
-      const std::pair rank(context_.monitor.get_load(worker), server->usage[index].replica_count);
+      const std::pair rank(context_.placer.get_committed_load(worker),
+                           server->usage[index].replica_count);
       if ((target && rank >= best_rank) || reserved_workers_.contains(worker)) continue;
       if (!is_allowed(worker)) continue;
       target = std::move(worker);

@@ -40,7 +40,7 @@ class LoadBalancer {
   // Returns nullptr unless the shard is active and in no split or migration.
   [[nodiscard]] const ShardRecord* find_stable_shard(ShardKey key) const;
   [[nodiscard]] bool can_start_operation(const WorkerId& source) const;
-  // Returns the least loaded worker of another server that is in no operation.
+  // Returns the worker of another server, in no operation, with the least committed load.
   [[nodiscard]] std::optional<WorkerId> choose_target(const WorkerId& source,
                                                       WorkerFilter is_allowed) const;
   Task<> run_operation(Operation operation);

@@ -11,6 +11,8 @@ constexpr std::chrono::seconds kSampleInterval = 5s;
 constexpr Duration kMoveCooldown = 2min;
 // An election interrupts the log, so a move must lower its source's rate by this fraction.
 constexpr double kMinGain = 0.1;
+constexpr size_t kMaxReplacementCount = 256;
+constexpr Duration kReplacementCooldown = 1s;
 
 }  // namespace
 
@@ -74,6 +76,7 @@ bool LogBalancer::can_lead(const LogRecord& log, const LogMemberRecord& member) 
   // A member that has just joined or returned may still be catching up.
   return log.leaving_members.empty() && !member.is_disk_lost && !log.is_leader(member.worker) &&
          context_.placer.accepts_replicas(name) &&
+         context_.monitor.has_current_journal(member.worker) &&
          context_.monitor.get_uptime(name) >= 2 * kSampleInterval;
 }
 
@@ -98,12 +101,54 @@ std::optional<LogBalancer::Move> LogBalancer::find_move(const WorkerRate& source
   return best_move;
 }
 
+// The members write the same bytes, so they all lag if the log exceeds what a healthy disk writes.
+std::optional<WorkerId> LogBalancer::choose_current_member(const LogRecord& log) const {
+  size_t current_count = 0;
+  std::vector<WorkerId> candidates;
+  for (const LogMemberRecord& member : log.members) {
+    current_count += !member.is_disk_lost && context_.monitor.has_current_journal(member.worker);
+    if (can_lead(log, member)) candidates.push_back(member.worker);
+  }
+  if (2 * current_count <= log.members.size() || candidates.empty()) return std::nullopt;
+  // The moves of one worker's logs are concurrent, so the counts of leaders do not spread them.
+  return candidates[context_.runtime.get_random() % candidates.size()];
+}
+
+std::set<std::string> LogBalancer::replace_lagging_leaders() {
+  std::set<std::string> source_names;
+  for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kLogServer)) {
+    const std::string& name = server->record.node.name;
+    if (!context_.monitor.has_lagging_journal(name)) continue;
+    for (const auto& [id, rate] : rates_) {
+      const DatabaseRecord* database = context_.catalog.find_database(id);
+      if (database == nullptr || database->log.leader_name != name ||
+          replaced_ids_.size() == kMaxReplacementCount || replaced_ids_.contains(id) ||
+          !context_.monitor.has_lagging_journal(
+              WorkerId{name, database->log.leader_worker_index})) {
+        continue;
+      }
+      if (const std::optional<WorkerId> target = choose_current_member(database->log)) {
+        tasks_.spawn(replace_leader({id, database->log.epoch, *target, "slow_disk"}));
+        source_names.insert(name);
+      }
+    }
+  }
+  return source_names;
+}
+
+Task<> LogBalancer::replace_leader(Move move) {
+  replaced_ids_.insert(move.database_id);
+  rates_.at(move.database_id).next_move_time = context_.runtime.get_time() + kMoveCooldown;
+  std::ignore = co_await run_move(move);  // A lasting lag causes another attempt.
+  co_await sleep_for(context_.runtime, kReplacementCooldown);
+  replaced_ids_.erase(move.database_id);
+}
+
 Task<Status> LogBalancer::run_move(Move move) {
   CO_RETURN_IF_ERROR(co_await context_.check_candidate(move.database_id, move.target));
-  const LogRate& rate = rates_.at(move.database_id);
   log_info("log_leader_moving", {{"database_id", move.database_id},
                                  {"target", move.target.node_name},
-                                 {"bytes_per_second", rate.bytes_per_second}});
+                                 {"reason", move.reason}});
   co_return co_await context_.writer.update_database(
       move.database_id, [this, move](auto& edit) -> Status {
         LogRecord& log = edit.record.log;

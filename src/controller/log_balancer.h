@@ -1,15 +1,21 @@
 #pragma once
 
+#include <set>
+
 #include "controller/term_context.h"
 
 namespace pagestore {
 
-// Evens out the append rates that log workers lead, by appointing other members of their logs.
+// Appoints other members of active logs, to even out the append rates that log workers lead and to
+// replace leaders with slow disks.
 class LogBalancer {
  public:
   explicit LogBalancer(const TermContext& context);
 
   void record_commit_lsn(DatabaseId database_id, Lsn commit_lsn);
+  // Starts to replace the leaders whose journals lag while a majority of their log's are current.
+  // Returns the names of their servers.
+  std::set<std::string> replace_lagging_leaders();
 
  private:
   struct LogRate {
@@ -28,6 +34,7 @@ class LogBalancer {
     DatabaseId database_id = DatabaseId::kNone;
     uint64_t epoch = 0;
     WorkerId target;
+    const char* reason = "load";
   };
 
   Task<> run_rounds();
@@ -37,9 +44,12 @@ class LogBalancer {
                                               const WorkerRates& workers) const;
   [[nodiscard]] bool can_lead(const LogRecord& log, const LogMemberRecord& member) const;
   Task<Status> run_move(Move move);
+  [[nodiscard]] std::optional<WorkerId> choose_current_member(const LogRecord& log) const;
+  Task<> replace_leader(Move move);
 
   const TermContext& context_;
   absl::btree_map<DatabaseId, LogRate> rates_;
+  std::set<DatabaseId> replaced_ids_;  // Those with a running replace_leader.
   TaskGroup tasks_;
 };
 

@@ -248,8 +248,9 @@ Task<Status> MergeCoordinator::place_merged_shard(DatabaseId database_id, const 
   co_return co_await context_.writer.update_database(
       database_id,
       [id = stage.merge_id, left_id = stage.left_id, map, pointer, needs_warm_replica](auto& edit) {
-        const WorkerId primary = choose_merged_worker(*edit.record.find_shard(left_id));
-        edit.record.shards.push_back({id, {primary}, needs_warm_replica});
+        const ShardRecord left = *edit.record.find_shard(left_id);
+        edit.record.shards.push_back({id, {choose_merged_worker(left)}, needs_warm_replica});
+        edit.record.shards.back().former_primary_name = left.former_primary_name;
         edit.extra_writes.push_back(
             {make_pointer_key(edit.record.id, id), encode_record(PointerRecord{id, pointer})});
         return adopt_map(edit, map);

@@ -76,6 +76,14 @@ TEST_F(PartitionTest, BusyShardDividesOnBothServersAndRejoinsWhenIdle) {
   EXPECT_SUCCESS(simulator_.run_task(database_->get_pages(list_keys(1, 20), first_lsn_)));
 }
 
+TEST_F(PartitionTest, TimeoutOfReadNamesTheShard) {
+  start_loaded_shard(0.7);
+  wait_for_partitions(kShardId, 4);
+  const auto page = simulator_.run_task(database_->get_page(list_keys(1, 1).front(), get_end_lsn() + kGiB));
+  ASSERT_FALSE(page);
+  EXPECT_THAT(page.error().message, testing::HasSubstr("shard_id=1 (partition_id="));
+}
+
 TEST_F(PartitionTest, LightLoadDoesNotDivide) {
   start_loaded_shard(0.15);
   run_for(30s);

@@ -14,6 +14,12 @@ constexpr double kLoadPerHash = 1e-15;
 
 }  // namespace
 
+bool is_movable(const DatabaseRecord& database, const ShardRecord& partition) {
+  return !database.split && !database.merge && partition.leaving_node_name.empty() &&
+         !partition.is_changing_workers() && !partition.hot_stripe_hash &&
+         database.map.get_shard(partition.shard_id).state == ShardState::kActive;
+}
+
 Load measure_partition_load(const TermContext& context, DatabaseId database_id,
                             const ShardRecord& partition) {
   Load load;

@@ -6,6 +6,10 @@
 
 namespace pagestore {
 
+// Returns true if the partition is active, and in no split, merge or move. Returns false for a hot
+// stripe, whose reads are spread over its replicas instead.
+[[nodiscard]] bool is_movable(const DatabaseRecord& database, const ShardRecord& partition);
+
 // Returns the reads of all replicas and the ingest of the primary, from the workers' last reports.
 [[nodiscard]] Load measure_partition_load(const TermContext& context, DatabaseId database_id,
                                           const ShardRecord& partition);

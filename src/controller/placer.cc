@@ -57,6 +57,19 @@ bool Placer::is_in_service(const std::string& node_name) const {
          monitor_.is_up(node_name);
 }
 
+double Placer::get_committed_load(const WorkerId& worker) const {
+  const auto reserved = reserved_loads_.find(worker);
+  return monitor_.get_load(worker) + (reserved != reserved_loads_.end() ? reserved->second : 0);
+}
+
+std::vector<WorkerId> Placer::list_overcommitted_workers() const {
+  std::vector<WorkerId> workers;
+  for (const auto& [worker, load] : reserved_loads_) {
+    if (monitor_.get_load(worker) + load > 1) workers.push_back(worker);
+  }
+  return workers;
+}
+
 size_t Placer::count_replicas_in_zone(const std::vector<WorkerId>& replicas,
                                       const std::string& node_name,
                                       const std::string& excluded_name) const {
@@ -160,7 +173,7 @@ Placer::CostFunction Placer::make_shard_cost(const DatabaseRecord& database,
     const WorkerId worker{server.record.node.name, worker_index};
     const auto siblings = sibling_counts.find(worker);
     return (siblings != sibling_counts.end() ? siblings->second : 0) +
-           kSaturatedWorkerCost * monitor_.get_load(worker) +
+           kSaturatedWorkerCost * get_committed_load(worker) +
            kRecentShardCost * count_recent_choices(worker) +
            kIdleShardCost * static_cast<double>(server.usage[worker_index].replica_count);
   };

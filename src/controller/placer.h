@@ -22,6 +22,13 @@ class Placer {
   // Returns true if the shard server accepts replicas, and is not cut off from log.
   [[nodiscard]] bool can_serve_log(const std::string& node_name, const LogRecord& log) const;
 
+  // See compute_reserved_loads.
+  void set_reserved_loads(std::map<WorkerId, double> loads) { reserved_loads_ = std::move(loads); }
+  // Returns the shard worker's load after the promotion of its warm replicas.
+  [[nodiscard]] double get_committed_load(const WorkerId& worker) const;
+  // Returns the workers that those promotions would saturate.
+  [[nodiscard]] std::vector<WorkerId> list_overcommitted_workers() const;
+
   // Returns how many of replicas, except the one on excluded_name, are in the zone of node_name.
   [[nodiscard]] size_t count_replicas_in_zone(const std::vector<WorkerId>& replicas,
                                               const std::string& node_name,
@@ -79,6 +86,7 @@ class Placer {
   Runtime& runtime_;
   const Catalog& catalog_;
   const ServerMonitor& monitor_;
+  std::map<WorkerId, double> reserved_loads_;
   // The catalog and the loads show a choice only later, so concurrent choices would all coincide.
   mutable std::map<WorkerId, RecentChoices> recent_choices_;
 };

@@ -16,8 +16,6 @@ constexpr int kMinStartDifference = 4;
 constexpr double kDensityTolerance = 0.05;
 constexpr double kMaxMovedShardLoad = 0.02;
 constexpr size_t kDatabasesPerYield = 256;
-// For one server. The balancing of counts moves small shards faster.
-constexpr size_t kMaxReturnRoundCount = 16;
 
 std::vector<WorkerId> list_member_workers(const LogRecord& log) {
   std::vector<WorkerId> workers;
@@ -57,54 +55,11 @@ double Rebalancer::ServerCount::get_density(int change) const {
          static_cast<double>(server->record.node.worker_addresses.size());
 }
 
-Rebalancer::Rebalancer(const TermContext& context, const LoadTracker& loads,
-                       const RepairQueue& repairs, ShardMigrator& migrator)
-    : context_(context), loads_(loads), repairs_(repairs), migrator_(migrator) {
-  if (context.options.max_rebalance_move_count != 0) tasks_.spawn(run_rebalancings());
-}
-
-void Rebalancer::on_availability_change() {
-  last_due_time_ = context_.runtime.get_time() + context_.options.rebalance_delay;
-  first_due_time_ = std::min(first_due_time_, last_due_time_);
-}
-
-Task<> Rebalancer::run_rebalancings() {
-  while (true) {
-    co_await sleep_for(context_.runtime, 1s);
-    const TimePoint now = context_.runtime.get_time();
-    if (now < first_due_time_) continue;
-    first_due_time_ = last_due_time_ > now ? last_due_time_ : TimePoint::max();
-    for (size_t pass = 1; pass < kLogMemberCount && co_await spread_over_zones(); ++pass) {
-    }
-    co_await balance_counts(MoveKind::kLogReplica);
-    co_await balance_counts(MoveKind::kLogLeader);
-    for (const ServerCount& entry : count_by_server(MoveKind::kShardPrimary)) {
-      co_await return_displaced_shards(entry.server->record.node.name);
-    }
-    co_await balance_counts(MoveKind::kShardPrimary);
+Task<> Rebalancer::balance_zones_and_logs() {
+  for (size_t pass = 1; pass < kLogMemberCount && co_await spread_over_zones(); ++pass) {
   }
-}
-
-// A server that has only just returned waits for the rebalancing that its return has scheduled.
-bool Rebalancer::is_available(const std::string& node_name) const {
-  return context_.placer.accepts_replicas(node_name) &&
-         context_.monitor.get_uptime(node_name) >= context_.options.rebalance_delay / 2;
-}
-
-// The other servers' links or disks can be saturated at a load that LoadBalancer ignores.
-Task<> Rebalancer::return_displaced_shards(std::string node_name) {
-  for (size_t round = 0; round < kMaxReturnRoundCount && is_available(node_name); ++round) {
-    std::vector<Task<Status>> moves;
-    for (const MigrateShardRequest& request :
-         displaced_shards_.take_migrations(node_name, context_.options.max_load_operation_count)) {
-      const Move move{request.database_id, request.source_node_name, node_name, request.shard_id};
-      moves.push_back(run_move(MoveKind::kShardPrimary, move));
-    }
-    if (moves.empty()) break;
-    std::ignore = co_await wait_for_all(context_.runtime, std::move(moves));
-    co_await sleep_for(context_.runtime, kReportDelay);
-  }
-  if (is_available(node_name)) displaced_shards_.forget_server(node_name);
+  co_await balance_counts(MoveKind::kLogReplica);
+  co_await balance_counts(MoveKind::kLogLeader);
 }
 
 bool Rebalancer::is_log_stable(const LogRecord& log) const {
@@ -186,7 +141,7 @@ std::vector<Rebalancer::ServerCount> Rebalancer::count_by_server(MoveKind kind) 
   std::vector<ServerCount> counts;
   for (const CatalogServer* server : context_.catalog.get_servers(
            kind == MoveKind::kShardPrimary ? NodeRole::kShardServer : NodeRole::kLogServer)) {
-    if (!is_available(server->record.node.name)) continue;
+    if (!is_available_(server->record.node.name)) continue;
     const WorkerUsage usage = server->get_total_usage();
     counts.push_back(
         {server, kind == MoveKind::kLogReplica ? usage.replica_count : usage.leader_count});

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "controller/displaced_shards.h"
 #include "controller/load_tracker.h"
 #include "controller/repair_queue.h"
 #include "controller/shard_migrator.h"
@@ -8,16 +7,27 @@
 namespace pagestore {
 
 // Spreads replicas over zones, and evens out the numbers of shard primaries, log replicas and log
-// leaderships for each worker. It runs once after servers have joined, returned or left, and after
-// a takeover. It moves a busy shard only back to its former server, and prefers idle logs.
+// leaderships for each worker. It moves no busy shard, and prefers idle logs. Reconciler decides
+// when.
 class Rebalancer {
  public:
-  Rebalancer(const TermContext& context, const LoadTracker& loads, const RepairQueue& repairs,
-             ShardMigrator& migrator);
+  using ServerFilter = absl::AnyInvocable<bool(const std::string&) const>;
 
-  // Makes sure that a rebalancing starts after rebalance_delay.
-  void on_availability_change();
-  [[nodiscard]] DisplacedShards& get_displaced_shards() { return displaced_shards_; }
+  // Counts are compared among the servers for which is_available holds.
+  Rebalancer(const TermContext& context, const LoadTracker& loads, const RepairQueue& repairs,
+             ShardMigrator& migrator, ServerFilter is_available)
+      : context_(context),
+        loads_(loads),
+        repairs_(repairs),
+        migrator_(migrator),
+        is_available_(std::move(is_available)) {}
+
+  Task<> balance_zones_and_logs();
+  Task<> balance_shard_counts() { return balance_counts(MoveKind::kShardPrimary); }
+  Task<Status> move_primary(const MigrateShardRequest& request) {
+    return run_move(MoveKind::kShardPrimary, {request.database_id, request.source_node_name,
+                                              request.target_node_name, request.shard_id});
+  }
 
  private:
   enum class MoveKind : uint8_t { kShardPrimary, kLogReplica, kLogLeader };
@@ -42,11 +52,8 @@ class Rebalancer {
     std::set<std::pair<std::string, std::string>> exhausted_pairs;  // Of source and target.
   };
 
-  Task<> run_rebalancings();
   // Moves at most one member of each log. Returns true if it has moved any.
   Task<bool> spread_over_zones();
-  [[nodiscard]] bool is_available(const std::string& node_name) const;
-  Task<> return_displaced_shards(std::string node_name);
   Task<> balance_counts(MoveKind kind);
   [[nodiscard]] std::vector<ServerCount> count_by_server(MoveKind kind) const;
   Task<std::optional<Move>> plan_move(Plan& plan) const;
@@ -68,11 +75,7 @@ class Rebalancer {
   const LoadTracker& loads_;
   const RepairQueue& repairs_;
   ShardMigrator& migrator_;
-  DisplacedShards displaced_shards_{context_};
-  // When the oldest and the newest change that no rebalancing has followed yet are due.
-  TimePoint first_due_time_ = TimePoint::max();
-  TimePoint last_due_time_;
-  TaskGroup tasks_;
+  ServerFilter is_available_;
 };
 
 }  // namespace pagestore

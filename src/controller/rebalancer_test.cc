@@ -119,6 +119,49 @@ TEST_F(RebalancerTest, ShardsWithReadsReturnAfterFailoverAndAfterDrain) {
   EXPECT_EQ(list_primary_names(), names);
 }
 
+TEST_F(RebalancerTest, ChildOfSplitReturnsAfterTakeover) {
+  start_cluster(3, 2);
+  create_database(2);
+  const std::string name = list_primary_names().front();
+  kill_node(name);
+  simulator_.run_for(5s);
+  EXPECT_SUCCESS(simulator_.run_task(client_.split_shard({.name = kName, .shard_id = ShardId{1}})));
+  kill_node("c1");
+  simulator_.run_for(5s);
+  get_server(name).start();
+  verify_pages_for(30s);
+  EXPECT_THAT((std::array{list_replica_names(3).front(), list_replica_names(4).front()}),
+              testing::Contains(name));
+}
+
+TEST_F(RebalancerTest, ShardReturnsWhenItsReadsStartLongAfterTheRestart) {
+  start_cluster(3, 2);
+  create_database(2);
+  const std::vector<std::string> names = list_primary_names();
+  restart_after_failover(names[0]);
+  simulator_.run_for(1min);
+  ASSERT_NE(list_primary_names(), names);
+  verify_pages_for(10s);
+  EXPECT_EQ(list_primary_names(), names);
+  EXPECT_EQ(*read_database().shards.front().former_primary_name, "");
+}
+
+TEST_F(RebalancerTest, ShardReturnsOnlyAfterItsServerReachesTheLogAgain) {
+  start_cluster(3, 2);
+  create_database(2);
+  const std::vector<std::string> names = list_primary_names();
+  for (const char* name : {"l1", "l2", "l3"}) simulator_.get_network().partition(names[0], name);
+  simulator_.run_for(5s);
+  verify_pages_for(10s);
+  for (int count = 0; count < 60; ++count) {
+    verify_pages_for(500ms);
+    ASSERT_THAT(list_replica_names(1), testing::ElementsAre(names[1]));
+  }
+  simulator_.get_network().heal();
+  verify_pages_for(20s);
+  EXPECT_EQ(list_primary_names(), names);
+}
+
 TEST_F(RebalancerTest, OnlyShardWithReadsDoesNotReturn) {
   start_cluster(3, 2);
   create_database(1);

@@ -1,6 +1,7 @@
 #include "controller/repair_queue.h"
 
 #include "controller/placement_repair.h"
+#include "controller/primary_return.h"
 
 namespace pagestore {
 namespace {
@@ -94,6 +95,7 @@ Status RepairQueue::repair_database(CatalogWriter::DatabaseEdit& edit) {
   if (!repair_shards(context_, database, is_log_busy(database.id)) || !is_log_complete) {
     blocked_ids_.insert(database.id);
   }
+  update_former_primaries(context_, database);
   return {};
 }
 

@@ -1,8 +1,11 @@
 #include "controller/server_monitor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/log.h"
+#include "protocol/link_messages.h"
 
 namespace pagestore {
 namespace {
@@ -25,6 +28,17 @@ constexpr int kPlannedRestartDelayFactor = 5;
 constexpr Duration kFullReportInterval = 500ms;  // Half of the duration of a sample.
 constexpr int64_t kServersPerSlowdownStep = 250;
 constexpr int64_t kMaxSlowdown = 4;
+
+constexpr Duration kMinLongLag = 500ms;
+constexpr Duration kMaxShortLag = kMinLongLag / 2;
+constexpr Duration kMinLagDuration = 500ms;
+// Covers the age of a lagging worker's report, so that a stall of all disks favors none of them.
+constexpr Duration kMinPromptSyncDuration = kMinLongLag + kMinLagDuration + kMaxWorkerPingPeriod;
+
+constexpr Duration kPaddedProbeTimeout = 1s;
+constexpr Duration kMinPaddedProbeInterval = 1s;
+constexpr Duration kPaddedProbeSpacing = 20ms;  // Between any two servers, in a large fleet.
+constexpr int kMinLostProbeCount = 3;
 
 }  // namespace
 
@@ -69,6 +83,7 @@ void ServerMonitor::watch_server(const NodeRecord& node) {
     }
     server.pings.spawn(run_pings(server, index));
   }
+  if (node.role == NodeRole::kShardServer) server.pings.spawn(probe_large_packets(server));
 }
 
 void ServerMonitor::expect_stop(const std::string& node_name) {
@@ -159,20 +174,75 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
              response->incarnation != server.node.incarnation) {
     worker.outcome = PingOutcome::kRefused;
   } else {
-    worker.is_degraded = !response->is_healthy && server.node.role == NodeRole::kShardServer;
-    worker.outcome = response->is_healthy || worker.is_degraded ? PingOutcome::kHealthy
-                                                                : PingOutcome::kUnhealthy;
-    worker.shards = response->shards;
-    worker.load = 0;
-    for (const ShardActivity& shard : worker.shards) {
-      worker.load += options_.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
+    worker.round_trip_time = runtime_.get_time() - start_time;
+    record_report(server, worker_index, std::move(*response));
+  }
+}
+
+void ServerMonitor::record_report(ServerState& server, uint32_t worker_index,
+                                  PingRequest::Response report) {
+  WorkerState& worker = server.workers[worker_index];
+  worker.report_time = runtime_.get_time();
+  const auto update_start_time = [&](std::optional<TimePoint>& time, bool holds) {
+    time = holds ? std::optional(time.value_or(worker.report_time)) : std::nullopt;
+  };
+  update_start_time(worker.lag_start_time, report.journal_lag_ms * 1ms >= kMinLongLag);
+  update_start_time(worker.prompt_sync_start_time, report.journal_lag_ms * 1ms <= kMaxShortLag);
+  const bool is_degraded = !report.is_healthy && server.node.role == NodeRole::kShardServer;
+  if (std::exchange(worker.is_degraded, is_degraded) != is_degraded) ++server.health_version;
+  worker.outcome =
+      report.is_healthy || worker.is_degraded ? PingOutcome::kHealthy : PingOutcome::kUnhealthy;
+  worker.shards = report.shards;
+  worker.load = 0;
+  for (const ShardActivity& shard : worker.shards) {
+    worker.load += options_.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
+  }
+  omit_repeated_activity(worker, report.shards);
+  observer_.on_ping_response({server.node.name, worker_index}, report);
+  const std::vector<WorkerId> log_workers = select_responsive_log_workers(
+      report.unreachable_log_addresses, worker.unreachable_log_workers);
+  if (std::exchange(worker.unreachable_log_workers, log_workers) != log_workers) {
+    ++server.health_version;
+    observer_.on_log_connectivity_change(server.node.name);
+  }
+}
+
+// Pings fit in one small packet, and pages do not. The channel is private, because a lost packet
+// stalls it.
+Task<> ServerMonitor::probe_large_packets(ServerState& server) {
+  RpcChannelPtr channel;
+  const absl::Cleanup close_channel = [&channel] {
+    if (channel) channel->close();
+  };
+  int lost_count = 0;
+  TimePoint first_loss_time;
+  while (true) {
+    if (lost_count == 0) {
+      co_await sleep_for(
+          runtime_, std::max(kMinPaddedProbeInterval, kPaddedProbeSpacing * std::ssize(servers_)));
+      if (server.health != ServerHealth::kUp) continue;
     }
-    omit_repeated_activity(worker, response->shards);
-    observer_.on_ping_response({server.node.name, worker_index}, *response);
-    const std::vector<WorkerId> log_workers = select_responsive_log_workers(
-        response->unreachable_log_addresses, worker.unreachable_log_workers);
-    if (std::exchange(worker.unreachable_log_workers, log_workers) != log_workers) {
-      observer_.on_log_connectivity_change(server.node.name);
+    if (!channel || channel->is_closed()) {
+      channel = endpoint_.open_channel(server.node.worker_addresses.front());
+    }
+    const Result<Buffer> reply = co_await channel->call(PaddedProbeRequest{}, kPaddedProbeTimeout);
+    // A new connection takes several round trips.
+    const WorkerState& worker = server.workers.front();
+    const bool is_lost = !reply && reply.error().code == ErrorCode::kTimeout &&
+                         server.responsive_duration >= kPaddedProbeTimeout &&
+                         runtime_.get_time() - worker.report_time < kPaddedProbeTimeout &&
+                         8 * worker.round_trip_time < kPaddedProbeTimeout;
+    if (is_lost) channel->close();
+    lost_count = is_lost ? lost_count + 1 : 0;
+    if (lost_count == 1) first_loss_time = runtime_.get_time();
+    if (reply) large_reply_time_ = runtime_.get_time();
+    // If no server's large packets arrive, the fault is at the controller.
+    if (server.loses_large_packets
+            ? reply.has_value()
+            : lost_count >= kMinLostProbeCount && large_reply_time_ > first_loss_time) {
+      server.loses_large_packets = !reply;
+      ++server.health_version;
+      log_warning("large_packet_loss_changed", {{"server", server.node.name}, {"is_lost", !reply}});
     }
   }
 }
@@ -270,6 +340,7 @@ void ServerMonitor::update_health(ServerState& server) {
   if (health == ServerHealth::kUp || server.health == ServerHealth::kUp) server.time_in_state = {};
   if (health == ServerHealth::kUp) server.is_restarting = false;
   server.health = health;
+  ++server.health_version;
   log_info(
       "server_health_changed",
       {{"server", server.node.name}, {"incarnation", server.node.incarnation}, {"health", health}});
@@ -311,7 +382,33 @@ bool ServerMonitor::is_role_unreachable(NodeRole role) const {
 bool ServerMonitor::is_degraded(const std::string& node_name) const {
   const auto entry = servers_.find(node_name);
   return entry != servers_.end() &&
-         std::ranges::any_of(entry->second.workers, &WorkerState::is_degraded);
+         (entry->second.loses_large_packets ||
+          std::ranges::any_of(entry->second.workers, &WorkerState::is_degraded));
+}
+
+uint64_t ServerMonitor::get_health_version(const std::string& node_name) const {
+  const auto entry = servers_.find(node_name);
+  return entry != servers_.end() ? entry->second.health_version : 0;
+}
+
+bool ServerMonitor::WorkerState::has_lagging_journal() const {
+  return lag_start_time && report_time - *lag_start_time >= kMinLagDuration;
+}
+
+bool ServerMonitor::has_lagging_journal(const WorkerId& worker) const {
+  const WorkerState* state = find_worker(worker);
+  return state != nullptr && state->has_lagging_journal();
+}
+
+bool ServerMonitor::has_lagging_journal(const std::string& node_name) const {
+  return is_up(node_name) &&
+         std::ranges::any_of(servers_.at(node_name).workers, &WorkerState::has_lagging_journal);
+}
+
+bool ServerMonitor::has_current_journal(const WorkerId& worker) const {
+  const WorkerState* state = find_worker(worker);
+  return state != nullptr && is_up(worker.node_name) && state->prompt_sync_start_time &&
+         state->report_time - *state->prompt_sync_start_time >= kMinPromptSyncDuration;
 }
 
 bool ServerMonitor::is_cut_off(const WorkerId& worker, const LogRecord& log) const {

@@ -30,7 +30,8 @@ class MonitorObserver {
   virtual void on_ping_response(const WorkerId& worker, const PingRequest::Response& response) = 0;
 };
 
-// The failure detector. It pings every worker; a server is up while all of its workers serve.
+// The failure detector, and the table of each worker's health, links, lag and load. It pings every
+// worker; a server is up while all of its workers serve.
 //
 // Time is counted in the monitor's own ticks, so a pause of the controller adds no silence.
 class ServerMonitor {
@@ -53,9 +54,17 @@ class ServerMonitor {
   [[nodiscard]] Duration get_uptime(const std::string& node_name) const;
   // Returns true if the expected incarnation answered the last ping, healthy or not.
   [[nodiscard]] bool is_reachable(const WorkerId& worker) const;
-  // Returns true if a worker of the shard server cannot use etcd, the object store or its disk.
-  // The server can be up nevertheless, and serves what it has cached.
+  // Returns true if a worker of the shard server cannot use etcd, the object store or its disk, or
+  // if the server's large packets are lost. The server can be up nevertheless.
   [[nodiscard]] bool is_degraded(const std::string& node_name) const;
+  // Increases with each change of the server's health, degradation or links to log servers.
+  [[nodiscard]] uint64_t get_health_version(const std::string& node_name) const;
+  // Returns true if the log worker, or any of the server, has had old unsynced records for a
+  // second.
+  [[nodiscard]] bool has_lagging_journal(const WorkerId& worker) const;
+  [[nodiscard]] bool has_lagging_journal(const std::string& node_name) const;
+  // Returns true if the log worker has synced promptly for longer than it takes to detect a lag.
+  [[nodiscard]] bool has_current_journal(const WorkerId& worker) const;
   // Returns true if the shard worker reaches no member or no majority of log, although the
   // controller does.
   [[nodiscard]] bool is_cut_off(const WorkerId& worker, const LogRecord& log) const;
@@ -75,10 +84,17 @@ class ServerMonitor {
     PingOutcome outcome = PingOutcome::kNone;
     Duration silence{};
     bool is_degraded = false;
+    Duration round_trip_time{};  // Of the last ping.
+    TimePoint report_time;
+    // Since then, all reports have had a long, or a short, journal lag.
+    std::optional<TimePoint> lag_start_time;
+    std::optional<TimePoint> prompt_sync_start_time;
     double load = 0;
     std::vector<ShardActivity> shards;
     std::vector<WorkerId> unreachable_log_workers;  // Those that answer the controller; sorted.
     TimePoint next_full_report_time = TimePoint::min();
+
+    [[nodiscard]] bool has_lagging_journal() const;
   };
 
   struct PendingPings {
@@ -91,6 +107,8 @@ class ServerMonitor {
     ServerHealth health = ServerHealth::kUnknown;
     Duration time_in_state{};        // Uptime if the server is up, and otherwise downtime.
     Duration responsive_duration{};  // Since it was last down or late.
+    uint64_t health_version = 0;
+    bool loses_large_packets = false;
     bool is_restarting = false;
     bool is_restart_planned = false;   // The previous incarnation ended after expect_stop.
     Duration slow_period_remainder{};  // Positive after the server was suspected while only slow.
@@ -110,6 +128,8 @@ class ServerMonitor {
   Task<> run_pings(ServerState& server, uint32_t worker_index);
   Task<> run_ping(ServerState& server, uint32_t worker_index, PendingPings& pending);
   Task<> ping_worker(ServerState& server, uint32_t worker_index);
+  void record_report(ServerState& server, uint32_t worker_index, PingRequest::Response report);
+  Task<> probe_large_packets(ServerState& server);
   void omit_repeated_activity(WorkerState& worker, std::vector<ShardActivity>& shards) const;
   [[nodiscard]] std::vector<WorkerId> select_responsive_log_workers(
       const std::vector<Address>& addresses, const std::vector<WorkerId>& known_workers) const;
@@ -125,6 +145,7 @@ class ServerMonitor {
   Duration suspicion_timeout_ = options_.suspicion_timeout;
   Duration common_delay_remainder_{};
   bool is_isolated_ = false;
+  TimePoint large_reply_time_ = TimePoint::min();  // The last of any shard server.
   std::map<std::string, ServerState> servers_;
   std::map<Address, WorkerId> log_workers_by_address_;
   TaskGroup tasks_;

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/primary_return.h"
 #include "controller/shard_failback.h"
 #include "metadata/store_identity.h"
 
@@ -78,6 +79,23 @@ bool has_arriving_sibling(const TermContext& context, const MigrateShardRequest&
   });
 }
 
+// Returns true while the shard has a migration other than request, as a split's right child does.
+bool has_other_migration(const TermContext& context, const MigrateShardRequest& request) {
+  const DatabaseRecord* database = context.catalog.find_database(request.database_id);
+  if (database == nullptr) return false;
+  const ShardId partition_id = find_current_partition_id(database->map, request.shard_id);
+  if (database->find_shard(partition_id) == nullptr) return false;
+  const std::string& target_name = request.target_node_name;
+  // record_migration refuses such a request at once.
+  if (!target_name.empty() && !context.placer.accepts_replicas(target_name)) return false;
+  return std::ranges::any_of(list_migrated_ids(*database, partition_id), [&](ShardId id) {
+    const ShardRecord& partition = *database->find_shard(id);
+    return !partition.leaving_node_name.empty() &&
+           (partition.leaving_node_name != request.source_node_name ||
+            (!target_name.empty() && partition.find_replica(target_name) == nullptr));
+  });
+}
+
 // Otherwise a degraded server is no worse than the others.
 Task<bool> are_dependencies_available(const TermContext& context, std::string prober_name) {
   if (!co_await context.object_store.list_unconfirmed(kIdentityPrefix)) co_return false;
@@ -127,9 +145,12 @@ Task<Status> wait_for_stalled_successor(const TermContext& context, DatabaseId d
 }
 
 // A suspicion of the source promotes its successor early. Fails once the source is up again, while
-// that successor is degraded and cannot attach the shard or load its manifest.
+// that successor is degraded and cannot attach the shard or load its manifest, or has only some of
+// its layers.
 Task<Status> watch_promoted_successor(const TermContext& context, DatabaseId database_id,
                                       ShardId shard_id, std::string source_name) {
+  // A source that is being replaced because of its disk is no better than a cold successor.
+  const bool requires_warmth = !context.monitor.is_degraded(source_name);
   while (true) {
     co_await sleep_for(context.runtime, kRecoveryPollInterval);
     const DatabaseRecord* database = context.catalog.find_database(database_id);
@@ -139,8 +160,9 @@ Task<Status> watch_promoted_successor(const TermContext& context, DatabaseId dat
     if (primary.node_name == source_name || !context.monitor.is_degraded(primary.node_name)) {
       continue;
     }
-    const Result<ShardStatus> status =
-        co_await context.call_worker(primary, GetShardStatusRequest{database_id, shard_id}, 2s);
+    const Result<ShardStatus> status = co_await context.call_worker(
+        primary, GetShardStatusRequest{database_id, shard_id, /*starts_warm_up=*/requires_warmth},
+        2s);
     if (!status || (status->stored_bytes == 0 && !status->manifest.object_name.empty())) {
       co_return make_error(ErrorCode::kUnavailable, "primary={} cannot open shard_id={}",
                            primary.node_name, shard_id);
@@ -201,36 +223,39 @@ Result<const ShardRecord*> ShardMigrator::find_shard(DatabaseId database_id,
 
 Task<Result<DatabaseRoute>> ShardMigrator::migrate_shard(MigrateShardRequest request) {
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
-  while (has_arriving_sibling(context_, request)) {
+  while (has_arriving_sibling(context_, request) || has_other_migration(context_, request)) {
     if (co_await context_.writer.wait_for_change(deadline)) continue;
-    co_return make_error(ErrorCode::kTimeout, "partitions of the shard are still migrating to {}",
-                         request.source_node_name);
+    co_return make_error(ErrorCode::kTimeout, "an earlier migration of the shard is still running");
   }
-  co_return co_await migrate_until(std::move(request), deadline, /*follows_shard=*/true);
+  co_return co_await migrate_until(std::move(request), deadline, /*is_manual=*/true);
 }
 
 Task<Status> ShardMigrator::run_migration(MigrateShardRequest request) {
   CO_RETURN_IF_ERROR(co_await migrate_until(std::move(request),
                                             context_.runtime.get_time() + kMaxShardOperationTime,
-                                            /*follows_shard=*/false));
+                                            /*is_manual=*/false));
   co_return {};
 }
 
 Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest request,
-                                                         TimePoint deadline, bool follows_shard) {
+                                                         TimePoint deadline, bool is_manual) {
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
-      request.database_id, [this, request, follows_shard](auto& edit) {
+      request.database_id, [this, request, is_manual](auto& edit) -> Status {
         MigrateShardRequest current = request;
-        if (follows_shard) {
+        if (is_manual) {
           current.shard_id = find_current_partition_id(edit.record.map, request.shard_id);
         }
-        return record_migration(edit.record, current);
+        RETURN_IF_ERROR(record_migration(edit.record, current));
+        for (const ShardId id : list_migrated_ids(edit.record, current.shard_id)) {
+          if (is_manual) edit.record.find_shard(id)->former_primary_name->clear();
+        }
+        return {};
       }));
   ShardId logical_id = ShardId::kNone;
   do {
     CO_RETURN_IF_ERROR(find_shard(request.database_id, request.shard_id));
     const DatabaseRecord& database = *context_.catalog.find_database(request.database_id);
-    if (follows_shard) request.shard_id = find_current_partition_id(database.map, request.shard_id);
+    if (is_manual) request.shard_id = find_current_partition_id(database.map, request.shard_id);
     const ShardRecord* shard = database.find_shard(request.shard_id);
     logical_id = database.map.get_shard(request.shard_id).get_logical_id();
     if (std::ranges::any_of(list_migrated_ids(database, request.shard_id), [&](ShardId id) {
@@ -315,6 +340,9 @@ Status ShardMigrator::record_partition_migration(DatabaseRecord& database, Shard
           target_name);
     }
     target = context_.placer.choose_partition_worker_on(database, shard, target_name);
+  }
+  if (shard.replicas.front().node_name == source_name) {
+    record_former_primary(context_, database.log, shard, source_name);
   }
   begin_migration(shard, source_name, std::move(target));
   return {};

@@ -29,9 +29,10 @@ class ShardMigrator {
 
  private:
   Result<const ShardRecord*> find_shard(DatabaseId database_id, ShardId shard_id) const;
-  // With follows_shard, a partition that has divided or rejoined stands for its logical shard.
+  // With is_manual, a partition that has divided or rejoined stands for its logical shard, and the
+  // shard no longer returns to its former primary.
   Task<Result<DatabaseRoute>> migrate_until(MigrateShardRequest request, TimePoint deadline,
-                                            bool follows_shard);
+                                            bool is_manual);
   Status record_migration(DatabaseRecord& database, const MigrateShardRequest& request) const;
   Status record_partition_migration(DatabaseRecord& database, ShardRecord& shard,
                                     const MigrateShardRequest& request) const;

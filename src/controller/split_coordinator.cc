@@ -367,6 +367,7 @@ Task<Status> SplitCoordinator::place_children(DatabaseId database_id, const Spli
       for (const ShardId child_id : {left_id, get_right_child_id(left_id)}) {
         database.shards.push_back({child_id, placement.replicas, placement.needs_warm_replica,
                                    placement.leaving_node_name});
+        database.shards.back().former_primary_name = placement.former_primary_name;
         edit.extra_writes.push_back({make_pointer_key(database.id, child_id),
                                      encode_record(PointerRecord{child_id, pointer})});
       }

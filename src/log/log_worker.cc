@@ -9,6 +9,7 @@
 #include "log/hedged_log_reader.h"
 #include "log/journal_cleaner.h"
 #include "log/journal_eraser.h"
+#include "log/journal_lag_meter.h"
 #include "log/log_scrub.h"
 #include "log/replica_table.h"
 #include "log/tail_archiver.h"
@@ -185,13 +186,16 @@ class LogWorkerImpl final : public LogWorker {
   }
 
   Task<Result<PingRequest::Response>> handle(PingRequest request) {
+    const Duration lag =
+        lag_meter_.measure_lag(environment_.journal, environment_.runtime.get_time());
     co_return PingRequest::Response{.node_name = environment_.context.node.name,
                                     .incarnation = environment_.context.node.incarnation,
                                     .is_healthy = environment_.journal.is_healthy(),
                                     .logs = table_.collect_activities(),
                                     .recovering_log_count = request.counts_recovering_logs
                                                                 ? table_.count_recovering_replicas()
-                                                                : 0};
+                                                                : 0,
+                                    .journal_lag_ms = static_cast<uint64_t>(lag / 1ms)};
   }
 
   Task<Result<DatabaseRoute>> handle(GetRouteCopyRequest request) {
@@ -409,6 +413,7 @@ class LogWorkerImpl final : public LogWorker {
   TailArchiver tail_archiver_{environment_, table_};
   WriterConnections writer_connections_;
   FollowerOrder follower_order_;
+  JournalLagMeter lag_meter_;
   HedgedLogReader hedged_reader_;
   bool is_loaded_ = false;
   Signal load_signal_;

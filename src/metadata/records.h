@@ -106,6 +106,9 @@ struct ShardRecord {
   // replaces its server's element of `replicas`, which then is a leaving worker for a short time.
   Since<6, std::vector<WorkerId>> joining_workers;
   Since<6, std::vector<WorkerId>> leaving_workers;
+  // The server that a fault or a drain has made the primary leave, until the primary returns or an
+  // operator migrates it.
+  Since<7, std::string> former_primary_name;
 
   [[nodiscard]] bool is_changing_workers() const {
     return !joining_workers->empty() || !leaving_workers->empty();
@@ -189,7 +192,7 @@ struct BranchRecord {
 };
 
 struct DatabaseRecord {
-  static constexpr Format kFormat{"PSDB", 6, /*first_version=*/4};
+  static constexpr Format kFormat{"PSDB", 7, /*first_version=*/4};
 
   DatabaseId id = DatabaseId::kNone;
   std::string name;

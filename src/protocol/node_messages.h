@@ -64,6 +64,7 @@ struct PingRequest {
     uint64_t recovering_log_count = 0;  // Replicas that count in no quorum yet.
     // The log workers that this shard worker has not reached for kMinOutageDuration.
     std::vector<Address> unreachable_log_addresses;
+    uint64_t journal_lag_ms = 0;  // The age of a log worker's oldest unsynced record.
   };
 
   bool counts_recovering_logs = false;

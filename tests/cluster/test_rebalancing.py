@@ -84,3 +84,14 @@ def test_sealed_parent_retires_and_its_objects_are_deleted(start_cluster, wal_di
     print(f"retirement: {time.monotonic() - start_time:.1f} s")
     assert sum(count_shards_by_server(cluster)) == 2
     cluster.verify_database("db")
+
+
+def test_right_child_migrates_immediately_after_its_split(start_cluster):
+    cluster = start_cluster(*OPTIONS, "--shard-servers=3")
+    cluster.run("database", "create", "db", "--shards=1")
+    shard_id = 1
+    # The split's own migration cannot have the operator's target in every round.
+    for name in ("shard-1", "shard-2", "shard-3", "shard-2"):
+        shard_id = cluster.run_json("shard", "split", "db", f"--shard={shard_id}")["children"][1]["id"]
+        shard = cluster.run_json("shard", "migrate", "db", f"--shard={shard_id}", f"--to={name}")
+        assert shard["server"] == name

@@ -12,9 +12,8 @@ from tests.faults import actions
 from tests.faults.generated_database import FAST_RETENTION_OPTION, GeneratedDatabase
 from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import open_bug, wait_for_promise
+from tests.support.open_bugs import wait_for_promise
 
-OPEN_BUG = open_bug("bug-load-stays-off-recovered-server")
 RETURN_TIMEOUT_SECONDS = 30
 
 
@@ -67,14 +66,7 @@ def databases(cluster, create_client):
     return databases
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "kill",
-        pytest.param("no_object_store", marks=OPEN_BUG),
-        pytest.param("no_log_servers", marks=OPEN_BUG),
-    ],
-)
+@pytest.mark.parametrize("fault", ["kill", "no_object_store", "no_log_servers"])
 def test_shards_with_reads_return(network, minio, cluster, databases, fault):
     with run_load(databases):
         if fault == "kill":

@@ -4,12 +4,11 @@ from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.recovering import SMALL_CLUSTER
 from tests.faults.test_return_after_degradation import list_primaries
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import open_bug, wait_for_promise
+from tests.support.open_bugs import wait_for_promise
 
 RETURN_TIMEOUT_SECONDS = 15
 
 
-@open_bug("bug-load-stays-off-restarted-server", is_race=True)
 def test_shards_with_reads_return_after_a_takeover(start_cluster, create_client):
     def read_pages_and_list_primaries():
         for database in databases:

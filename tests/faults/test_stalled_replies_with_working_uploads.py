@@ -5,13 +5,12 @@ from pagestore import PagestoreError
 from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.recovering import SMALL_CLUSTER
 from tests.support.network import get_port_range
-from tests.support.open_bugs import open_bug, wait_for_promise
+from tests.support.open_bugs import wait_for_promise
 from tests.support.wal_generator import make_key
 
 TIMEOUT_SECONDS = 15
 
 
-@open_bug("bug-shard-server-cannot-send-pages", is_race=True)
 def test_shard_leaves_server_that_can_only_upload(network, start_cluster, create_client):
     def is_readable():
         try:

@@ -1,0 +1,46 @@
+# One reconciler for placement
+
+## Problem
+
+Load returned to a server only if the controller had seen the right event. `DisplacedShards` was filled by two callbacks, for a change of health and for a drain, and lived in memory. So load stayed off
+[a server that had been degraded or cut off](bug-load-stays-off-recovered-server.md), and off [any server after a takeover or a split](bug-load-stays-off-restarted-server.md). Health meant liveness:
+a log leader whose disk wrote 2 MB/s kept its logs, and so did [a shard server that could send no page](bug-shard-server-cannot-send-pages.md). Placement ignored what a warm replica's worker would inherit.
+
+## Design
+
+`ServerMonitor` has one row for each worker: liveness, degradation, links to the log, journal lag and load. `Reconciler` samples that table and the routes, and no event calls it. Failovers remain in `RepairQueue`, the former
+`Reconciler`, which events do wake, because a period would add to each outage. `LoadBalancer`, the drains and the failback already were periodic, and keep their own loops.
+
+### Which shards return
+
+| Option | Verdict |
+|---|---|
+| Record more events in memory | Leaves takeovers and splits, and the next kind of fault. Not built |
+| No state: always even out the read loads | Undoes an operator's migrations, moves shards in a healthy cluster, and does not choose the shards that the server has cached. Three existing tests forbid it. Not built |
+| **Store the former primary's name in the shard's record** | Chosen. The transaction of the failover writes it, so it costs no request. Children and merged shards inherit it |
+
+Only a fault sets the name and a return clears it, so a shard moves at most once for each fault, and never in a healthy cluster. A shard that is idle at the server's return still goes back when its reads start.
+A server can look healthy only because it has no load, so each relapse doubles its delay. No test covers that doubling.
+
+### Slow disks
+
+A log worker reports the age of its oldest unsynced record. It compares two tickets at each ping, so appends do no more work. A leader is replaced if that age has been 0.5 s or more for 0.5 s, while a majority of the log has stayed
+within 0.25 s for 1.8 s. The members write the same bytes, so a common overload or a common stall moves nothing. The 1.8 s are the detection time plus the longest ping period.
+
+| Rejected option, not built | Why |
+|---|---|
+| Lower `disk_stall_timeout` | The disk makes progress, and an absolute limit takes all servers of a slow machine down |
+| The leader asks for a successor | It knows its followers' lag only for its own log, and the rotation does not choose the target |
+
+The first test of uniformly slow disks failed with 137 elections. That is [an older bug](bug-slow-disks-rotate-leaders.md), which is open.
+
+### Large packets
+
+The controller asks each shard server for 16 KiB once a second, and at most 50 times a second in all. Three timeouts in a row, while pings are prompt and another server's reply arrives, make the server degraded until a reply arrives.
+Reports from clients were rejected: one client with a broken link could then move other tenants' shards. A path that loses large packets only to clients, and neither to the controller nor to the object store, is still not detected.
+
+### Capacity for a failover
+
+A worker's committed load is its own plus the reads of the primaries whose first secondary it has. The sum covers all of them, as after the loss of a zone. New replicas, splits and migrations choose by that load.
+After 15 s above 1, a warm replica moves to a worker that ends below 0.8; the gap prevents a second move. If no worker has that room, nothing moves and nothing is refused.
+The effect on a failover at peak was not measured.
