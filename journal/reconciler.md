@@ -44,3 +44,28 @@ Reports from clients were rejected: one client with a broken link could then mov
 A worker's committed load is its own plus the reads of the primaries whose first secondary it has. The sum covers all of them, as after the loss of a zone. New replicas, splits and migrations choose by that load.
 After 15 s above 1, a warm replica moves to a worker that ends below 0.8; the gap prevents a second move. If no worker has that room, nothing moves and nothing is refused.
 The effect on a failover at peak was not measured.
+
+## Loss of a zone
+
+`FleetTest.DISABLED_ShardsOfLostZoneArePlacedAtFullScale` has the real controller and mock servers; [capacity.md](../docs/capacity.md#measured-control-plane) has the result. Nothing was changed for it.
+The time is the failover delay of 2 s plus the transactions in sequence, so etcd's latency decides it. The simulator counts no CPU time, of which the phase took 2.9 s. Real processes were not measured again.
+
+## Lag of retention
+
+[Independent checks](promise-check.md) saw retention lag after migrations and during merges. The simulator reproduces it with a window of 1 s, four shards and an object store of 30 to 100 ms. Each figure is one run of 90 s.
+
+| Operations without a pause | Longest time without an advance | With the collection of objects beside the rounds |
+|---|---|---|
+| None | 10.2 s | 15.0 s |
+| Migrations | 14.3 s | 17.4 s |
+| Splits and merges | 41.6 s | 47.2 s |
+
+One advance takes about 8.6 s with no operation at all, and a migration adds up to 6 s. That is enough for the 22 s that a new database's first advance took once on a loaded machine, although that run cannot be traced any more.
+Merges are confirmed as a cause. By the code, a round does nothing while a merged shard is being built, and that shard must then prepare the target itself before the next merge starts.
+
+The first guess was that the collection at the end of each round delays the next. Running it beside the rounds made every case slower, and was rejected (commit @@). The remaining suspect, which was not traced, is the sequence of flushes,
+a read-back, a publication and a backup in each advance. No fix was built. The lag only keeps history longer.
+
+## Not done
+
+The failure detectors inside a shard worker (streams, peers, relays, dependencies) still have separate tables, so [removed log servers](bug-relay-tries-removed-log-servers.md) can still delay a relay.

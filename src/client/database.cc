@@ -10,6 +10,7 @@
 #include "protocol/log_wait_messages.h"
 #include "runtime/retry.h"
 #include "sharding/logical_shard.h"
+#include "sharding/partition_name.h"
 
 namespace pagestore {
 namespace {
@@ -135,7 +136,8 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
   OverloadThrottle& throttle = is_fsm_read ? fsm_throttle_ : throttle_;
   if (!throttle.take_credit(shard_id) &&
       !co_await throttle.wait_for_credit(shard_id, deadlines.call)) [[unlikely]] {
-    co_return make_error(ErrorCode::kOverloaded, "shard_id={} is refusing reads", shard_id);
+    co_return make_error(ErrorCode::kOverloaded, "{} is refusing reads",
+                         describe_partition(get_route().map, shard_id));
   }
   const PageKey* key = nullptr;
   if constexpr (std::is_same_v<Request, GetPagesRequest>) {

@@ -1,5 +1,7 @@
 #include "client/shard_call.h"
 
+#include "sharding/partition_name.h"
+
 namespace pagestore {
 namespace {
 
@@ -247,6 +249,7 @@ void ShardCall::handle_failure(size_t attempt_index, Error error) {
 
 Failure ShardCall::make_deadline_error() const {
   if (error_) return Failure(*error_);
+  const std::string name = describe_partition(context_.routes.get_route().map, target_.shard_id);
   const auto* attempt = std::ranges::find(attempts_, Outcome::kPending, &Attempt::outcome);
   if (attempt != attempts_.end()) {
     // The deadline can fall within the round trip of one of many refusals.
@@ -258,8 +261,8 @@ Failure ShardCall::make_deadline_error() const {
     const std::string refusal = replica != nullptr && replica->refusal
                                     ? "; its last refusal: " + replica->refusal->message
                                     : "";
-    return make_error(ErrorCode::kTimeout, "no reply before the deadline: shard_id={} address={}{}",
-                      target_.shard_id, attempt->address, refusal);
+    return make_error(ErrorCode::kTimeout, "no reply before the deadline: {} address={}{}", name,
+                      attempt->address, refusal);
   }
   const RouteCache::AddressList addresses = context_.routes.get_replica_addresses(target_.shard_id);
   for (const Address* address : addresses) {
@@ -268,10 +271,9 @@ Failure ShardCall::make_deadline_error() const {
     if (replica != nullptr && replica->refusal) return Failure(*replica->refusal);
   }
   if (addresses.empty()) {
-    return make_error(ErrorCode::kUnavailable, "shard_id={} has no server", target_.shard_id);
+    return make_error(ErrorCode::kUnavailable, "{} has no server", name);
   }
-  return make_error(ErrorCode::kTimeout,
-                    "the deadline passed before a read of shard_id={} was sent", target_.shard_id);
+  return make_error(ErrorCode::kTimeout, "the deadline passed before a read of {} was sent", name);
 }
 
 }  // namespace pagestore

@@ -79,7 +79,8 @@ TEST_F(PartitionTest, BusyShardDividesOnBothServersAndRejoinsWhenIdle) {
 TEST_F(PartitionTest, TimeoutOfReadNamesTheShard) {
   start_loaded_shard(0.7);
   wait_for_partitions(kShardId, 4);
-  const auto page = simulator_.run_task(database_->get_page(list_keys(1, 1).front(), get_end_lsn() + kGiB));
+  const auto page =
+      simulator_.run_task(database_->get_page(list_keys(1, 1).front(), get_end_lsn() + kGiB));
   ASSERT_FALSE(page);
   EXPECT_THAT(page.error().message, testing::HasSubstr("shard_id=1 (partition_id="));
 }

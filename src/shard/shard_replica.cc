@@ -9,6 +9,7 @@
 #include "protocol/progress_relay_messages.h"
 #include "shard/fsm_replay.h"
 #include "shard/repair_sources.h"
+#include "sharding/partition_name.h"
 #include "storage/format/manifest.h"
 
 namespace pagestore {
@@ -186,12 +187,13 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
   TaskGroup tasks;
   while (!can_decide(lsn, replay_lsn)) {
     if (is_stopped_) {
-      co_return make_error(ErrorCode::kUnavailable, "shard_id={} has left this server", shard_id_);
+      co_return make_error(ErrorCode::kUnavailable, "{} has left this server",
+                           describe_partition(database_->get_map(), shard_id_));
     }
     if (store_->is_tail_dropped()) {
       co_return make_error(ErrorCode::kUnavailable,
-                           "this secondary of shard_id={} has dropped its tail for lack of memory",
-                           shard_id_);
+                           "this secondary of {} has dropped its tail for lack of memory",
+                           describe_partition(database_->get_map(), shard_id_));
     }
     // The first live frame can be seconds old, so a read stays part of the outage that it has met.
     is_recovering |= is_in_first_catch_up();
@@ -209,10 +211,10 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
       const bool is_outage =
           (is_recovering || is_in_first_catch_up()) && !(is_beyond_log && co_await *is_beyond_log);
       if (is_outage) outage_lsn_ = std::max(outage_lsn_, lsn);
-      co_return make_error(
-          is_outage ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
-          "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time{}", shard_id_,
-          store_->get_position().lsn, lsn, describe_stream_failure());
+      co_return make_error(is_outage ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
+                           "{} has replayed up to lsn={}, and did not reach lsn={} in time{}",
+                           describe_partition(database_->get_map(), shard_id_),
+                           store_->get_position().lsn, lsn, describe_stream_failure());
     }
   }
   co_return {};

@@ -92,6 +92,8 @@ def test_right_child_migrates_immediately_after_its_split(start_cluster):
     shard_id = 1
     # The split's own migration cannot have the operator's target in every round.
     for name in ("shard-1", "shard-2", "shard-3", "shard-2"):
-        shard_id = cluster.run_json("shard", "split", "db", f"--shard={shard_id}")["children"][1]["id"]
+        shard_id = cluster.run_json("shard", "split", "db", f"--shard={shard_id}")["children"][1][
+            "id"
+        ]
         shard = cluster.run_json("shard", "migrate", "db", f"--shard={shard_id}", f"--to={name}")
         assert shard["server"] == name
