@@ -13,3 +13,6 @@ and 21,407 `ReadCachedRange` requests, of which nearly all failed. Each missing 
 
 `ReplicaPeers` now asks a peer only once in 20 ms after 32 consecutive misses, until it has a hit. That alone shifts the seed's trace before the overload, which proves nothing. So the limit was switched on at seven
 points during and after the overload. The requests in 3 s fell from 8,905 to between 2,355 and 4,130. Four of the runs passed, and three took 8.9 to 9.8 s. Those requests are thus one cause and not the only one, and the bug stays open.
+
+Seed 511 failed that check too, after 16 s, when [the reconciler](reconciler.md) was combined with early frames; 700 seeds had passed without those. Its `catch_up_timeout` is under 1 s, so most of its migrations were
+abandoned and repeated on the slow servers. No warm replica moved for capacity. The cause was not traced.

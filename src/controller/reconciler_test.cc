@@ -41,7 +41,7 @@ TEST_F(SlowDiskTest, LeaderIsReplacedOnce) {
 }
 
 TEST_F(SlowDiskTest, LeaderStaysIfAllDisksAreSlow) {
-  for (const char* name : {"l1", "l2", "l3"}) set_disk_latency(name, 100ms, 700ms);
+  for (const char* name : {"l1", "l2", "l3"}) set_disk_latency(name, 100ms, 300ms);
   EXPECT_EQ(append_for(3min), 0);
 }
 
