@@ -32,6 +32,9 @@ within 0.25 s for 1.8 s. The members write the same bytes, so a common overload 
 | Lower `disk_stall_timeout` | The disk makes progress, and an absolute limit takes all servers of a slow machine down |
 | The leader asks for a successor | It knows its followers' lag only for its own log, and the rotation does not choose the target |
 
+On real processes, with the leader's disk at 2 MB/s under 15 MB/s, the longest commit took 1.1 s in one run. That shows no gain: without the rule it took 0.25 to 1.3 s in four runs, because on that machine
+the slow server also missed its pings, and lost its logs as a suspect. The simulator's tests isolate the rule.
+
 The first test of uniformly slow disks failed with 137 elections. That is [an older bug](bug-slow-disks-rotate-leaders.md), which is open.
 
 ### Large packets
@@ -44,6 +47,8 @@ Reports from clients were rejected: one client with a broken link could then mov
 A worker's committed load is its own plus the reads of the primaries whose first secondary it has. The sum covers all of them, as after the loss of a zone. New replicas, splits and migrations choose by that load.
 After 15 s above 1, a warm replica moves to a worker that ends below 0.8; the gap prevents a second move. If no worker has that room, nothing moves and nothing is refused.
 The effect on a failover at peak was not measured.
+
+One run of `main.toml` at a tenth of its scale, on a machine with a load average of 40, logged no automatic move.
 
 ## Loss of a zone
 
@@ -63,7 +68,7 @@ The time is the failover delay of 2 s plus the transactions in sequence, so etcd
 One advance takes about 8.6 s with no operation at all, and a migration adds up to 6 s. That is enough for the 22 s that a new database's first advance took once on a loaded machine, although that run cannot be traced any more.
 Merges are confirmed as a cause. By the code, a round does nothing while a merged shard is being built, and that shard must then prepare the target itself before the next merge starts.
 
-The first guess was that the collection at the end of each round delays the next. Running it beside the rounds made every case slower, and was rejected (commit @@). The remaining suspect, which was not traced, is the sequence of flushes,
+The first guess was that the collection at the end of each round delays the next. Running it beside the rounds made every case slower, and was rejected (commit 3b928f29). The remaining suspect, which was not traced, is the sequence of flushes,
 a read-back, a publication and a backup in each advance. No fix was built. The lag only keeps history longer.
 
 ## Not done

@@ -25,3 +25,5 @@ That does not help a client that was idle between the creation of the replica an
 ## Tests
 
 `RouteCopyTest`: one read learns of the replica within 10 ms without a controller, and an idle client's first read after the failure takes under 300 ms.
+
+On real processes, the scenario of the problem had a longest Python read of 10.6 s before the change, in one run, and of 0.01 s or less in two runs after it.
