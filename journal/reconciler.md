@@ -33,7 +33,7 @@ within 0.25 s for 1.8 s. The members write the same bytes, so a common overload 
 | The leader asks for a successor | It knows its followers' lag only for its own log, and the rotation does not choose the target |
 
 On real processes, with the leader's disk at 2 MB/s under 15 MB/s, the longest commit took 1.1 s in one run. That shows no gain: without the rule it took 0.25 to 1.3 s in four runs, because on that machine
-the slow server also missed its pings, and lost its logs as a suspect. The simulator's tests isolate the rule.
+the slow server also missed its pings, and lost its logs as a suspect. The same happened in the run with the rule, which logged no move. Only the simulator's tests exercise it.
 
 The first test of uniformly slow disks failed with 137 elections. That is [an older bug](bug-slow-disks-rotate-leaders.md), which is open.
 
