@@ -59,7 +59,8 @@ A paused leader cost 274 ms in `failover.toml` at 6% of its size, and 355 ms at 
 A probe is overdue after 30 ms plus twice its recent peak round trip, so a noisy or distant server gets more time. The controller then reads the followers'
 commit indexes twice, 30 ms apart. It appoints the next member only if all answer and none has advanced. That spares a leader with a full link,
 and one that only the controller cannot reach. A log is treated so at most once a minute, because of the 100 MB record above.
-In the simulator the longest commit after a pause is below 130 ms.
+In the simulator the longest commit after a pause is below 130 ms. With real processes at 6% of that load it was 117 ms, against 302 ms for 54e35782:
+one run of each, side by side on a busy machine.
 
 ## A shard server that resumes
 

@@ -35,6 +35,9 @@ Every intact block is true, so no file is synced, and a race between a write, a 
 | Case | Before | After |
 |---|---|---|
 | Simulator: 30 databases, killed after 55 s, links at a third of their capacity | Reads fail | None fails |
+| The load of `failover.toml` at 6%, two servers killed and restarted: longest reads | 806 and 614 ms | 279 and 478 ms |
+
+The second row is one run of each, side by side on a busy machine. The earlier build is 54e35782, so other changes are included.
 
 The cost for a fleet without restarts was not measured. By the design, it writes each piece of a slow shard once more.
 
