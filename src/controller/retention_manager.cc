@@ -244,7 +244,7 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
                                            bool has_failed) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) {
-    if (!state.is_releasing) states_.erase(database_id);
+    erase_unused_state(database_id, state);
     return;
   }
   const RetentionRecord& retention = database->retention;
@@ -255,7 +255,7 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
     delay = state.requested_delay;
   } else if (is_settled) {
     if (retention.samples.empty()) {
-      if (!state.is_releasing) states_.erase(database_id);
+      erase_unused_state(database_id, state);
       return;
     }
     uint64_t due_ms =
@@ -305,7 +305,7 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
   }
   // Only the release needs the log's leader to reach the object store.
   const Status release_status = co_await release_log(database_id, state, pointers, log.first_index);
-  CO_RETURN_IF_ERROR(co_await collect_garbage(database_id, state, pointers));
+  start_collection(database_id, state, pointers);
   co_return release_status;
 }
 
@@ -369,25 +369,55 @@ Task<> RetentionManager::run_release(ReleaseLogRequest request, uint64_t first_i
       log_warning("retention_failed", {{"database_id", database_id}, {"error", status.error()}});
     }
   }
-  if (!state.is_running && state.due_time == TimePoint::max()) states_.erase(database_id);
+  erase_unused_state(database_id, state);
 }
 
-Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseState& state,
-                                               const std::vector<ShardPointer>& pointers) {
+void RetentionManager::erase_unused_state(DatabaseId database_id, const DatabaseState& state) {
+  if (!state.is_running && !state.is_releasing && !state.is_collecting &&
+      state.due_time == TimePoint::max()) {
+    states_.erase(database_id);
+  }
+}
+
+void RetentionManager::start_collection(DatabaseId database_id, DatabaseState& state,
+                                        const std::vector<ShardPointer>& pointers) {
   std::pair<uint64_t, size_t> version(0, pointers.size());
   for (const ShardPointer& entry : pointers) {
     version.first = std::max(version.first, entry.pointer.revision);
   }
-  if (std::exchange(state.has_released_references, false)) state.collected_version = {};
-  if (version == state.collected_version) co_return {};
-  const TimePoint now = context_.runtime.get_time();
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
-  if (database == nullptr) co_return make_missing_database_error(database_id);
-  if (state.collection_time > now - context_.options.collection_interval ||
-      has_unplaced_merge(*database)) {
-    request_round(*database, get_round_interval(*database));
-    co_return {};
+  if (database == nullptr || (version == state.collected_version && !state.has_released_references))
+    return;
+  if (state.is_collecting || has_unplaced_merge(*database) ||
+      state.collection_time > context_.runtime.get_time() - context_.options.collection_interval) {
+    return request_round(*database, get_round_interval(*database));
   }
+  state.has_released_references = false;
+  state.collected_version = version;
+  state.is_collecting = true;
+  tasks_.spawn(run_collection(database_id, state));
+}
+
+// A collection makes many requests to the object store in sequence, so rounds continue meanwhile.
+Task<> RetentionManager::run_collection(DatabaseId database_id, DatabaseState& state) {
+  const Semaphore::Permit permit = co_await collection_permits_.acquire();
+  const TimePoint start_time = context_.runtime.get_time();
+  const Status status = co_await collect_garbage(database_id);
+  if (status) {
+    state.collection_time = start_time;
+  } else {
+    if (is_damage(status.error())) std::ignore = co_await repair_manifests(context_, database_id);
+    state.collected_version = {};
+    if (const DatabaseRecord* database = context_.catalog.find_database(database_id)) {
+      log_warning("retention_failed", {{"database_id", database_id}, {"error", status.error()}});
+      request_round(*database, get_round_interval(*database));
+    }
+  }
+  state.is_collecting = false;
+  erase_unused_state(database_id, state);
+}
+
+Task<Status> RetentionManager::collect_garbage(DatabaseId database_id) {
   CO_ASSIGN_OR_RETURN(const size_t deleted_count,
                       co_await collect_objects(context_.runtime, context_.object_store, database_id,
                                                [this, database_id] {
@@ -395,10 +425,7 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
                                                                    shared_objects_, database_id);
                                                }));
   collected_objects_counter.Increment(static_cast<double>(deleted_count));
-  CO_RETURN_IF_ERROR(co_await shared_objects_.refresh_references(database_id));
-  state.collected_version = version;
-  state.collection_time = now;
-  co_return {};
+  co_return co_await shared_objects_.refresh_references(database_id);
 }
 
 }  // namespace pagestore

@@ -33,7 +33,8 @@ class RetentionManager {
     TimePoint due_time = TimePoint::max();
     TimePoint collection_time = TimePoint::min();
     bool is_running = false;
-    bool is_releasing = false;             // run_release refers to this state.
+    bool is_releasing = false;  // run_release refers to this state.
+    bool is_collecting = false;
     bool has_deferred_release = false;     // A round has found a later bound meanwhile.
     bool has_unsaved_members = false;      // Of the log.
     bool has_released_references = false;  // By a branch, since the last collection started.
@@ -63,8 +64,11 @@ class RetentionManager {
                            const std::vector<ShardPointer>& pointers, uint64_t first_index);
   // Runs beside the rounds, because a read-back or a repair can take hours.
   Task<> run_release(ReleaseLogRequest request, uint64_t first_index, DatabaseState& state);
-  Task<Status> collect_garbage(DatabaseId database_id, DatabaseState& state,
-                               const std::vector<ShardPointer>& pointers);
+  void erase_unused_state(DatabaseId database_id, const DatabaseState& state);
+  void start_collection(DatabaseId database_id, DatabaseState& state,
+                        const std::vector<ShardPointer>& pointers);
+  Task<> run_collection(DatabaseId database_id, DatabaseState& state);
+  Task<Status> collect_garbage(DatabaseId database_id);
 
   const TermContext& context_;
   BackupWriter& backups_;
@@ -74,6 +78,7 @@ class RetentionManager {
   absl::btree_set<std::pair<TimePoint, DatabaseId>> schedule_;
   Signal signal_{context_.runtime};
   Semaphore permits_{context_.runtime, 16};
+  Semaphore collection_permits_{context_.runtime, 16};
   TaskGroup tasks_;
 };
 

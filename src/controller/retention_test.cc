@@ -1,5 +1,6 @@
 #include "controller/retention_rules.h"
 #include "controller/testing/cluster_fixture.h"
+#include "protocol/merge_messages.h"
 #include "protocol/retention_messages.h"
 
 namespace pagestore {
@@ -171,6 +172,65 @@ TEST_F(RetentionTest, HistoryOutsideWindowIsRefusedAndItsSpaceReturns) {
   // A new replica has nothing but the objects and the log that remain.
   kill_node(list_replica_names(3).front());
   verify_pages();
+}
+
+class RetentionProgressTest : public ClusterFixture {
+ protected:
+  // Returns the longest time without an advance of the retention LSN, while a task from
+  // make_operation is always running. The window is 1 s, and the object store is slow.
+  Duration measure_longest_stall(absl::FunctionRef<Task<>()> make_operation) {
+    start_cluster();
+    create_database(4, /*retention_seconds=*/1);
+    simulator_.get_object_store_state().faults = {.min_latency = 30ms,
+                                                  .max_latency = atoi(getenv("L")) * 1ms};
+    Duration longest_stall{};
+    Lsn lsn;
+    TimePoint advance_time = simulator_.get_time();
+    for (int count = 0; count < 900; ++count) {
+      if (tasks_.get_task_count() == 0) {
+        tasks_.spawn(make_operation());
+        fmt::print("op@{} ", count);
+      }
+      append_log();
+      simulator_.run_for(100ms);
+      longest_stall = std::max(longest_stall, simulator_.get_time() - advance_time);
+      const Lsn previous_lsn = std::exchange(lsn, read_database().retention.lsn);
+      if (lsn != previous_lsn) {
+        advance_time = simulator_.get_time();
+        fmt::print("{} ", count);
+      }
+    }
+    fmt::print("longest_stall_ms={}\n", longest_stall / 1ms);
+    return longest_stall;
+  }
+
+  Task<> migrate_shard() {
+    const MigrateShardRequest request{get_database_id(), ShardId{1}, list_replica_names(1).front()};
+    EXPECT_SUCCESS(co_await client_.call_controller(request, kMaxShardOperationTime));
+  }
+
+  Task<> split_and_merge() {
+    const auto split = co_await client_.split_shard({.name = kName, .shard_id = shard_id_});
+    const MergeShardsRequest request{node_.get_runtime().get_random(), kName, split.value().left_id,
+                                     split->right_id};
+    shard_id_ =
+        (co_await client_.call_controller(request, kMaxShardOperationTime)).value().shard.id;
+  }
+  Task<> idle() { co_await sleep_for(node_.get_runtime(), 1h); }
+
+  ShardId shard_id_{1};
+};
+
+TEST_F(RetentionProgressTest, None) {
+  EXPECT_LT(measure_longest_stall([&] { return idle(); }), 10s);
+}
+
+TEST_F(RetentionProgressTest, RetentionAdvancesDuringRepeatedMigrations) {
+  EXPECT_LT(measure_longest_stall([&] { return migrate_shard(); }), 10s);
+}
+
+TEST_F(RetentionProgressTest, RetentionAdvancesDuringRepeatedMerges) {
+  EXPECT_LT(measure_longest_stall([&] { return split_and_merge(); }), 10s);
 }
 
 TEST_F(RetentionTest, LeaseSurvivesTakeoverAndExpires) {
