@@ -26,20 +26,32 @@ constexpr Duration kLocalTimeout = 90s;
 // Database IDs then stay below 2^53, which JSON readers keep exactly.
 constexpr uint64_t kMaxGeneration = 9000;
 
-void print_report(const GlobalOptions& options, const recovery::RecoveryReport& report) {
+Status print_report(const GlobalOptions& options, const recovery::RecoveryReport& report,
+                    bool uses_archives) {
   Json databases = Json::array();
+  size_t failure_count = 0;
   for (const recovery::RecoveredDatabase& database : report.databases) {
+    const auto& [lsn, commit_time, has_failed] = database.archive_outcome;
+    failure_count += has_failed;
     databases.push_back({{"name", database.name},
                          {"id", static_cast<uint64_t>(database.database_id)},
                          {"shard_count", database.shard_count},
                          {"log_copy_count", database.log_copy_count},
+                         {"archive_lsn", lsn ? to_string(*lsn) : ""},
+                         {"last_commit_time", commit_time ? to_string(*commit_time) : ""},
                          {"warning", database.warning}});
   }
-  options.print_result(
-      {{"generation", report.generation}, {"databases", databases}},
-      fmt::format(
-          "recovered database_count={} in generation={}\n{}", databases.size(), report.generation,
-          format_table(databases, {"name", "id", "shard_count", "log_copy_count", "warning"})));
+  const std::string table =
+      uses_archives
+          ? format_table(databases, {"name", "id", "archive_lsn", "last_commit_time", "warning"})
+          : format_table(databases, {"name", "id", "shard_count", "log_copy_count", "warning"});
+  options.print_result({{"generation", report.generation}, {"databases", databases}},
+                       fmt::format("recovered database_count={} in generation={}\n{}",
+                                   databases.size(), report.generation, table));
+  if (failure_count == 0) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "database_count={} cannot be recovered from the archive; the others serve",
+                    failure_count);
 }
 
 // Returns the generation after the highest one that a log worker of layout has used. If a
@@ -105,6 +117,9 @@ class RecoverCommand final : public Command {
     arguments.add_option("--min-generation", "NUMBER", options_.min_generation,
                          "For a copy of the object store from before an earlier recovery");
     arguments.require_range(0, kMaxGeneration);
+    arguments.add_flag("--from-archive", options_.uses_archives,
+                       "Confirms that the logs without a majority have stopped for good. Their "
+                       "databases continue from the end of their archives");
     arguments.add_flag("--force", is_forced_,
                        "With --cluster: rename etcd's directories, even if it is current");
     arguments.add_duration("--timeout", options_.timeout, "How long to wait for the log servers");
@@ -127,8 +142,7 @@ class RecoverCommand final : public Command {
     ASSIGN_OR_RETURN(const auto report, etcd_endpoints_.empty()
                                             ? recover_local_cluster(options.cluster_directory)
                                             : recover_remote_cluster());
-    print_report(options, report);
-    return {};
+    return print_report(options, report, options_.uses_archives);
   }
 
  private:

@@ -84,6 +84,9 @@ Task<Status> Election::confirm_appointment() {
     if (!is_saved) continue;
     starts_with_import_ = database->record.starts_with_import;
     if (const auto& branch = *database->record.branch) branch_point_ = branch->point;
+    if (const auto& end = *database->record.archive_end) {
+      CO_ASSIGN_OR_RETURN(archive_tail_, decode_tagged<LogTail>(end->encoded_tail));
+    }
     const LogRecord& log = database->record.log;
     if (log.epoch == epoch_ && log.is_leader({context.node.name, context.worker_index}) &&
         log.leader_incarnation == context.node.incarnation) {

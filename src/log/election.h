@@ -41,6 +41,7 @@ class Election {
   [[nodiscard]] bool starts_with_import() const { return starts_with_import_; }
   // The same for BranchRecord::point.
   [[nodiscard]] const std::optional<BranchPoint>& get_branch_point() const { return branch_point_; }
+  [[nodiscard]] const std::optional<LogTail>& get_archive_tail() const { return archive_tail_; }
 
  private:
   struct Participant {
@@ -73,6 +74,7 @@ class Election {
   bool is_cancelled_ = false;
   bool starts_with_import_ = false;
   std::optional<BranchPoint> branch_point_;
+  std::optional<LogTail> archive_tail_;
   std::deque<Participant> participants_;  // The first is this replica.
   Signal vote_signal_;
   Signal retry_signal_;

@@ -80,11 +80,13 @@ Task<> Leader::take_office([[maybe_unused]] std::shared_ptr<Leader> self) {
   Result<Voters> voters = co_await election_->run();
   const bool starts_with_import = election_->starts_with_import();
   const std::optional<BranchPoint> branch_point = election_->get_branch_point();
+  const std::optional<LogTail> archive_tail = election_->get_archive_tail();
   election_ = nullptr;
   if (!voters || is_stopped_) {
     stop();
     co_return;
   }
+  if (archive_tail && replica_->get_last_index() == 0) start_archived_log(*archive_tail, *voters);
   const bool omits_own_entry =
       environment_.defects.commits_without_own_epoch && replica_->get_last_state().map;
   first_own_index_ = replica_->get_last_index() + (omits_own_entry ? 0 : 1);

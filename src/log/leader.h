@@ -87,6 +87,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   void schedule_streams();
   void send_entries();
   uint64_t propose_voters(Voters voters);
+  // Makes an empty log continue the archive that a recovery has stored, which ends with tail.
+  void start_archived_log(const LogTail& tail, Voters voters);
   // Proposes the entry at kInheritedLogIndex.
   void start_branch_log(const BranchPoint& point, Voters voters);
   void update_streams();

@@ -1,4 +1,5 @@
 // The leader's part in the creation of a branch.
+#include "log/branch_tail.h"
 #include "log/entry_reader.h"
 #include "log/leader.h"
 #include "postgres/wal_decoder.h"
@@ -85,15 +86,13 @@ Task<Result<std::optional<BranchPoint>>> find_branch_point(ReplicaPtr replica, L
 void Leader::start_branch_log(const BranchPoint& point, Voters voters) {
   LogState state = make_next_state();
   CHECK(state.tail.position.index == kInheritedLogIndex);
-  state.tail.position.lsn = point.cursor.end_lsn;
-  state.tail.cursor = point.cursor;
-  state.tail.pending_backup = point.pending_backup;
-  state.tail.last_timed_record = point.last_timed_record;
-  state.tail.backup_end_lsn = point.backup_end_lsn;
-  state.tail.first_index = kInheritedLogIndex + 1;
-  state.tail.shared_lsn = point.cursor.end_lsn;
+  state.tail = make_branch_tail(point, epoch_);
   state.voters = std::make_shared<const Voters>(voters);
   propose(state, MembershipEntry{std::move(voters)});
+}
+
+void Leader::start_archived_log(const LogTail& tail, Voters voters) {
+  replica_->install_snapshot({tail, replica_->find_route()->map, std::move(voters)});
 }
 
 Task<Result<PrepareBranchRequest::Response>> Leader::prepare_branch(std::optional<Lsn> lsn) {

@@ -191,6 +191,12 @@ struct BranchRecord {
   BranchPoint point;
 };
 
+// Where the log of a database starts that `metadata recover --from-archive` has created.
+struct ArchiveEnd {
+  DatabaseId former_id = DatabaseId::kNone;
+  Buffer encoded_tail;  // A LogTail with a version tag.
+};
+
 struct DatabaseRecord {
   static constexpr Format kFormat{"PSDB", 7, /*first_version=*/4};
 
@@ -218,6 +224,7 @@ struct DatabaseRecord {
   Since<6, std::optional<BranchRecord>> branch;
   // The last few. Open clients and tokens state one of them together with the ID.
   Since<6, std::vector<std::string>> former_names;
+  Since<7, std::optional<ArchiveEnd>> archive_end;
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "recovery/archive_recovery.h"
+
 namespace pagestore::recovery {
 namespace {
 
@@ -16,7 +18,7 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
   std::map<DatabaseId, std::string> unused_names = options.adopted_names;
   std::multiset<std::string> names;
   std::string missing_options;
-  for (auto& [record, pointers, warning] : plans) {
+  for (auto& [record, pointers, warning, archive_outcome] : plans) {
     if (record.is_deleted) continue;
     const auto adoption = unused_names.find(record.id);
     if (!inventory.databases.at(record.id).backup) {
@@ -55,15 +57,19 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
 
 // Of databases with one name, the newest keeps it. The others were probably deleted or abandoned,
 // but only a backup proves a deletion.
-void assign_unique_names(std::vector<DatabasePlan>& plans) {
+void assign_unique_names(std::vector<DatabasePlan>& plans,
+                         const std::set<DatabaseId>& replaced_ids) {
   std::set<std::string> names;
   for (auto plan = plans.rbegin(); plan != plans.rend(); ++plan) {
     std::string& name = plan->record.name;
+    if (replaced_ids.contains(plan->record.id) && names.contains(name)) {
+      name = make_replaced_name(plan->record);
+    }
     if (plan->record.is_deleted || names.insert(name).second) continue;
     plan->warning += fmt::format("{}a newer database has its name {:?}",
                                  plan->warning.empty() ? "" : "; ", std::exchange(name, ""));
   }
-  for (auto& [record, pointers, warning] : plans) {
+  for (auto& [record, pointers, warning, archive_outcome] : plans) {
     for (int number = 1; record.name.empty(); ++number) {
       std::string name = fmt::format("recovered-{}", record.id);
       if (number > 1) name += fmt::format("-{}", number);
@@ -76,8 +82,11 @@ void assign_unique_names(std::vector<DatabasePlan>& plans) {
 
 Status check_logs_are_found(const ClusterInventory& inventory, bool is_backup_rebuilt,
                             const RecoveryOptions& options) {
+  if (options.uses_archives) return check_servers_suffice(inventory.servers);
+  const std::set<DatabaseId> replaced_ids = list_replaced_ids(inventory);
   for (const auto& [id, sources] : inventory.databases) {
-    if (has_enough_copies(sources.copies) || is_abandoned(id, options) ||
+    if (has_enough_copies(sources.copies) || replaced_ids.contains(id) ||
+        is_abandoned(id, options) ||
         (sources.backup &&
          sources.backup->decode_database().value_or(DatabaseRecord{}).is_deleted)) {
       continue;
@@ -121,7 +130,7 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
     if (*plan) plans.push_back(std::move(**plan));
   }
   RETURN_IF_ERROR(assign_adopted_names(plans, inventory, options));
-  assign_unique_names(plans);
+  assign_unique_names(plans, list_replaced_ids(inventory));
   return plans;
 }
 

@@ -5,6 +5,7 @@
 
 #include "metadata/backup.h"
 #include "metadata/recovery_records.h"
+#include "recovery/metadata_recovery.h"
 
 namespace pagestore::recovery {
 
@@ -32,6 +33,7 @@ struct DatabasePlan {
   std::vector<PointerRecord> pointers;
   // Set if the database cannot serve until lost disks return, or if it needs another action.
   std::string warning;
+  ArchiveOutcome archive_outcome;
 };
 
 // By name. A server that is not lost has reported its logs, if it is a log server.

@@ -7,6 +7,7 @@
 #include "metadata/record_copy.h"
 #include "metadata/recovery_lease.h"
 #include "metadata/store_identity.h"
+#include "recovery/archive_recovery.h"
 #include "recovery/backup_sources.h"
 #include "recovery/backup_validation.h"
 #include "recovery/cluster_plan.h"
@@ -146,7 +147,7 @@ Writes make_writes(const ServerTable& servers, const std::vector<DatabasePlan>& 
   for (const auto& [name, server] : servers) {
     writes.push_back({make_server_key(name), encode_record(server)});
   }
-  for (const auto& [record, pointers, warning] : plans) {
+  for (const auto& [record, pointers, warning, archive_outcome] : plans) {
     writes.push_back({make_database_key(record.id), encode_record(record)});
     for (const PointerRecord& pointer : pointers) {
       writes.push_back({make_pointer_key(record.id, pointer.shard_id), encode_record(pointer)});
@@ -158,10 +159,12 @@ Writes make_writes(const ServerTable& servers, const std::vector<DatabasePlan>& 
 RecoveryReport make_report(uint64_t generation_base, const ClusterInventory& inventory,
                            const std::vector<DatabasePlan>& plans) {
   RecoveryReport report{generation_base / kGenerationSpan};
-  for (const auto& [record, pointers, warning] : plans) {
+  for (const auto& [record, pointers, warning, archive_outcome] : plans) {
     if (record.is_deleted) continue;
-    report.databases.push_back({record.id, record.name, record.shards.size(),
-                                inventory.databases.at(record.id).copies.size(), warning});
+    const size_t copy_count =
+        archive_outcome.lsn ? kLogMemberCount : inventory.databases.at(record.id).copies.size();
+    report.databases.push_back(
+        {record.id, record.name, record.shards.size(), copy_count, warning, archive_outcome});
   }
   return report;
 }
@@ -199,9 +202,19 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
         return recover_objects(runtime, object_store,
                                inventory.databases.at(plans[index].record.id), plans[index]);
       }));
+  const std::vector<Transaction::Condition> is_current_run{{kRecoveryKey, revision}};
+  CO_RETURN_IF_ERROR(co_await remove_unused_copies(runtime, object_store, term));
+  if (options.uses_archives) {
+    // Each run takes its own IDs, so that a paused one cannot write to another's databases.
+    TermRecord reservation = term;
+    reservation.last_database_id += plans.size();
+    CO_RETURN_IF_ERROR(
+        co_await store.commit({is_current_run, {{kTermKey, encode_record(reservation)}}}));
+    CO_RETURN_IF_ERROR(co_await add_successors(runtime, object_store, inventory,
+                                               term.last_database_id + 1, plans));
+  }
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
 
-  const std::vector<Transaction::Condition> is_current_run{{kRecoveryKey, revision}};
   // Only an interrupted run of this recovery has written such keys.
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kRoutingPrefix, is_current_run));
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kPointerPrefix, is_current_run));

@@ -5,6 +5,7 @@
 
 #include "metadata/metadata_store.h"
 #include "object_store/object_store.h"
+#include "postgres/timestamp.h"
 #include "protocol/route.h"
 
 namespace pagestore::recovery {
@@ -18,7 +19,15 @@ struct RecoveryOptions {
   std::map<DatabaseId, std::string> adopted_names;
   // An older copy of the object store lacks the generations that the nodes have seen since.
   uint64_t min_generation = 0;
+  // The operator confirms that the logs without a majority have stopped for good.
+  bool uses_archives = false;
   Duration timeout = 10min;  // For the reports of the log servers.
+};
+
+struct ArchiveOutcome {
+  std::optional<Lsn> lsn;  // Set if the database is new, and ends there.
+  std::optional<postgres::Timestamp> commit_time;
+  bool has_failed = false;
 };
 
 struct RecoveredDatabase {
@@ -27,6 +36,7 @@ struct RecoveredDatabase {
   size_t shard_count = 0;
   size_t log_copy_count = 0;
   std::string warning;
+  ArchiveOutcome archive_outcome;
 };
 
 struct RecoveryReport {

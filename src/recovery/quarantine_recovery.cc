@@ -12,22 +12,6 @@ Task<Result<std::optional<Manifest>>> read_manifest(ObjectStore& object_store, s
   return read_intact_object(object_store, std::move(name), storage::decode_manifest);
 }
 
-// Returns nothing if the backup does not have the manifest either.
-Task<Result<std::optional<Manifest>>> read_saved_manifest(ObjectStore& object_store,
-                                                          DatabaseId database_id,
-                                                          std::string name) {
-  CO_ASSIGN_OR_RETURN(std::optional<Manifest> manifest, co_await read_manifest(object_store, name));
-  if (manifest) co_return manifest;
-  CO_ASSIGN_OR_RETURN(const DatabaseBackup backup,
-                      co_await load_database_backup(object_store, database_id));
-  for (const DatabaseBackup::Shard& shard : backup.shards) {
-    if (shard.pointer.object_name != name) continue;
-    CO_ASSIGN_OR_RETURN(manifest, storage::decode_manifest(shard.manifest));
-    break;
-  }
-  co_return manifest;
-}
-
 Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id,
                                std::vector<std::string> newer_names, PointerRecord& record) {
   if (newer_names.empty()) co_return {};
@@ -73,6 +57,21 @@ Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id
 }
 
 }  // namespace
+
+Task<Result<std::optional<Manifest>>> read_saved_manifest(ObjectStore& object_store,
+                                                          DatabaseId database_id,
+                                                          std::string name) {
+  CO_ASSIGN_OR_RETURN(std::optional<Manifest> manifest, co_await read_manifest(object_store, name));
+  if (manifest) co_return manifest;
+  CO_ASSIGN_OR_RETURN(const DatabaseBackup backup,
+                      co_await load_database_backup(object_store, database_id));
+  for (const DatabaseBackup::Shard& shard : backup.shards) {
+    if (shard.pointer.object_name != name) continue;
+    CO_ASSIGN_OR_RETURN(manifest, storage::decode_manifest(shard.manifest));
+    break;
+  }
+  co_return manifest;
+}
 
 Task<Status> recover_quarantine(ObjectStore& object_store, const DatabaseBackup& backup,
                                 DatabasePlan& plan) {

@@ -1,0 +1,154 @@
+#include "recovery/archive_copy.h"
+
+#include <ranges>
+
+#include "integrity/finding_log.h"
+#include "log/append_preparation.h"
+#include "log/append_validation.h"
+#include "postgres/transaction_record.h"
+#include "postgres/wal_decoder.h"
+#include "postgres/wal_test_support.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore::recovery {
+namespace {
+
+constexpr size_t kBatchBytes = 8 * kMiB;
+constexpr size_t kMaxSearchedObjectCount = 16;
+
+// Returns the payload of source as the entry after tail, and advances tail. Returns an empty buffer
+// for an entry that concerns only the former log.
+Result<Buffer> convert_entry(const LogEntry& source, LogTail& tail) {
+  const auto* const append = std::get_if<AppendEntry>(&source.body);
+  if (append == nullptr && !source.has_finding()) return Buffer();
+  LogEntry entry{.start_cursor = tail.cursor, .body = source.body};
+  if (append != nullptr) {
+    ASSIGN_OR_RETURN(tail, validate_append(tail, append->content));
+  }
+  ++tail.position.index;
+  entry.position = tail.position;
+  if (source.has_finding()) {
+    entry.body =
+        FindingEntry{std::exchange(*tail.last_finding, entry.position), source.get_finding()};
+  }
+  return encode_entry(entry, /*compresses=*/false).payload;
+}
+
+Status update_commit_time(const LogEntry& entry, std::optional<postgres::Timestamp>& time) {
+  const auto* const chunk = entry.find_content<WalChunk>();
+  if (chunk == nullptr) return {};
+  postgres::WalDecoder decoder(postgres::WalDecoder::CrcCheck::kSkip);
+  decoder.skip_large_state_effects();
+  decoder.start_chunk(entry.start_cursor, chunk->bytes);
+  while (true) {
+    ASSIGN_OR_RETURN(const postgres::DecodedRecord* const decoded, decoder.read_record());
+    if (decoded == nullptr) return {};
+    const postgres::WalRecord& record = decoded->record;
+    postgres::TransactionEnd end;
+    if (record.resource_manager == postgres::kTransactionId &&
+        postgres::is_transaction_end(record.info) && postgres::parse_transaction_end(record, end) &&
+        end.is_commit) {
+      time = postgres::Timestamp{end.timestamp};
+    }
+  }
+}
+
+}  // namespace
+
+Task<Status> ArchiveCopier::list_source_objects() {
+  CO_ASSIGN_OR_RETURN(ranges_, co_await archive_.list_objects(source_id_, std::nullopt));
+  co_return {};
+}
+
+uint64_t ArchiveCopier::find_last_index(uint64_t max_index) const {
+  uint64_t index = 0;
+  for (const Archive::ObjectRange& range : ranges_) {
+    if (range.first_index <= max_index) index = std::max(index, range.last_index);
+  }
+  return std::min(index, max_index);
+}
+
+Task<Result<std::vector<LogEntryPtr>>> ArchiveCopier::read_entries(uint64_t first_index,
+                                                                   size_t max_bytes) {
+  CO_ASSIGN_OR_RETURN(const auto payloads,
+                      co_await archive_.read_payloads(source_id_, first_index, max_bytes));
+  std::vector<LogEntryPtr> entries;
+  for (const Buffer& payload : payloads) {
+    CO_ASSIGN_OR_RETURN(entries.emplace_back(), decode_entry(payload));
+  }
+  co_return entries;
+}
+
+Task<Result<ArchiveStart>> ArchiveCopier::find_start(uint64_t max_index) {
+  for (uint64_t index = find_last_index(max_index + 1); index != 0;
+       index = find_last_index(index - 1)) {
+    const auto entries = co_await read_entries(index, 1);
+    if (!entries && is_damage(entries.error())) continue;
+    CO_RETURN_IF_ERROR(entries);
+    const LogEntry& entry = *entries->front();
+    LogTail tail{.cursor = entry.start_cursor};
+    if (index <= max_index) CO_RETURN_IF_ERROR(convert_entry(entry, tail));
+    co_return ArchiveStart{std::min(index, max_index), tail.cursor};
+  }
+  co_return make_error(ErrorCode::kNotFound, "databases/{}/log/ has no intact entry up to index={}",
+                       source_id_, max_index + 1);
+}
+
+Task<Result<CopiedArchive>> ArchiveCopier::copy_entries(uint64_t start_index, DatabaseId target_id,
+                                                        LogTail tail, ShardMap map) {
+  ++tail.position.index;
+  const LogEntry map_entry{tail.position, tail.cursor, MapEntry{std::move(map)}};
+  std::vector<Buffer> payloads{encode_entry(map_entry, /*compresses=*/false).payload};
+  const auto write_object = [&] {
+    return archive_.write_object(target_id, tail.position, std::exchange(payloads, {}));
+  };
+  CopiedArchive copy{.last_source_index = start_index};
+  for (const uint64_t end_index = find_last_index(UINT64_MAX);
+       copy.last_source_index < end_index;) {
+    const auto entries = co_await read_entries(copy.last_source_index + 1, kBatchBytes);
+    if (!entries && is_damage(entries.error())) {
+      copy.gap_cause = entries.error().message;
+      break;
+    }
+    CO_RETURN_IF_ERROR(entries);
+    for (const LogEntryPtr& entry : *entries) {
+      auto [payload, next_tail] = co_await run_offloaded(scheduler_, [entry, tail]() mutable {
+        Result<Buffer> result = convert_entry(*entry, tail);
+        return std::pair(std::move(result), tail);
+      });
+      CO_RETURN_IF_ERROR(payload);
+      if (payload->empty()) continue;
+      tail = next_tail;
+      payloads.push_back(std::move(*payload));
+      if (tail.position.index == archive_.get_directory_end(tail.position.index)) {
+        CO_RETURN_IF_ERROR(co_await write_object());
+      }
+    }
+    if (!payloads.empty()) CO_RETURN_IF_ERROR(co_await write_object());
+    copy.last_source_index += entries->size();
+  }
+  if (!payloads.empty()) CO_RETURN_IF_ERROR(co_await write_object());
+  copy.tail = tail;
+  co_return copy;
+}
+
+Task<Result<std::optional<postgres::Timestamp>>> ArchiveCopier::find_last_commit_time(
+    uint64_t last_index) {
+  std::optional<postgres::Timestamp> time;
+  for (size_t object_count = 0; const Archive::ObjectRange& range : std::views::reverse(ranges_)) {
+    if (range.first_index > last_index) continue;
+    for (uint64_t index = range.first_index; index <= last_index;) {
+      const auto entries = co_await read_entries(index, kBatchBytes);
+      if (!entries && is_damage(entries.error())) co_return std::nullopt;
+      CO_RETURN_IF_ERROR(entries);
+      for (const LogEntryPtr& entry : *entries) {
+        if (index++ <= last_index) CO_RETURN_IF_ERROR(update_commit_time(*entry, time));
+      }
+    }
+    if (time || ++object_count == kMaxSearchedObjectCount) break;
+    last_index = range.first_index - 1;
+  }
+  co_return time;
+}
+
+}  // namespace pagestore::recovery

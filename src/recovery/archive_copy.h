@@ -1,0 +1,50 @@
+// Reads the archive of a lost log, and copies its end to the archive of a new database.
+#pragma once
+
+#include "log/archive.h"
+#include "log/log_state.h"
+#include "postgres/timestamp.h"
+
+namespace pagestore::recovery {
+
+// The entries of the lost log up to index are replaced by layers.
+struct ArchiveStart {
+  uint64_t index = 0;
+  postgres::WalCursor cursor;
+};
+
+struct CopiedArchive {
+  LogTail tail;  // Of the new log.
+  uint64_t last_source_index = 0;
+  std::string gap_cause;  // Empty if no entry after last_source_index is archived.
+};
+
+class ArchiveCopier {
+ public:
+  ArchiveCopier(Scheduler& scheduler, ObjectStore& object_store, DatabaseId source_id)
+      : scheduler_(scheduler), archive_(scheduler, object_store, options_), source_id_(source_id) {}
+
+  // Precedes the other calls.
+  Task<Status> list_source_objects();
+  // Returns the highest start up to max_index whose cursor the archive has, or kNotFound.
+  Task<Result<ArchiveStart>> find_start(uint64_t max_index);
+  // Stores an entry with map after `tail`, and then the appends and findings that follow
+  // start_index without a gap.
+  Task<Result<CopiedArchive>> copy_entries(uint64_t start_index, DatabaseId target_id, LogTail tail,
+                                           ShardMap map);
+  // Returns nothing if the last few objects up to last_index have no commit.
+  Task<Result<std::optional<postgres::Timestamp>>> find_last_commit_time(uint64_t last_index);
+
+ private:
+  Task<Result<std::vector<LogEntryPtr>>> read_entries(uint64_t first_index, size_t max_bytes);
+  // Returns 0 if no index up to max_index is archived.
+  [[nodiscard]] uint64_t find_last_index(uint64_t max_index) const;
+
+  Scheduler& scheduler_;
+  const LogOptions options_;
+  Archive archive_;
+  const DatabaseId source_id_;
+  std::vector<Archive::ObjectRange> ranges_;
+};
+
+}  // namespace pagestore::recovery

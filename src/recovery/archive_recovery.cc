@@ -1,0 +1,293 @@
+#include "recovery/archive_recovery.h"
+
+#include <algorithm>
+
+#include "integrity/finding_log.h"
+#include "log/branch_tail.h"
+#include "recovery/archive_copy.h"
+#include "recovery/quarantine_recovery.h"
+#include "runtime/concurrency.h"
+#include "sharding/branch_map.h"
+#include "storage/format/branch_manifest.h"
+
+namespace pagestore::recovery {
+namespace {
+
+constexpr size_t kConcurrentDatabaseCount = 16;
+constexpr size_t kMaxKeptNameBytes = 200;
+
+// The layers of all active shards, up to one entry that each of them has.
+struct InheritedState {
+  ArchiveStart start;
+  Lsn retention_lsn;
+  std::vector<storage::Manifest> manifests;  // In the order of make_branch_map.
+};
+
+// Prefers the servers that have started during the recovery.
+std::vector<const NodeRecord*> list_usable_nodes(const ServerTable& servers, NodeRole role) {
+  std::vector<const NodeRecord*> nodes;
+  uint64_t generation_base = 0;
+  for (const auto& [name, server] : servers) {
+    if (server.node.role != role || server.is_lost || server.is_draining) continue;
+    nodes.push_back(&server.node);
+    generation_base = std::max(generation_base, get_generation_base(server.node.incarnation));
+  }
+  std::erase_if(nodes, [&](const NodeRecord* node) { return node->incarnation < generation_base; });
+  return nodes;
+}
+
+// Round-robin by the database's ID. The controller balances the load afterwards.
+void place_database(DatabaseRecord& record, const ServerTable& servers) {
+  const auto number = static_cast<uint64_t>(record.id);
+  const auto make_worker = [](const NodeRecord& node, uint64_t round) {
+    return WorkerId{node.name, static_cast<uint32_t>(round % node.worker_addresses.size())};
+  };
+  auto log_nodes = list_usable_nodes(servers, NodeRole::kLogServer);
+  const uint64_t round = number / log_nodes.size();
+  std::ranges::rotate(log_nodes,
+                      log_nodes.begin() + static_cast<ptrdiff_t>(number % log_nodes.size()));
+  for (std::multiset<std::string> zones; zones.size() < kLogMemberCount;) {
+    const NodeRecord* const node = std::ranges::min(
+        log_nodes, {}, [&](const NodeRecord* candidate) { return zones.count(candidate->zone); });
+    record.log.members.push_back({make_worker(*node, round), node->disk_uuid});
+    zones.insert(node->zone);
+    std::erase(log_nodes, node);
+  }
+  const auto shard_nodes = list_usable_nodes(servers, NodeRole::kShardServer);
+  for (const ShardInfo& shard : record.map.shards) {
+    const uint64_t slot = number + static_cast<uint64_t>(shard.get_logical_id());
+    const NodeRecord& node = *shard_nodes[slot % shard_nodes.size()];
+    const auto is_on_node = [&](const ShardRecord& other) {
+      return other.find_replica(node.name) != nullptr;
+    };
+    const uint64_t shard_count = std::ranges::count_if(record.shards, is_on_node);
+    record.shards.push_back(
+        {shard.id, {make_worker(node, (number / shard_nodes.size()) + shard_count)}});
+  }
+}
+
+class SuccessorPlanner {
+ public:
+  SuccessorPlanner(Scheduler& scheduler, ObjectStore& object_store, const DatabasePlan& former)
+      : object_store_(object_store),
+        former_(former),
+        copier_(scheduler, object_store, former.record.id) {}
+
+  // The result has no placements. Returns kNotFound or kCorruption if the objects do not suffice.
+  Task<Result<DatabasePlan>> plan_successor(DatabaseId id) {
+    CO_RETURN_IF_ERROR(co_await copier_.list_source_objects());
+    const DatabaseRecord& former = former_.record;
+    DatabasePlan plan{{.id = id,
+                       .name = former.name,
+                       .map = make_branch_map(former.map),
+                       .log = {.epoch = former.log.epoch},
+                       .retention = {former.retention.window_seconds},
+                       .validation = former.validation}};
+    DatabaseRecord& record = plan.record;
+    LogTail tail{.position = {.epoch = record.log.epoch}};
+    Result<InheritedState> inherited = co_await load_inherited_state();
+    if (inherited) {
+      CO_RETURN_IF_ERROR(co_await store_inherited_state(*inherited, plan));
+      tail = make_branch_tail((*record.branch)->point, record.log.epoch);
+    } else if (!is_damage(inherited.error()) || *former.branch) {
+      co_return Failure(inherited.error());
+    } else if (former.starts_with_import) {
+      record.starts_with_import = true;
+      tail.import_lsn = kUnknownImportLsn;
+    }
+    const uint64_t start_index = inherited ? inherited->start.index : 0;
+    CO_ASSIGN_OR_RETURN(const CopiedArchive copy,
+                        co_await copier_.copy_entries(start_index, id, tail, record.map));
+    const auto has_data = [](const PointerRecord& entry) {
+      return entry.pointer.position.lsn != Lsn{};
+    };
+    if (copy.last_source_index == 0 &&
+        (!copy.gap_cause.empty() || std::ranges::any_of(former_.pointers, has_data))) {
+      co_return wrap_error(inherited.error(), "{}, and its archive lacks index=1",
+                           inherited.error().message);
+    }
+    const Lsn lsn = copy.tail.position.lsn;
+    if (lsn < record.validation->first_readable_lsn) record.validation = Validation{};
+    *record.archive_end = ArchiveEnd{former.id, encode_tagged(copy.tail)};
+    CO_ASSIGN_OR_RETURN(const auto time,
+                        co_await copier_.find_last_commit_time(copy.last_source_index));
+    plan.archive_outcome = {.lsn = lsn, .commit_time = time};
+    if (!copy.gap_cause.empty()) plan.warning = "later entries are archived, but " + copy.gap_cause;
+    co_return plan;
+  }
+
+ private:
+  Task<Result<InheritedState>> load_inherited_state() {
+    const DatabaseRecord& former = former_.record;
+    InheritedState state{.retention_lsn = former.retention.lsn};
+    uint64_t min_index = UINT64_MAX;
+    Lsn prepared_lsn = kMaxLsn;
+    for (const ShardInfo& shard : list_active_shards(former.map)) {
+      const auto entry = std::ranges::find(former_.pointers, shard.id, &PointerRecord::shard_id);
+      CHECK(entry != former_.pointers.end());
+      CO_ASSIGN_OR_RETURN(storage::Manifest manifest,
+                          co_await read_manifest(entry->pointer.object_name));
+      min_index = std::min(min_index, entry->pointer.position.index);
+      prepared_lsn = std::min(prepared_lsn, entry->pointer.prepared_lsn);
+      state.retention_lsn = std::max(state.retention_lsn, manifest.oldest_lsn);
+      state.manifests.push_back(std::move(manifest));
+    }
+    Result<ArchiveStart> start = co_await copier_.find_start(min_index);
+    if (!start && is_damage(start.error()) && *former.branch) {
+      start = ArchiveStart{kInheritedLogIndex, (*former.branch)->point.cursor};
+    }
+    CO_ASSIGN_OR_RETURN(state.start, start);
+    const Lsn lsn = state.start.cursor.end_lsn;
+    if (lsn == Lsn{} || !former.validation->is_readable_at(lsn) ||
+        std::min(lsn, prepared_lsn) < state.retention_lsn) {
+      co_return make_error(ErrorCode::kNotFound,
+                           "its layers and its archive share no readable LSN: lsn={} "
+                           "prepared_lsn={} retention_lsn={}",
+                           lsn, prepared_lsn, state.retention_lsn);
+    }
+    for (storage::Manifest& manifest : state.manifests) {
+      manifest = storage::make_branch_manifest(std::move(manifest), former.id, lsn);
+    }
+    CO_RETURN_IF_ERROR(co_await check_files_exist(state.manifests));
+    co_return state;
+  }
+
+  Task<Result<storage::Manifest>> read_manifest(std::string name) {
+    if (name.empty()) co_return storage::Manifest{};
+    CO_ASSIGN_OR_RETURN(auto manifest,
+                        co_await read_saved_manifest(object_store_, former_.record.id, name));
+    if (manifest) co_return std::move(*manifest);
+    co_return make_error(ErrorCode::kNotFound, "object={} is missing or damaged", name);
+  }
+
+  Task<Status> check_files_exist(const std::vector<storage::Manifest>& manifests) {
+    std::map<std::string, std::vector<std::string>> names_by_directory;
+    for (const storage::Manifest& manifest : manifests) {
+      for (const storage::LayerInfo& layer : manifest.layers) {
+        layer.visit_files([&](const storage::FileInfo& file) {
+          names_by_directory[file.name.substr(0, file.name.rfind('/') + 1)].push_back(file.name);
+        });
+      }
+    }
+    for (const auto& [directory, names] : names_by_directory) {
+      CO_ASSIGN_OR_RETURN(const auto objects, co_await object_store_.list(directory));
+      for (const std::string& name : names) {
+        if (std::ranges::binary_search(objects, name, {}, &ObjectInfo::name)) continue;
+        co_return make_error(ErrorCode::kNotFound, "object={} is missing", name);
+      }
+    }
+    co_return {};
+  }
+
+  Task<Status> store_inherited_state(const InheritedState& state, DatabasePlan& plan) {
+    DatabaseRecord& record = plan.record;
+    const postgres::WalCursor& cursor = state.start.cursor;
+    BranchRecord branch{
+        former_.record.branch->value_or(BranchRecord{}).ancestors,
+        {.cursor = cursor, .backup_end_lsn = record.validation->first_readable_lsn}};
+    branch.ancestors.push_back({former_.record.id, cursor.end_lsn});
+    *record.branch = std::move(branch);
+    record.retention.lsn = record.retention.target_lsn = state.retention_lsn;
+    for (size_t index = 0; index < state.manifests.size(); ++index) {
+      const storage::BranchShard shard{record.id, record.map.shards[index].id, cursor.end_lsn,
+                                       state.retention_lsn};
+      CO_ASSIGN_OR_RETURN(
+          ManifestPointer pointer,
+          co_await storage::store_branch_manifest(object_store_, shard, state.manifests[index]));
+      plan.pointers.push_back({shard.shard_id, std::move(pointer)});
+    }
+    co_return {};
+  }
+
+  ObjectStore& object_store_;
+  const DatabasePlan& former_;
+  ArchiveCopier copier_;
+};
+
+Task<Status> remove_objects(ObjectStore& object_store, DatabaseId id) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await object_store.list(fmt::format("databases/{}/", id)));
+  for (const ObjectInfo& object : objects) {
+    CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));
+  }
+  co_return {};
+}
+
+Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, DatabasePlan& former,
+                              DatabaseId id, std::optional<DatabasePlan>& successor) {
+  SuccessorPlanner planner(scheduler, object_store, former);
+  Result<DatabasePlan> plan = co_await planner.plan_successor(id);
+  if (!plan && is_damage(plan.error())) {
+    former.warning = "it cannot be recovered from the archive: " + plan.error().message;
+    former.archive_outcome.has_failed = true;
+    co_return co_await remove_objects(object_store, id);
+  }
+  CO_ASSIGN_OR_RETURN(successor, std::move(plan));
+  former.record.name = make_replaced_name(former.record);
+  co_return {};
+}
+
+}  // namespace
+
+std::string make_replaced_name(const DatabaseRecord& record) {
+  return fmt::format("{}-lost-{}",
+                     record.name.size() <= kMaxKeptNameBytes ? record.name : "database", record.id);
+}
+
+std::set<DatabaseId> list_replaced_ids(const ClusterInventory& inventory) {
+  std::set<DatabaseId> ids;
+  for (const auto& [id, sources] : inventory.databases) {
+    if (!sources.backup) continue;
+    const Result<DatabaseRecord> record = sources.backup->decode_database();
+    if (record && !record->is_deleted && *record->archive_end) {
+      ids.insert((*record->archive_end)->former_id);
+    }
+  }
+  return ids;
+}
+
+Status check_servers_suffice(const ServerTable& servers) {
+  const size_t log_server_count = list_usable_nodes(servers, NodeRole::kLogServer).size();
+  const size_t shard_server_count = list_usable_nodes(servers, NodeRole::kShardServer).size();
+  if (log_server_count >= kLogMemberCount && shard_server_count > 0) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "--from-archive needs {} log servers and a shard server that are neither lost "
+                    "nor draining: log_server_count={} shard_server_count={}",
+                    kLogMemberCount, log_server_count, shard_server_count);
+}
+
+Task<Status> remove_unused_copies(Scheduler& scheduler, ObjectStore& object_store,
+                                  TermRecord term) {
+  co_return co_await run_concurrently(
+      scheduler, term.last_database_id - term.term, kConcurrentDatabaseCount, [&](size_t index) {
+        return remove_objects(object_store, DatabaseId{term.term + 1 + index});
+      });
+}
+
+Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
+                            const ClusterInventory& inventory, uint64_t first_id,
+                            std::vector<DatabasePlan>& plans) {
+  const std::set<DatabaseId> replaced_ids = list_replaced_ids(inventory);
+  std::vector<size_t> lost_indexes;
+  for (size_t index = 0; index < plans.size(); ++index) {
+    const DatabaseRecord& record = plans[index].record;
+    if (!record.is_deleted && !replaced_ids.contains(record.id) &&
+        !has_enough_copies(inventory.databases.at(record.id).copies)) {
+      lost_indexes.push_back(index);
+    }
+  }
+  std::vector<std::optional<DatabasePlan>> successors(lost_indexes.size());
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      scheduler, successors.size(), kConcurrentDatabaseCount, [&](size_t index) {
+        return replace_database(scheduler, object_store, plans[lost_indexes[index]],
+                                DatabaseId{first_id + lost_indexes[index]}, successors[index]);
+      }));
+  for (std::optional<DatabasePlan>& successor : successors) {
+    if (!successor) continue;
+    place_database(successor->record, inventory.servers);
+    plans.push_back(std::move(*successor));
+  }
+  co_return {};
+}
+
+}  // namespace pagestore::recovery
