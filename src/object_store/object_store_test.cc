@@ -302,8 +302,9 @@ TEST_P(S3StoreTest, SilentServerTimesOut) {
 }
 
 TEST(ThrottledStoreTest, ThrottlingCodesAreRetriedAndCounted) {
-  const std::array<HttpServerResponse, 3> responses{
+  const std::array<HttpServerResponse, 4> responses{
       {{503, "application/xml", "<Error><Code>SlowDown</Code></Error>"},
+       {429, "application/xml", ""},
        {400, "application/xml", "<Error><Code>ThrottlingException</Code></Error>"},
        {200, "application/octet-stream", "content"}}};
   size_t request_count = 0;
@@ -317,7 +318,8 @@ TEST(ThrottledStoreTest, ThrottlingCodesAreRetriedAndCounted) {
   const double first_count = counter.Value();
   const TimePoint start_time = runtime->get_time();
   EXPECT_EQ(to_text(runtime->run_task(store->get("a")).value()), "content");
-  EXPECT_EQ(counter.Value() - first_count, 2);
+  EXPECT_EQ(counter.Value() - first_count, 3);
+  // The first refusal sets no limit.
   EXPECT_GE(runtime->get_time() - start_time, 400ms);  // Two intervals at the lowest rate.
 }
 

@@ -11,7 +11,8 @@ constexpr double kMinRate = 5;
 constexpr double kReductionFactor = 0.7;
 // For each success, so a rate that is in full use grows by this fraction in a second.
 constexpr double kRateIncrement = 0.15;
-constexpr double kMaxLimitedRate = 10'000;
+// From the last reduction. A rate that is in full use regains its former value in half of this.
+constexpr Duration kLimitDuration = 5s;
 
 }  // namespace
 
@@ -21,6 +22,7 @@ double RequestPacer::measure_rate() const {
 
 Task<bool> RequestPacer::wait_for_slot(TimePoint deadline) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
+  if (scheduler_.get_time() >= reduction_time_ + kLimitDuration) max_rate_ = kUnlimitedRate;
   const TimePoint slot_time = send_time_ + duration_cast<Duration>(Seconds(1 / max_rate_));
   if (std::max(slot_time, scheduler_.get_time()) > deadline) co_return false;
   if (const Duration delay = slot_time - scheduler_.get_time(); delay > 0s) {
@@ -31,13 +33,16 @@ Task<bool> RequestPacer::wait_for_slot(TimePoint deadline) {
   co_return true;
 }
 
-void RequestPacer::record_success() {
-  max_rate_ = max_rate_ < kMaxLimitedRate ? max_rate_ + kRateIncrement : kUnlimitedRate;
-}
+void RequestPacer::record_success() { max_rate_ += kRateIncrement; }
 
 void RequestPacer::record_throttling(TimePoint send_time) {
   if (send_time <= reduction_time_) return;
+  const bool is_isolated = scheduler_.get_time() >= reduction_time_ + kLimitDuration;
   reduction_time_ = scheduler_.get_time();
+  if (is_isolated) {
+    max_rate_ = kUnlimitedRate;
+    return;
+  }
   max_rate_ = std::max(kMinRate, kReductionFactor * std::min(max_rate_, measure_rate()));
 }
 

@@ -6,8 +6,8 @@
 
 namespace pagestore {
 
-// Adapts the rate of requests to a server that throttles. There is no limit until the first
-// refusal. Each refusal lowers the rate, and successes raise it until it no longer binds.
+// Adapts the rate of requests to a server that throttles. An isolated refusal sets no limit. Each
+// further one lowers the rate, and successes raise it. The limit expires when the refusals end.
 class RequestPacer {
  public:
   explicit RequestPacer(Scheduler& scheduler) : scheduler_(scheduler), mutex_(scheduler, 1) {}

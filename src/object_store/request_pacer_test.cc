@@ -56,5 +56,41 @@ TEST_F(RequestPacerTest, RateFollowsTheLimitOfTheServer) {
   EXPECT_GT(accepted_count, 1500);
 }
 
+// Sets burst_duration to that of 50 requests that start idle_duration after the last refusal.
+Task<> send_burst(Runtime& runtime, int refusal_count, Duration idle_duration,
+                  Duration& burst_duration) {
+  RequestPacer pacer(runtime);
+  for (int index = 0; index < refusal_count; ++index) {
+    EXPECT_TRUE(co_await pacer.wait_for_slot(kNoDeadline));
+    const TimePoint send_time = runtime.get_time();
+    co_await sleep_for(runtime, 20ms);
+    pacer.record_throttling(send_time);
+    co_await sleep_for(runtime, 20ms);
+  }
+  co_await sleep_for(runtime, idle_duration);
+  const TimePoint start_time = runtime.get_time();
+  for (int index = 0; index < 50; ++index) EXPECT_TRUE(co_await pacer.wait_for_slot(kNoDeadline));
+  burst_duration = runtime.get_time() - start_time;
+}
+
+Duration measure_burst_duration(int refusal_count, Duration idle_duration) {
+  Simulator simulator;
+  Runtime& runtime = simulator.add_node("client").get_runtime();
+  Duration burst_duration = -1s;
+  TaskGroup callers;
+  callers.spawn(send_burst(runtime, refusal_count, idle_duration, burst_duration));
+  simulator.run_for(60s);
+  return burst_duration;
+}
+
+TEST(IdleRequestPacerTest, IsolatedRefusalSetsNoLimit) {
+  EXPECT_EQ(measure_burst_duration(/*refusal_count=*/1, 1ms), 0s);
+}
+
+TEST(IdleRequestPacerTest, LimitExpiresWithoutRequests) {
+  EXPECT_GT(measure_burst_duration(/*refusal_count=*/3, 1ms), 4s);
+  EXPECT_EQ(measure_burst_duration(/*refusal_count=*/3, 5s), 0s);
+}
+
 }  // namespace
 }  // namespace pagestore
