@@ -40,6 +40,16 @@ Task<> store_result(Task<Status> task, std::optional<Status>& result, Signal& co
   completed.notify_all();
 }
 
+// For a function that blocks for as long as the source is unresponsive.
+Task<> run_on_new_thread(SystemRuntime& runtime, std::function<void()> function) {
+  const Promise<bool> completion(runtime);
+  const std::jthread thread([&] {
+    function();
+    runtime.post_from_any_thread([&completion] { completion.set_value(true); });
+  });
+  co_await completion.get_future();
+}
+
 }  // namespace
 
 Task<Status> WalFollower::follow_source(Duration startup_timeout) {
@@ -52,6 +62,11 @@ Task<Status> WalFollower::follow_source(Duration startup_timeout) {
     if (status) break;
     if (!is_transient(status.error().code) ||
         (!has_streamed_ && runtime_.get_time() > startup_deadline_)) {
+      // The successor of a fenced follower can need the same slot.
+      if (status.error().code != ErrorCode::kFenced) {
+        co_await run_on_new_thread(
+            runtime_, [this] { WalReceiver::drop_abandoned_slot(source_, created_slot_); });
+      }
       co_return status;
     }
     if (std::exchange(last_warning_, status.error().message) != status.error().message) {
@@ -84,8 +99,14 @@ Task<Status> WalFollower::follow_once() {
   Chunks chunks;
   while (chunks.empty()) {
     if (is_stop_requested()) co_return {};
-    CO_ASSIGN_OR_RETURN(chunks, co_await receive_chunks(receiver));
+    Result<Chunks> result = co_await receive_chunks(receiver);
+    if (!result && !is_transient(result.error().code)) {
+      co_await run_on_new_thread(runtime_, [&] { receiver->drop_new_slot(); });
+    }
+    CO_RETURN_IF_ERROR(result);
+    chunks = std::move(*result);
   }
+  created_slot_ = {};  // The log needs this server's WAL.
   if (writer_ == nullptr) CO_RETURN_IF_ERROR(co_await open_writer());
   last_warning_.clear();
   AppendPipeline pipeline(runtime_, *writer_);
@@ -137,16 +158,12 @@ Task<Status> WalFollower::load_log_position() {
   co_return {};
 }
 
-// Runs on its own thread, because it blocks for as long as the source is unresponsive.
 Task<Result<std::shared_ptr<WalReceiver>>> WalFollower::open_receiver() {
   Result<std::shared_ptr<WalReceiver>> receiver;
-  const Promise<bool> completion(runtime_);
-  const std::jthread thread([&] {
+  co_await run_on_new_thread(runtime_, [&] {
     receiver = WalReceiver::open(source_, cursor_, pending_backup_, check_stop_request,
                                  last_timed_record_, &created_slot_);
-    runtime_.post_from_any_thread([&completion] { completion.set_value(true); });
   });
-  co_await completion.get_future();
   co_return receiver;
 }
 

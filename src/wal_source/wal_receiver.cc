@@ -67,20 +67,32 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
   auto receiver = std::make_shared<WalReceiver>(std::move(connection), std::move(source));
   // The first flush report covers all earlier WAL, so an empty log starts as early as it can.
   if (slot_lsn) receiver->unbound_start_lsn_ = *slot_lsn;
-  if (pending_backup) {
-    const Status status = receiver->read_to_backup_end(cursor, *pending_backup, check_wait);
-    if (!status && status.error().code == ErrorCode::kInvalidWal && is_slot_created) {
-      // A new connection could reach another server.
-      Status drop_status = receiver->connection_->end_stream();
-      if (drop_status) drop_status = drop_slot(*receiver->connection_, options.slot_name);
-      log_slot_drop_failure(options.slot_name, drop_status);
-    }
-    RETURN_IF_ERROR(status);
+  if (is_slot_created) receiver->new_slot_name_ = options.slot_name;
+  Status status;
+  if (pending_backup) status = receiver->read_to_backup_end(cursor, *pending_backup, check_wait);
+  if (status) {
+    if (has_last_record) receiver->is_history_checked_ = true;
+    status = receiver->start_stream(cursor, pending_backup, options.slot_name);
   }
-  if (created_slot != nullptr) *created_slot = {};  // The log needs this server's WAL.
-  if (has_last_record) receiver->is_history_checked_ = true;
-  RETURN_IF_ERROR(receiver->start_stream(cursor, pending_backup, options.slot_name));
+  if (!status && !is_transient(status.error().code)) receiver->drop_new_slot();
+  RETURN_IF_ERROR(status);
   return receiver;
+}
+
+// A new connection could reach another server, or find the slot still in use by this one.
+void WalReceiver::drop_new_slot() {
+  if (new_slot_name_.empty()) return;
+  Status status = connection_->end_stream();
+  if (status) status = drop_slot(*connection_, new_slot_name_);
+  log_slot_drop_failure(new_slot_name_, status);
+}
+
+void WalReceiver::drop_abandoned_slot(const Options& options, const SlotIdentity& created_slot) {
+  const auto connect_and_drop = [&]() -> Status {
+    ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(options.conninfo));
+    return drop_created_slot(*connection, options.slot_name, created_slot);
+  };
+  if (created_slot.restart_lsn) log_slot_drop_failure(options.slot_name, connect_and_drop());
 }
 
 Status WalReceiver::start_stream(const WalCursor& cursor,

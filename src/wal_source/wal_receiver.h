@@ -28,13 +28,17 @@ class WalReceiver {
   // Starts at cursor, or at the segment of the slot, or else the current one, if cursor is unbound.
   // Returns kInvalidWal if the server is another cluster, or its history does not contain cursor.
   // With pending_backup, it first reads the WAL up to the backup's end, and returns kInvalidWal if
-  // that is other WAL. It then drops the slot if it has created it. created_slot, if not null,
-  // carries such a slot from a failed attempt to the next.
+  // that is other WAL. After a permanent error it drops the slot if it has created it.
+  // created_slot, if not null, carries such a slot from one attempt to the next, until the caller
+  // clears it at the first record.
   static Result<std::shared_ptr<WalReceiver>> open(
       const Options& options, const postgres::WalCursor& cursor,
       const std::optional<postgres::PendingBackup>& pending_backup,
       const ReplicationConnection::WaitCheck& check_wait,
       const postgres::RecordIdentity& earlier_record = {}, SlotIdentity* created_slot = nullptr);
+
+  // Drops created_slot over a new connection, unless it has advanced. Blocks, and logs a failure.
+  static void drop_abandoned_slot(const Options& options, const SlotIdentity& created_slot);
 
   WalReceiver(std::unique_ptr<ReplicationConnection> connection, SourceState source)
       : connection_(std::move(connection)), source_(std::move(source)) {}
@@ -42,6 +46,9 @@ class WalReceiver {
   // Returns the whole records that have arrived; none if timeout passes first. The server
   // disconnects unless this is called well within its wal_sender_timeout.
   Result<std::vector<postgres::WalChunk>> read_chunks(std::chrono::milliseconds timeout);
+
+  // Ends the stream and drops the slot, if open has created it. Blocks, and logs a failure.
+  void drop_new_slot();
 
   // The last read_chunks has consumed all input, so the next one returns nothing new until
   // get_socket() is readable.
@@ -74,6 +81,7 @@ class WalReceiver {
 
   std::unique_ptr<ReplicationConnection> connection_;
   SourceState source_;
+  std::string new_slot_name_;  // Empty unless open has created the slot.
   std::unique_ptr<postgres::WalChunker> chunker_;
   Lsn unbound_start_lsn_ = source_.flushed_lsn;  // In the first segment of an empty log.
   Lsn stream_lsn_;                               // The next byte from the server.

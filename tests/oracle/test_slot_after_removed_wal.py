@@ -4,22 +4,26 @@ import pytest
 
 from tests.oracle.recording import Recording
 from tests.restore.restoring import restore_to_lsn
-from tests.support.open_bugs import check_promise, open_bug
 
-OPEN_BUG = open_bug("bug-removed-wal-leaves-slot")
+SLOT_NAME = "follower"
 
 
 def check_refusal_leaves_no_slot(database, server, expected_error):
+    expected_slot_names = server.run_sql("SELECT slot_name FROM pg_replication_slots")
     result = database.cluster.run(
-        "wal", "follow", database.name, f"--source={server.conninfo}", check=False
+        "wal",
+        "follow",
+        database.name,
+        f"--source={server.conninfo}",
+        f"--slot={SLOT_NAME}",
+        check=False,
     )
     assert result.returncode == 1
     assert expected_error in result.stderr.decode()
-    slot_names = server.run_sql("SELECT slot_name FROM pg_replication_slots")
-    check_promise(not slot_names, f"the refused server keeps {slot_names=}")
+    assert server.run_sql("SELECT slot_name FROM pg_replication_slots") == expected_slot_names
 
 
-@pytest.mark.parametrize("is_at_log_end", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("is_at_log_end", [False, True])
 def test_follower_of_restored_server_leaves_no_slot(
     start_server, create_database, scratch_directory, is_at_log_end
 ):
@@ -34,7 +38,6 @@ def test_follower_of_restored_server_leaves_no_slot(
         check_refusal_leaves_no_slot(database, server, expected_error)
 
 
-@OPEN_BUG
 def test_follower_of_source_with_recycled_wal_leaves_no_slot(start_server, create_database):
     source = start_server({"wal_keep_size": 0}, ["--wal-segsize=1"])
     database = create_database(Recording.start(source), 2, 64)
@@ -43,4 +46,7 @@ def test_follower_of_source_with_recycled_wal_leaves_no_slot(start_server, creat
     for _ in range(4):
         source.mark_lsn()
         source.run_sql("SELECT pg_switch_wal(); CHECKPOINT")
+    check_refusal_leaves_no_slot(database, source, "has already been removed")
+    # A slot that the follower has not created stays.
+    source.run_sql(f"SELECT pg_create_physical_replication_slot('{SLOT_NAME}', true)")
     check_refusal_leaves_no_slot(database, source, "has already been removed")
