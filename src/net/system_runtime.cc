@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -11,7 +13,6 @@
 #include <boost/asio/steady_timer.hpp>
 #include <condition_variable>
 #include <deque>
-#include <random>
 
 #include "base/log.h"
 #include "net/callback_inbox.h"
@@ -44,11 +45,22 @@ std::unique_ptr<IoRing> create_ring_if_permitted() {
   return nullptr;
 }
 
-std::mt19937_64 create_random_generator() {
-  std::random_device device;
-  std::seed_seq seed{device(), device(), device(), device()};
-  return std::mt19937_64(seed);
-}
+// Some values are secrets, such as LogDelegation::proof_key, and others are public IDs, so no value
+// may be predictable from the others.
+class SecureRandomGenerator {
+ public:
+  uint64_t generate_value() {
+    if (unused_count_ == 0) {
+      CHECK(::getentropy(values_.data(), sizeof(values_)) == 0, "errno={}", errno);
+      unused_count_ = values_.size();
+    }
+    return values_[--unused_count_];
+  }
+
+ private:
+  std::array<uint64_t, 32> values_{};  // getentropy returns at most 256 bytes.
+  size_t unused_count_ = 0;
+};
 
 class DescriptorWatch : public std::enable_shared_from_this<DescriptorWatch> {
  public:
@@ -187,7 +199,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   uint64_t get_unix_time_ms() override {
     return std::chrono::system_clock::now().time_since_epoch() / 1ms;
   }
-  uint64_t get_random() override { return random_generator_(); }
+  uint64_t get_random() override { return random_generator_.generate_value(); }
   Network& get_network() override { return network_; }
   Disk& get_disk() override { return *disk_; }
 
@@ -379,7 +391,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   boost::asio::posix::stream_descriptor ring_readiness_{context_};
   bool has_refused_submission_ = false;
   std::unique_ptr<Disk> disk_ = create_system_disk(*this, ring_.get());
-  std::mt19937_64 random_generator_ = create_random_generator();
+  SecureRandomGenerator random_generator_;
 
   CallbackInbox inbox_;
   std::atomic<bool> is_sleeping_ = false;
