@@ -197,7 +197,9 @@ TEST_P(RpcTest, ParallelWritesToManySubscribersKeepOrderOfEach) {
   wait_until([&] { return server_channels.size() == kChannelCount; });
   for (uint32_t round = 0; round < kRoundCount; ++round) {
     for (const RpcChannelPtr& channel : server_channels) {
-      channel->notify(ManyBuffersNotification{{make_content(4 * kKiB)}, round});
+      // The event loop writes the small frames, and other threads the large ones.
+      const size_t byte_count = round % 3 == 0 ? 4 * kKiB : 64 * kKiB;
+      channel->notify(ManyBuffersNotification{{make_content(byte_count)}, round});
     }
     run_for(0s);
   }

@@ -15,6 +15,9 @@ namespace {
 
 // A smaller write does not repay the hand-off to another thread.
 constexpr size_t kMinParallelBytes = 40 * kKiB;
+// The loop itself writes up to this much to an accepted connection. A thread of the pool can wait
+// for a CPU until after the commit that a frame must precede. See journal/early-frames.md.
+constexpr size_t kMaxInlineStreamBytes = 60 * kKiB;
 // One send costs about as much as writing this many more bytes.
 constexpr size_t kSystemCallBytes = 8 * kKiB;
 constexpr size_t kBytesPerThread = 72 * kKiB;
@@ -206,7 +209,7 @@ void TcpNetwork::start_parallel_writes(const Connections& candidates) {
     if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) continue;
     if (connection->is_outgoing()) {
       start_job_if_large({connection});
-    } else {
+    } else if (connection->get_queued_bytes() > kMaxInlineStreamBytes) {
       accepted_connections.push_back(connection);
     }
   }
