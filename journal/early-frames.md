@@ -18,7 +18,7 @@ A shard may hold only committed log, so the question is how it learns of the com
 | Ingest before the commit, and rewind | Not built. It would also take the ingest of a commit burst off the reads' path, but every flush, image and FSM outline would need a second position |
 
 The secret is in `LogDelegation`, which already reaches the followers and every frame. So a delegate's early frames work too, and the log needs no new hook.
-The secret has 64 bits from the runtime's generator, which is not a cryptographic one.
+The secret has 64 bits from the kernel's generator.
 
 The confirmation still follows, for shards whose reads bring no proof. It is delayed like an idle frame, and so shares the send of the next early frame.
 Only WAL entries of up to 512 KiB go early, at most 32 ahead of the commit.
@@ -70,6 +70,19 @@ So early frames cost about 0.2 cores there, and fetching wins that back at the p
 It does not: replication of 1,333 appends a second alone takes the three log loops about 0.7 cores, against a target of 0.5 for all servers.
 The shorter demand of a hedge was not measured.
 
+## Who sends the frames
+
+The switches of e23389c3 in `whole_log.toml`: one run of 6 s each, with all files in memory, on an otherwise idle VM (steal 0.1). The short spin and `main.toml` have no result.
+
+| Sender | Read p99, ms | Split read p99, ms | Wait for the LSN of the slowest 2%, us | Commit p50; p99, ms |
+|---|---|---|---|---|
+| Up to 4 threads | 2.08 | 2.9 | 1,363 | 1.47; 4.7 |
+| 1 thread | 2.46 | 4.0 | 1,405 | 1.49; 4.9 |
+| **The loop, up to 60 KiB for each connection** | 1.60 | 1.8 | 946 | 1.41; 4.2 |
+
+The loop now sends. The trial gave larger writes to one thread; they keep up to four, so that bulk ingest and catch-up stay parallel. That combination was not timed on an idle machine.
+Single runs are weak evidence, and sends from the loop once saturated it ([parallel-writes.md](parallel-writes.md)), so check `main.toml` and `whole_log_360.toml` next.
+
 ## What the changed timing exposed
 
 - `ReadsThatWaitedForARestartAllSucceed` lost 4 reads. A replica's first catch-up ends with its first live frame, which can have been queued for seconds.
@@ -77,3 +90,25 @@ The shorter demand of a hedge was not measured.
 - `CatchUpThatOutlastsGracePeriodDoesNotStopCommits` needs 33% of the writer's rate in each second. Five seeds gave a lowest second of 32 to 37% without the frame queue, and 29 to 40% with it.
 - I first added the planted defect `ingest_before_commit` to the random simulation. One of 263 seeds failed, with a slow recovery and not with a wrong page, so that is no evidence
   of detection. A scripted test shows the defect instead.
+
+## Independent test
+
+By a model that did not write the code. It found no ingest of an uncommitted entry.
+
+**The secret was predictable in principle.** It came from the Mersenne Twister that also makes IDs and object names. No attack was built.
+Every random value of the system runtime now comes from `getentropy`, 32 at a time, so no caller has to choose a generator. The cost was not measured. Only a node may subscribe, so no client receives the secret.
+
+`early_frame_fault_test.cc` pipelines appends, reads at acknowledged and at unacknowledged LSNs, and starts a split shortly before each of three faults: an isolated leader that still
+reaches the shards, a power loss of the leader, and one of all log servers. Other rows then take the same LSNs. Half of the seeds stream from a delegate. 400 seeds passed; the suite runs 6.
+
+| Planted defect | Detected by |
+|---|---|
+| `ingest_before_commit`, frames from the leader | A wrong page in 20 of 20 seeds |
+| The same, frames from a delegate | A wrong page in 20 of 20 seeds |
+| A proof also commits the frames of earlier epochs | `frame_queue_test.cc`, and none of the 6 seeds. Probably a shard has always left the former stream before it learns the next secret |
+
+Two attempts to replace a delegate's entries failed. With the delegate cut off and the leader restarted, the log [waits for the third replica](bug-restarted-leader-needs-third-replica.md).
+With a slow disk at only one follower, the defect showed in none of 20 seeds, probably because the leader's durable copy won the election.
+
+A log that cannot commit sends 32 early frames and no more, which `stream_server_test.cc` now checks. So a replica holds at most 16 MiB of early pieces.
+The sum over many stalled databases has no limit of its own, and was not measured.

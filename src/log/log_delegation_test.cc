@@ -48,7 +48,8 @@ TEST_F(LogDelegationTest, LimitedLinkCausesCompressionAndDelegationUntilItIsFast
 
   get_network_faults().host_bytes_per_second = 0;
   append_for(1500ms);
-  EXPECT_EQ(get_delegation(), LogDelegation{.proof_key = get_delegation().proof_key});
+  EXPECT_NE(delegation.proof_key, 0);
+  EXPECT_EQ(get_delegation(), LogDelegation{.proof_key = delegation.proof_key});
   EXPECT_GT(append_for(100ms), 2);
   log_.restart(1);
   log_.expect_complete_log(1);

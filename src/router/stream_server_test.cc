@@ -202,6 +202,16 @@ TEST_F(EarlyStreamTest, ReplacedEarlyFrameIsNotConfirmed) {
   EXPECT_EQ(confirmed_position, LogPosition{});
 }
 
+TEST_F(EarlyStreamTest, StalledLogSendsAtMost32EarlyFrames) {
+  for (int count = 0; count < 40; ++count) {
+    auto entry = std::make_shared<LogEntry>(*log.make_wal_entry(writer, 2));
+    entry->position.index += count;
+    append(entry);
+  }
+  EXPECT_EQ(early_positions.size(), 32);
+  EXPECT_EQ(confirmed_position, LogPosition{});
+}
+
 TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   std::ignore = subscribe(1, 0);
   simulator.run_for(1s);
