@@ -84,7 +84,7 @@ def test_oversized_batches_and_names_get_an_error(capped):
     shard = capped.connect("shard-server", capped.create_token("read", "a"))
 
     def read_pages(key_count):
-        target = wire.encode(capped.ids["a"], 1, 0, 2**32 - 1, 0, 0, 0, 5000, 0, 0)
+        target = wire.encode_read_target(capped.ids["a"], lsn=0)
         keys = wire.encode(key_count) + wire.encode(1, 1, 1, 0, 0) * key_count
         shard.call(GET_PAGES, target + keys)
 

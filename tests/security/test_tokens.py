@@ -56,7 +56,7 @@ def list_messages():
 def list_outcomes(connection, frame_type, prefix):
     """Sends prefix with each number of zero fields, one of which is a well-formed request."""
     outcomes = set()
-    for field_count in range(16):
+    for field_count in range(24):
         try:
             connection.call(frame_type, prefix + bytes(field_count))
             outcomes.add(SERVED)

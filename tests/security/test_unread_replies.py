@@ -17,14 +17,15 @@ CONNECTION_COUNT = 300
 PAGE_COUNT = 1024
 
 
-def make_requests(database_id, lsn, kind):
+def make_request(database_id, lsn, kind):
+    """Returns the frame type, the payload and the number of repetitions."""
     if kind == "log":
-        return wire.make_frame(READ_LOG, wire.encode(database_id, 1, 16 << 20, 0)) * 8
+        return READ_LOG, wire.encode(database_id, 1, 16 << 20, 0), 8
     key_count = 256 if kind == "scan" else 1
-    payload = wire.encode(database_id, 1, 0, 2**32 - 1, 0, lsn, 0, 5000, 0, 0, key_count)
+    payload = wire.encode_read_target(database_id, lsn) + wire.encode(key_count)
     relation = (RELATION.tablespace_oid, RELATION.database_oid, RELATION.relation_number)
     payload += b"".join(wire.encode(*relation, 0, block) for block in range(key_count))
-    return wire.make_frame(GET_PAGES, payload) * (2048 // key_count)
+    return GET_PAGES, payload, 2048 // key_count
 
 
 @pytest.mark.parametrize("kind", ["scan", "page", "log"])
@@ -47,7 +48,9 @@ def test_unread_replies_fit_the_memory_budget(start_cluster, create_client, kind
         token = secured.create_token("read", "a")
         role = "log-server" if kind == "log" else "shard-server"
         connections = [secured.connect(role, token) for _ in range(CONNECTION_COUNT)]
-        requests = make_requests(secured.ids["a"], wal.end_lsn, kind)
+        frame_type, payload, request_count = make_request(secured.ids["a"], wal.end_lsn, kind)
+        assert len(connections[0].call(frame_type, payload)) > 8192
+        requests = wire.make_frame(frame_type, payload) * request_count
         for connection in connections:
             connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
             with contextlib.suppress(OSError):  # The server may close a stalled connection.

@@ -82,3 +82,8 @@ class Connection:
         with contextlib.suppress(ssl.SSLEOFError, ConnectionError):
             self.socket.sendall(make_frame(frame_type, payload, request_id))
         return self.receive_reply()
+
+
+def encode_read_target(database_id: int, lsn: int) -> bytes:
+    """Returns a ReadTarget for shard 1 with the whole hash range and an empty CommitProof."""
+    return encode(database_id, 1, 0, 2**32 - 1, 0, lsn, 0, 5000, 0, 0) + bytes(4)
