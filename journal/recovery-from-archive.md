@@ -30,3 +30,20 @@ The design named the newest LSN that all shards can reconstruct as the branch po
 ## Limits
 
 The command copies the log since each database's last backup through one process. It needs one archived entry at or above the retention LSN, so a retention window below the archive's delay can leave no recoverable LSN; it says so.
+
+## Independent test
+
+The tests are in `tests/faults/test_archive_recovery.py` and `tests/upgrade`.
+
+| Find | Fix |
+|---|---|
+| **Wrong answer.** A quarantined page was served again if its bad record was archived, but its evidence and finding were not. A manifest had the failure, but the recovery cut manifests at the branch point, or ignored them | The failures of the newest manifests, and of shards that were created after the backup, are appended to the copy as findings |
+| With only a part of an import archived, the command reported success without a warning, and the new database was empty | The database counts as not recoverable, and keeps its name |
+| The runbook's `scrub` failed on the renamed databases. The existing test deleted them first | The runbook scrubs by name. It also names shard servers in `--lost`, because a scrub calls every server that is not lost |
+
+These passed unchanged: an import with a released log and a split, compared with stock recovery after a kill of all nodes and again after further
+appends; an unvalidated import; an empty database; a finding in the copied log; a killed and repeated command on nodes with other names; and a recovery by
+the next version's program, followed by a rollback.
+
+A finding that was only on the lost disks is lost with them. The manifests of a database's branches and ancestors are not searched for failures. Not tested: S3,
+and more failures than one finding holds.

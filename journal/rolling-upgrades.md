@@ -57,3 +57,16 @@ purpose. The cost for each frame, two atomic loads, was not measured.
 Seven types are merged into those that they extended: `AwaitRoute`, `CreateDatabaseForImport`, `HoldLease`, `ReleaseHeldLease`, `ListLeases`, `ReplaceWriter`
 and `ReadStoredLog`. `ReadLog` no longer hides findings for the sake of old clients. `CompressibleAppend` still extends `Append`. The mark `.quarantine` in
 a manifest's name and `parse_legacy_cause` remain, because stored data has them.
+
+## Independent test
+
+New tests cover relayed requests and a 16 MiB chunk between shard and log servers of two versions, an activation while etcd is paused or the store
+is absent, and a recovery from the archive by the next version's program. All passed. `pagestore_next` changes neither `RelayRequest` nor `StreamFrame`, so
+they detect a wrong version number there, but not a wrong layout.
+
+Only read, not run between versions: compressed appends state the version of their encoding; the tail spool uses `encode_versioned`; compute files are fields
+of the log's state; encoded routes stay in memory. The spool's `pieces` and a journal frame's directory have no version of their own, so a change of
+either must raise the enclosing format.
+
+The changed tests of `PSCB`, bit flips, later manifests and late changes are as strict as before. Three security tests failed, because `ReadTarget` had gained
+a commit proof. For the same reason, two cases of `test_unread_replies.py` sent only malformed requests, and passed. They now check one reply first.

@@ -34,6 +34,16 @@ Result<Buffer> convert_entry(const LogEntry& source, LogTail& tail) {
   return encode_entry(entry, /*compresses=*/false).payload;
 }
 
+// Removes and returns the first elements, at most half as many as a finding can have.
+template <typename T>
+std::vector<T> take_failures(std::vector<T>& failures) {
+  const auto end =
+      std::ranges::next(failures.begin(), LogFinding::kMaxFailureCount / 2, failures.end());
+  std::vector<T> taken(failures.begin(), end);
+  failures.erase(failures.begin(), end);
+  return taken;
+}
+
 Status update_commit_time(const LogEntry& entry, std::optional<postgres::Timestamp>& time) {
   const auto* const chunk = entry.find_content<WalChunk>();
   if (chunk == nullptr) return {};
@@ -130,6 +140,20 @@ Task<Result<CopiedArchive>> ArchiveCopier::copy_entries(uint64_t start_index, Da
   if (!payloads.empty()) CO_RETURN_IF_ERROR(co_await write_object());
   copy.tail = tail;
   co_return copy;
+}
+
+Task<Status> ArchiveCopier::append_findings(DatabaseId target_id, storage::Quarantine failures,
+                                            LogTail& tail) {
+  failures = storage::limit_quarantine(std::move(failures), tail.position.lsn);
+  while (!failures.failed_keys.empty() || !failures.failed_ranges.empty()) {
+    LogFinding finding{take_failures(failures.failed_keys), take_failures(failures.failed_ranges)};
+    CO_ASSIGN_OR_RETURN(Buffer payload,
+                        convert_entry({.body = FindingEntry{{}, std::move(finding)}}, tail));
+    std::vector<Buffer> payloads{std::move(payload)};
+    CO_RETURN_IF_ERROR(
+        co_await archive_.write_object(target_id, tail.position, std::move(payloads)));
+  }
+  co_return {};
 }
 
 Task<Result<std::optional<postgres::Timestamp>>> ArchiveCopier::find_last_commit_time(

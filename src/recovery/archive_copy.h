@@ -4,6 +4,7 @@
 #include "log/archive.h"
 #include "log/log_state.h"
 #include "postgres/timestamp.h"
+#include "storage/format/branch_manifest.h"
 
 namespace pagestore::recovery {
 
@@ -32,6 +33,8 @@ class ArchiveCopier {
   // start_index without a gap.
   Task<Result<CopiedArchive>> copy_entries(uint64_t start_index, DatabaseId target_id, LogTail tail,
                                            ShardMap map);
+  // Stores findings with the failures up to the LSN of `tail` after it, and advances tail.
+  Task<Status> append_findings(DatabaseId target_id, storage::Quarantine failures, LogTail& tail);
   // Returns nothing if the last few objects up to last_index have no commit.
   Task<Result<std::optional<postgres::Timestamp>>> find_last_commit_time(uint64_t last_index);
 

@@ -6,6 +6,7 @@
 #include "log/branch_tail.h"
 #include "recovery/archive_copy.h"
 #include "recovery/quarantine_recovery.h"
+#include "recovery/shard_objects.h"
 #include "runtime/concurrency.h"
 #include "sharding/branch_map.h"
 #include "storage/format/branch_manifest.h"
@@ -96,7 +97,7 @@ class SuccessorPlanner {
       tail.import_lsn = kUnknownImportLsn;
     }
     const uint64_t start_index = inherited ? inherited->start.index : 0;
-    CO_ASSIGN_OR_RETURN(const CopiedArchive copy,
+    CO_ASSIGN_OR_RETURN(CopiedArchive copy,
                         co_await copier_.copy_entries(start_index, id, tail, record.map));
     const auto has_data = [](const PointerRecord& entry) {
       return entry.pointer.position.lsn != Lsn{};
@@ -107,6 +108,12 @@ class SuccessorPlanner {
                            inherited.error().message);
     }
     const Lsn lsn = copy.tail.position.lsn;
+    if (copy.tail.import_lsn != Lsn{}) {
+      co_return make_error(ErrorCode::kNotFound, "its import is incomplete without index={}",
+                           copy.last_source_index + 1);
+    }
+    CO_ASSIGN_OR_RETURN(storage::Quarantine failures, co_await load_published_failures());
+    CO_RETURN_IF_ERROR(co_await copier_.append_findings(id, std::move(failures), copy.tail));
     if (lsn < record.validation->first_readable_lsn) record.validation = Validation{};
     *record.archive_end = ArchiveEnd{former.id, encode_tagged(copy.tail)};
     CO_ASSIGN_OR_RETURN(const auto time,
@@ -150,6 +157,33 @@ class SuccessorPlanner {
     }
     CO_RETURN_IF_ERROR(co_await check_files_exist(state.manifests));
     co_return state;
+  }
+
+  // A manifest can have a failure of an archived version whose finding and evidence are not
+  // archived. The children of a split or merge after the backup have manifests, but no pointer.
+  Task<Result<storage::Quarantine>> load_published_failures() {
+    std::set<std::string> names;
+    ShardId last_shard_id = ShardId::kNone;
+    for (const auto& [shard_id, pointer] : former_.pointers) {
+      if (!pointer.object_name.empty()) names.insert(pointer.object_name);
+      last_shard_id = std::max(last_shard_id, shard_id);
+    }
+    CO_ASSIGN_OR_RETURN(const auto objects, co_await object_store_.list(
+                                                storage::make_object_prefix(former_.record.id)));
+    for (const ObjectInfo& object : objects) {
+      const auto id = storage::parse_object_name(object.name);
+      if (id && id->shard_id > last_shard_id &&
+          object.name.find(".manifest") != std::string::npos) {
+        names.insert(object.name);
+      }
+    }
+    storage::Quarantine failures;
+    for (const std::string& name : names) {
+      CO_ASSIGN_OR_RETURN(const auto manifest,
+                          co_await read_saved_manifest(object_store_, former_.record.id, name));
+      if (manifest) failures.add_failures(manifest->quarantine);
+    }
+    co_return failures;
   }
 
   Task<Result<storage::Manifest>> read_manifest(std::string name) {

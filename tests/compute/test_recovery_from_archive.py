@@ -6,7 +6,6 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
-
 from tests.support.cluster import wait_until
 from tests.support.compute import Compute
 from tests.support.postgres import parse_lsn

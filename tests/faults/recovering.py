@@ -9,9 +9,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from pagestore import Client, Credentials
+from pagestore import Client, Credentials, PageKey
 
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.wal_generator import WalGenerator, count_wrong_pages
 
 SMALL_CLUSTER = ("--controllers=1", "--shard-servers=2", "--workers=1")
@@ -110,3 +110,31 @@ def recover_without_controller(
 def read_etcd_entries(cluster: Cluster) -> Any:
     key_range = {"key": encode_key("pagestore/"), "range_end": encode_key("pagestore0")}
     return call_etcd(cluster, "range", [key_range]).get("kvs", [])
+
+
+def get_archive_lsn(cluster: Cluster, name: str) -> int:
+    pattern = f"objects/databases/{cluster.show_database(name)['id']}/log/*/0{'?' * 49}"
+    return max((int(path.name[-16:], 16) for path in cluster.directory.glob(pattern)), default=0)
+
+
+def create_archived_database(cluster: Cluster, name: str) -> tuple[dict[PageKey, bytes], int]:
+    """Returns the pages at an archived LSN, and that LSN."""
+    wal = create_loaded_database(cluster, name)
+    pages, lsn = dict(wal.pages), wal.end_lsn
+    append_pages(cluster, name, wal, chunk_count=40)
+    wait_until(lambda: get_archive_lsn(cluster, name) >= lsn, f"lsn={lsn} is archived")
+    return pages, lsn
+
+
+def erase_all_disks(cluster: Cluster) -> None:
+    cluster.kill_all_nodes()
+    for node in cluster.list_nodes():
+        cluster.erase_disk(node.name)
+
+
+def recover_from_archive(cluster: Cluster, expected_status: int = 0) -> dict[str, Any]:
+    """Erases all disks first. Returns the report's databases by name."""
+    erase_all_disks(cluster)
+    result = cluster.run("--json", "metadata", "recover", "--from-archive", check=False)
+    assert result.returncode == expected_status, (result.stdout + result.stderr).decode()
+    return {entry["name"]: entry for entry in json.loads(result.stdout)["databases"]}

@@ -26,7 +26,9 @@ class AlteredDatabase:
         self._replacements: list[tuple[str, int, bytes]] = []
         self.backup_directory = source.take_base_backup(self._directory / "backup")
         options = [f"--from-base-backup={self.backup_directory}", f"--shards={shard_count}"]
-        database_id = cluster.run_json("database", "create", "db", *options)["id"]
+        self.set_database_id(cluster.run_json("database", "create", "db", *options)["id"])
+
+    def set_database_id(self, database_id: int) -> None:
         self._id_option = f"--database-id={database_id}"  # For outages of etcd.
 
     def _list_segments(self) -> list[Path]:

@@ -3,16 +3,27 @@
 import contextlib
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
+from pagestore import Fork, PageKey, Relation
 from pagestore.native import PROTOCOL_VERSION
 
+from tests.faults.actions import inject_fault, wait_until_servers_are_up
 from tests.faults.checker import Checker
-from tests.faults.recovering import append_pages, assert_pages_match, create_loaded_database
+from tests.faults.recovering import (
+    append_pages,
+    assert_pages_match,
+    create_archived_database,
+    create_loaded_database,
+    open_client,
+    recover_from_archive,
+)
 from tests.faults.test_recovery_sources import lose_etcd
 from tests.faults.test_runbook import remove_server, stop_gracefully
 from tests.support.cluster import BUILD_DIRECTORY, Cluster, wait_until
+from tests.support.wal_generator import WalGenerator, count_wrong_pages
 
 OLD_VERSION, NEW_VERSION = PROTOCOL_VERSION, PROTOCOL_VERSION + 1
 OLD_PROGRAM = BUILD_DIRECTORY / "pagestore"
@@ -81,6 +92,12 @@ def replace_programs(checker, program, names):
         checker.wait_for_progress()
 
 
+def assert_scrub_finds_nothing(cluster):
+    result = cluster.run("scrub", check=False)
+    output = (result.stdout + result.stderr).decode()
+    assert result.returncode == 0 and "\n0 findings" in output, output
+
+
 def restart_cluster(cluster, program):
     cluster.stop()
     cluster.program = program
@@ -130,7 +147,7 @@ def test_upgrade_rollback_and_activation_fail_no_call(
         replace_programs(checker, OLD_PROGRAM, names)
         assert get_versions(cluster) == (OLD_VERSION, {OLD_VERSION})
         cluster.verify_database("archived")
-        assert not cluster.run_json("scrub")["findings"]
+        assert_scrub_finds_nothing(cluster)
 
         # Any order works.
         replace_programs(checker, NEW_PROGRAM, names[::-2])
@@ -149,7 +166,7 @@ def test_upgrade_rollback_and_activation_fail_no_call(
     longest_calls = {name: max(series) for name, series in summary["max_call_ms_by_second"].items()}
     record_property("summary", f"{summary['call_count']} calls; longest in ms: {longest_calls}")
     assert summary["failed_call_count"] == 0
-    assert not cluster.run_json("scrub")["findings"]
+    assert_scrub_finds_nothing(cluster)
     assert_pages_match(cluster, "archived", wal)
     for node in cluster.list_nodes():
         assert "malformed encoding" not in Path(node.log_file).read_text(), node.name
@@ -221,3 +238,67 @@ def test_new_cluster_has_the_version_of_its_program_after_a_recovery(start_with_
     lose_etcd(cluster)
     cluster.run("metadata", "recover")
     assert get_versions(cluster) == (NEW_VERSION, {NEW_VERSION})
+
+
+@pytest.mark.parametrize("service", ["etcd", "object_store"])
+def test_activation_during_an_outage_takes_effect_only_afterwards(start_with_program, service):
+    cluster = start_with_program(OLD_PROGRAM)
+    wal = create_loaded_database(cluster, "archived")
+    restart_cluster(cluster, NEW_PROGRAM)
+    assert get_versions(cluster) == (OLD_VERSION, {NEW_VERSION})
+    log_paths = [Path(cluster.get_node(name).log_file) for name in list_node_names(cluster)]
+    store_directory = cluster.directory / "objects"
+    with contextlib.ExitStack() as outage:
+        with cluster.hold_at_hook("hold.activation.excluded"):
+            command = cluster.start_command("version", "activate", NEW_VERSION)
+            cluster.wait_for_hook("hold.activation.excluded")
+            if service == "etcd":
+                outage.enter_context(inject_fault(cluster, "pause", "etcd-1"))
+            else:
+                absent_directory = store_directory.rename(cluster.directory / "absent")
+                outage.callback(absent_directory.rename, store_directory)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            assert command.wait(3) == 1
+        assert not any("version_activated" in path.read_text() for path in log_paths)
+    cluster.run("version", "activate", NEW_VERSION)
+    append_until_archived(cluster, wal)
+    assert has_stored_new_field(cluster)
+    assert_pages_match(cluster, "archived", wal)
+
+
+def test_recovery_from_archive_stores_at_the_active_version(start_with_program):
+    cluster = start_with_program(OLD_PROGRAM)
+    pages, lsn = create_archived_database(cluster, "db")
+    cluster.program = NEW_PROGRAM
+    recover_from_archive(cluster)
+    assert not has_stored_new_field(cluster)
+    restart_cluster(cluster, OLD_PROGRAM)
+    cluster.verify_database("db")
+
+    restart_cluster(cluster, NEW_PROGRAM)
+    cluster.run("version", "activate", NEW_VERSION)
+    recover_from_archive(cluster)
+    assert has_stored_new_field(cluster)
+    with open_client(cluster) as client:
+        assert count_wrong_pages(client.open_database("db"), pages, lsn) == 0
+
+
+@pytest.mark.parametrize("new_names", [["shard-1"], ["shard-1", "log-1", "log-2", "log-3"]])
+def test_relayed_requests_and_frame_parts_cross_versions(network, start_with_program, new_names):
+    cluster = start_with_program(OLD_PROGRAM)
+    network.tag_nodes(cluster, "shard-2")
+    cluster.program = NEW_PROGRAM
+    network.tag_nodes(cluster, *new_names)
+    wait_until_servers_are_up(cluster)
+    cluster.run("database", "create", "db", "--shards=2", "--stripe-size=1")
+    assert len({shard["server"] for shard in cluster.show_database("db")["shards"]}) == 2
+    network.block_connections(cluster, "shard-1", "shard-2")
+    network.block_connections(cluster, "shard-2", "shard-1")
+    wal, heap_relation = WalGenerator(), Relation(1663, 5, 70000)
+    for block in range(16):
+        wal.append_heap_insert(heap_relation, block, 1, bytes(7000))
+    with open_client(cluster) as client:
+        database = client.open_database("db")
+        lsn = database.open_writer().append(wal.make_chunk(page_count=2048, block_count=2048))
+        assert database.get_page(PageKey(heap_relation, Fork.FSM, 2), lsn).is_present
+    cluster.verify_database("db")

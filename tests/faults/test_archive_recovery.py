@@ -1,0 +1,176 @@
+"""`metadata recover --from-archive` with imports, findings, new nodes and interruptions."""
+
+import contextlib
+import re
+
+import pytest
+
+from tests.faults.generated_database import FAST_RETENTION_OPTION
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    append_pages,
+    assert_pages_match,
+    create_archived_database,
+    erase_all_disks,
+    get_archive_lsn,
+    make_recovery_arguments,
+    open_client,
+    read_command_lines,
+    recover_from_archive,
+    run_process,
+)
+from tests.faults.test_quarantine import (
+    VERIFIER_HOOK,
+    create_database,
+    source,
+    wait_for_stored_failure,
+)
+from tests.oracle.database import OracleDatabase
+from tests.oracle.recording import Recording
+from tests.support.cluster import wait_until
+from tests.support.postgres import parse_lsn
+from tests.support.wal_generator import WalGenerator, count_wrong_pages
+
+__all__ = ["create_database", "source"]
+
+# More than one archive object.
+EMIT_MESSAGES = """SELECT count(pg_logical_emit_message(true, '', body))
+    FROM generate_series(1, 40),
+    (SELECT string_agg(sha512(int4send(g)), '') body FROM generate_series(1, 8192) g) random"""
+
+
+def test_import_with_released_log_equals_stock_recovery(start_cluster, source):
+    cluster = start_cluster(*SMALL_CLUSTER, FAST_RETENTION_OPTION)
+    source.run_sql("CREATE TABLE item AS SELECT g id, md5(g::text) FROM generate_series(1, 9000) g")
+    database = OracleDatabase(cluster, "db", Recording.start(source))
+    database.create(shard_count=2, stripe_size=4, keeps_history=False)
+    source.run_sql(f"CREATE INDEX ON item (id); {EMIT_MESSAGES}")
+    database.append(source.mark_lsn())
+    database.wait_for_retention()
+    pattern = f"objects/databases/*/log/*/{1:016x}-*"
+    wait_until(lambda: not list(cluster.directory.glob(pattern)), "entry 1 is released")
+    database.run_command("database", "set-retention", "--retention=7200")
+    source.run_sql("DELETE FROM item WHERE id % 3 = 0 OR id > 7000; VACUUM item")
+    database.append(source.mark_lsn())
+    database.split_shard()
+    source.run_sql("CREATE DATABASE copied STRATEGY file_copy; UPDATE item SET id = -id")
+    min_lsn = source.mark_lsn()
+    source.run_sql(EMIT_MESSAGES)
+    database.append(source.mark_lsn())
+    wait_until(lambda: get_archive_lsn(cluster, "db") > min_lsn, "the update is archived")
+
+    archive_lsn = parse_lsn(recover_from_archive(cluster)["db"]["archive_lsn"])
+    assert archive_lsn > min_lsn
+    database.restart_cluster()
+    database.compare_with_recovery(archive_lsn)
+    source.run_sql("UPDATE item SET id = -id; VACUUM item")
+    end_lsn = source.mark_lsn()
+    database.append(end_lsn)
+    database.compare_with_recovery(end_lsn)
+
+
+def test_empty_database_accepts_appends_and_survives_the_loss_of_etcd(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.run("database", "create", "db", "--shards=2")
+    assert recover_from_archive(cluster)["db"]["archive_lsn"] == "0/0"
+    wal = WalGenerator()
+    append_pages(cluster, "db", wal)
+    cluster.kill_all_nodes()
+    cluster.erase_disk("etcd-1")
+    cluster.run("metadata", "recover")
+    assert_pages_match(cluster, "db", wal)
+
+
+def test_partly_archived_import_is_reported_and_serves_nothing(start_cluster, source, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    source.run_sql("CREATE TABLE item AS SELECT sha512(int4send(generate_series(1, 300000)))")
+    database = OracleDatabase(cluster, "db", Recording.start(source))
+    database.create(shard_count=2, stripe_size=4, keeps_history=True)
+    pattern = f"objects/databases/*/log/*/{1:016x}-{'?' * 33}"
+    first_path = wait_until(lambda: list(cluster.directory.glob(pattern)), "an archive")[0]
+    cluster.kill_all_nodes()
+    for path in set(first_path.parent.iterdir()) - {first_path}:
+        path.unlink()
+    report = recover_from_archive(cluster, expected_status=1)
+    assert list(report) == ["db"] and "import" in report["db"]["warning"]
+
+
+def test_unvalidated_import_is_validated_afterwards(start_cluster, source):
+    cluster = start_cluster(*SMALL_CLUSTER, has_hooks=True)
+    database = OracleDatabase(cluster, "db", Recording.start(source))
+    source.run_sql(EMIT_MESSAGES)
+    source.mark_lsn()
+    with cluster.hold_at_hook("hold.validation"):
+        database.create(shard_count=2, stripe_size=4, keeps_history=True)
+        command = cluster.start_command(
+            "wal", "append", "db", f"--wal-directory={source.wal_directory}"
+        )
+        min_lsn = database.recording.get_consistent_lsn()
+        wait_until(lambda: get_archive_lsn(cluster, "db") > min_lsn, "the backup is archived")
+        command.kill()
+        assert cluster.show_database("db")["validation"]["state"] == "pending"
+        cluster.kill_all_nodes()
+    database.compare_with_recovery(parse_lsn(recover_from_archive(cluster)["db"]["archive_lsn"]))
+
+
+@pytest.mark.parametrize("location", ["archive", "manifest", "child"])
+def test_finding_survives(create_database, source, location):
+    database = create_database(holds_verifier=True)
+    cluster = database.cluster
+    cluster.deactivate_hook(VERIFIER_HOOK)
+
+    def archive_log():
+        lsn = parse_lsn(cluster.show_database("db")["commit_lsn"])
+        source.run_sql(EMIT_MESSAGES)
+        database.append_wal()
+        wait_until(lambda: get_archive_lsn(cluster, "db") > lsn, "the log is archived")
+
+    altered_lsn = database.append_altered_record()
+    archive_log()
+    if location == "child":
+        cluster.run("shard", "split", "db", "--shard=1")
+    database.read_page_state(database.append_evidence())
+    database.wait_for_quarantine(altered_lsn)
+    if location == "archive":
+        archive_log()
+    else:
+        wait_for_stored_failure(cluster, "*")
+    cluster.activate_hook(VERIFIER_HOOK)  # The failure must not be found a second time.
+    for _ in range(2):
+        database.set_database_id(recover_from_archive(cluster)["db"]["id"])
+        assert database.read_page_state(altered_lsn) == "quarantined"
+
+
+def test_interrupted_recovery_is_repeated_on_nodes_with_other_names(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--plaintext")
+    expected = {name: create_archived_database(cluster, name) for name in ("first", "second")}
+    command_lines = read_command_lines(cluster)
+    erase_all_disks(cluster)
+    cluster.start_node("etcd-1")
+    lost_option = "--lost=log-1,log-2,log-3,shard-1,shard-2"
+    arguments = [*make_recovery_arguments(cluster), "--from-archive", lost_option]
+    command = cluster.start_command(*arguments)
+    assert any("etcd is ready" in line for line in command.stderr)
+    directory = cluster.directory / "objects/databases"
+    former_paths = set(directory.iterdir())
+    with contextlib.ExitStack() as stack:
+        for line in command_lines.values():
+            stack.enter_context(run_process([re.sub("^--name=", "--name=new-", a) for a in line]))
+        while set(directory.iterdir()) == former_paths:
+            assert command.poll() is None, command.stderr.read()
+        command.kill()
+        report = {entry["name"]: entry for entry in cluster.run_json(*arguments)["databases"]}
+        assert len(report) == 4
+        stored_ids = {int(path.parents[2].name) for path in directory.glob("*/log/*/" + "?" * 50)}
+        assert stored_ids == {entry["id"] for entry in report.values()}
+        assert cluster.run(*arguments, check=False).returncode == 1
+        with open_client(cluster) as client:
+            for name, (pages, lsn) in expected.items():
+                assert count_wrong_pages(client.open_database(name), pages, lsn) == 0
+        for name in expected:
+            cluster.run("scrub", name)
+        for name in report.keys() - expected.keys():
+            cluster.run("database", "delete", name, "--force")
+        for name in expected:
+            cluster.run("shard", "split", name, "--shard=1")
+            cluster.verify_database(name)
