@@ -114,6 +114,8 @@ class Journal {
   [[nodiscard]] size_t get_live_bytes() const { return segments_.size() * options_.segment_bytes; }
   // Includes the bytes that wait in reserve_space.
   [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_ + reserving_bytes_; }
+  // Returns the total time for which reserve_space has waited for the disk, up to now.
+  [[nodiscard]] Duration get_allocation_duration() const;
   [[nodiscard]] size_t get_waiter_count() const {
     return sync_waiters_.get_waiter_count() + durability_waiters_.get_waiter_count() +
            reserving_call_count_;
@@ -235,6 +237,7 @@ class Journal {
   size_t reserving_bytes_ = 0;
   size_t resumed_bytes_ = 0;                        // Since reserve_space has last yielded.
   std::optional<TimePoint> allocation_start_time_;  // Set while reserve_space waits for the disk.
+  Duration allocation_duration_{};                  // Of the completed waits.
 
   SegmentEnd durable_end_;
   Ticket durable_ticket_ = 0;

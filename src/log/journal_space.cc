@@ -17,6 +17,11 @@ size_t Journal::count_required_files(size_t byte_count) const {
   return (required_bytes - std::min(required_bytes, free_bytes) + usable_bytes - 1) / usable_bytes;
 }
 
+Duration Journal::get_allocation_duration() const {
+  const TimePoint now = runtime_.get_time();
+  return allocation_duration_ + (now - allocation_start_time_.value_or(now));
+}
+
 Task<Status> Journal::reserve_space(size_t byte_count) {
   const auto try_reserve = [&] {
     return byte_count == 0 || pool_.try_claim_files(count_required_files(byte_count));
@@ -42,6 +47,7 @@ Task<Status> Journal::reserve_space(size_t byte_count) {
     }
     allocation_start_time_ = runtime_.get_time();
     status = co_await pool_.provide_spare_files(count_required_files(byte_count));
+    allocation_duration_ = get_allocation_duration();
     allocation_start_time_.reset();
   }
   co_return {};
