@@ -1,6 +1,6 @@
 # An election filled a journal's disk
 
-Found by an independent stress test, by a model. Fixed.
+Found by an independent stress test, by a model. Fixed, except for [the health report](#independent-test) of a follower without space for one entry.
 
 ## How it showed
 
@@ -61,3 +61,29 @@ Otherwise it allocates the missing files, four at a time and without zeros. Afte
 
 `test_journal_is_recycled_after_an_entry_above_its_reserve` waited for a failed write as its precondition. It now waits for the report of the full disk, and requires that no write fails.
 On a file system that copies on write, no reserve is possible.
+
+## Independent test
+
+By a model that did not write the allocation.
+
+**Fixed: waits for the allocation hid a leader's slow disk.** The controller replaces a leader whose oldest unsynced record stays 0.5 s old, but a waiting append has no record. On a stalled disk, an append of 15 MiB waited while the leader reported a lag of 0.
+`JournalLagMeter` now adds up the waits, subtracts three times the time without a wait, and caps the sum at 1 s. The duration of the current wait alone would restart at each segment.
+The table has the last second of 4 s in the simulator, with 80 appends of 3 MiB offered.
+
+| Mean latency of the leader's disk | Appends sent | Reported lag before | After |
+|---|---|---|---|
+| 30 ms | 80 | 0 | 0 |
+| 100 ms | 57 | 150 to 704 ms | 1 s |
+| 150 ms | 41 | 50 to 804 ms | 1 s |
+
+With equal latencies of 10 to 150 ms on all disks, the leader reported 0.5 s only while both followers did. The first version of the test offered 1 MiB appends, which the disk almost sustained (79 of 80), so it failed with the fix too.
+It now asserts that the rate is limited. The tests check the reported lag; the controller's reaction to it has its own tests.
+
+**Open: a follower without space for one entry reports itself healthy.** Once it has recycled all segments but one, `lacks_space` is false, although each `reserve_space` fails. It then stores nothing more of that log, and nothing replaces it.
+With a second server killed, an append timed out after 60 s. It catches up once space is free. Reporting `is_disk_full` instead was not built: an unhealthy journal accepts no entry, and only an accepted entry withdraws a failed claim, so one abandoned append could disable a leader.
+`test_follower_without_space_for_an_entry_stays_unhealthy` is expected to fail.
+
+**The replaced test was weaker.** In the old one, a healthy follower had written the entry. The new one passed with 9 segment files and without the entry of 56 MiB.
+It now also frees the disk and waits for the entry, and `test_follower_stores_a_refused_entry_after_recycling` requires a commit through that follower without new space.
+
+On real processes, an entry of 56 MiB for a leader with a full disk committed through a successor in 1.1 s, in one run, and all pages were correct.

@@ -1,6 +1,6 @@
 # An outage of the object store stops small appends while the journal has space
 
-**Found by** a test of memory budgets during such an outage. [A packed index](packed-entry-index.md) has since raised the limit twelvefold; the rest of this entry predates it.
+**Found by** a test of memory budgets during such an outage. Open. [A packed index](packed-entry-index.md) has since raised the limit twelvefold; the rest of this entry predates it.
 
 **Symptom.** A log worker of 128 MiB refuses appends with `overloaded` after 84,000 entries, in the test with about 40 MB of WAL.
 Nothing is lost, and appends resume with the store. A larger `--memory-mib` raises the limit by 650 entries for each MiB.
@@ -19,3 +19,4 @@ format, its recovery, its cleaning and the repair of entries, which risks acknow
 - The limits of leaders, followers and the cleaner use one count, which would have to distinguish resident from spilled slots, also when the disk is full.
 
 **Test.** `test_small_appends_continue_while_the_journal_has_space` in `tests/faults/test_availability_limits.py` was expected to fail.
+`PackedIndexFaultTest.AppendsContinueDuringAStoreOutageWhileTheJournalHasSpace` expects the failure at the raised limit.

@@ -26,3 +26,11 @@ So the limit remains, but is of the order of a disk.
 ## What remains
 
 A log that stops appending keeps full slots for the entries that were then in the cache. Many logs that each write one burst therefore gain nothing.
+
+## Independent test
+
+By a model that did not write the change. It found no loss and no wrong answer.
+
+- In the simulator, `packed_index_fault_test.cc` overwrites uncommitted entries, flips bits in the journal and restarts servers during an outage, with a small and a large limit for copied tails.
+- On real log servers of 128 MiB, 525,000 appends were accepted during an outage. Each server then restarted and rejoined in about 7 s on a loaded machine, and appends continued. Resident memory, sampled every 10 s and after the restarts, was at most 60 MiB. That run did not reach the limit, and read no page back.
+- The disk does not always fill first. That run wrote 2.3 KB of journal for each append, so an index of 8 GiB of budget would be full at about 120 GB (computed). The known issue is therefore listed again.

@@ -107,6 +107,32 @@ TEST_F(WriterTest, ConcurrentlyCompressedAppendsAreSentOnceAndInOrder) {
   EXPECT_EQ(compressed_sequences_, (std::vector<uint64_t>{2, 3, 4, 5, 6, 7, 8, 9, 10}));
 }
 
+TEST_F(WriterTest, NewEpochDuringConcurrentCompressionsSkipsNoSequence) {
+  prefers_compression_ = true;
+  expect_acknowledgement(start_writer(1));
+  const WalChunk chunk{Lsn{}, Buffer::copy_from(encode(std::string(kAppendBytes, 'x')))};
+  for (int round = 0; round < 50; ++round) {
+    for (int count = 0; count < 19; ++count) std::ignore = writers_.back().append(chunk);
+    // The writer notices a new epoch within 10 ms, so appends continue for longer than that.
+    DatabaseRoute route = routes_.get_route();
+    ++route.revision;
+    ++route.log.epoch;
+    routes_.update_route(route);
+    for (int count = 0; count < 60; ++count) {
+      std::ignore = writers_.back().append(chunk);
+      simulator_.run_for(200us);
+    }
+    expect_acknowledgement(writers_.back().append(chunk));
+  }
+  uint64_t last_sequence = 1;
+  for (const uint64_t sequence : compressed_sequences_) {
+    ASSERT_LE(sequence, last_sequence + 1);
+    last_sequence = std::max(last_sequence, sequence);
+  }
+  EXPECT_EQ(last_sequence, 1 + 50 * 80);
+  EXPECT_GT(compressed_sequences_.size(), 50 * 80);  // Some were sent again.
+}
+
 TEST_F(WriterTest, UnansweredAppendIsResentOnConnectionThatStaysCongested) {
   ignored_writer_epoch_ = 1;
   Future<Result<Lsn>> ignored_append = start_writer(1);

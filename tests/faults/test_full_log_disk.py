@@ -1,5 +1,7 @@
 """Other data fills the disk of a log server, and stays there."""
 
+import time
+
 from tests.faults.test_log_elections import fill_file_system
 from tests.faults.test_node_replacement import get_servers
 from tests.support.cluster import wait_until
@@ -9,7 +11,7 @@ from tests.support.log_servers import (
     move_data_directory,
     wait_for_log_servers,
 )
-from tests.support.open_bugs import wait_for_promise
+from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
 from tests.support.wal_generator import WalGenerator, count_wrong_pages
 
 
@@ -94,3 +96,29 @@ def test_journal_is_recycled_after_an_entry_above_its_reserve(disks, start_clust
     setup.archive_path.unlink()
     wait_for_promise(setup.is_follower_up, "log-2 recycles its archived segments", 12)
     assert setup.cluster.read_metrics("log-2")["pagestore_log_journal_failures_total"] == 0
+    (setup.mount_point / "other-data").unlink()
+    wait_until(setup.has_follower_caught_up, "log-2 has stored the entry")
+
+
+def test_follower_stores_a_refused_entry_after_recycling(disks, start_cluster, create_client):
+    setup = SmallDiskCluster(disks, start_cluster, create_client)
+    setup.fill_disk()
+    setup.writer.append(setup.wal.make_chunk(128 * 40))
+    wait_until(setup.has_follower_reported_full_disk, "log-2 reports its disk")
+    setup.archive_path.unlink()
+    setup.cluster.kill_node("log-3")  # So log-2 must store both appends.
+    setup.writer.append(setup.wal.make_chunk())
+    setup.check_pages()
+
+
+@open_bug("bug-election-fills-journal-disk", is_race=True)
+def test_follower_without_space_for_an_entry_stays_unhealthy(disks, start_cluster, create_client):
+    setup = SmallDiskCluster(disks, start_cluster, create_client)
+    setup.fill_disk()
+    setup.writer.append(setup.wal.make_chunk(128 * 80))
+    wait_until(setup.has_follower_reported_full_disk, "log-2 reports its disk")
+    setup.archive_path.unlink()
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        check_promise(not setup.is_follower_up(), "log-2 is up, but cannot store the entry")
+        time.sleep(0.2)
