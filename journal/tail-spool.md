@@ -53,3 +53,16 @@ The cost for a fleet without restarts was not measured. By the design, it writes
 - A tail whose first frames were dropped for lack of memory is spooled in vain until the next flush or restart.
 - Files are read, and the rest of each tail is replayed, in the order of the replicas' opening. Waiting reads get no priority.
 - The spool does not help another server. After a stop that outlasts the failover delay, the successors now replay the short tails that the stop used to flush.
+
+## Independent test
+
+`tests/oracle/test_tail_spool.py` compares pages with stock recovery after a revert with and without `metadata recover`, damage, a split and a merge.
+It also deletes a database while its server is down. With `defect.metadata.accept_any_history` the revert returns rows of the abandoned history.
+
+- **Fixed:** one `etcd-position` validated all files, so a file of an abandoned history was replayed if it returned beside a newer position.
+  Each block now has its own position. That needs etcd only for blocks of another controller term, or beyond the directory's position.
+- **False elections:** none in two runs of `whole_log_no_split.toml` at 6% for 40 s, on two cores with 4 and 16 spinning processes. The second run
+  reached only 3.3 MB/s, so its log was not always busy.
+- The two `PlannedStop` tests that disable the spool keep their assertions, and still cover the flush of shards outside the spool.
+- **By the code, not run:** the spool's buffers take up to a 16th of a worker's memory from the reserve. A full disk evicts no spool file.
+  The file of a replica that stays closed after a restart is neither counted nor removed until the replica opens or leaves.

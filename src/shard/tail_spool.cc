@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <ranges>
+
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
@@ -44,6 +46,7 @@ struct SpoolBlock {
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
+  HistoryPosition history_position;  // Later than the commit of each frame.
   std::vector<TailSpool::Frame> frames;
 };
 
@@ -121,8 +124,25 @@ Task<bool> TailSpool::is_history_current() {
   if (!position || !*position) co_return false;
   for (Backoff backoff(context_.runtime, 20ms, 1s);; co_await backoff.sleep()) {
     const auto current = co_await check_history(context_.metadata_store, **position, directory_);
+    if (current) record_verified_position(**position);
     if (current || !is_transient(current.error().code)) co_return current.has_value();
   }
+}
+
+// Also returns false if etcd is needed and does not answer.
+Task<bool> TailSpool::is_in_history(HistoryPosition position) {
+  const auto entry = verified_transaction_counts_.find({position.term, position.term_id});
+  if (entry != verified_transaction_counts_.end() && position.transaction_count <= entry->second) {
+    co_return true;
+  }
+  const auto current = co_await check_history(context_.metadata_store, position, directory_);
+  if (current) record_verified_position(position);
+  co_return current.has_value();
+}
+
+void TailSpool::record_verified_position(const HistoryPosition& position) {
+  uint64_t& transaction_count = verified_transaction_counts_[{position.term, position.term_id}];
+  transaction_count = std::max<uint64_t>(transaction_count, position.transaction_count);
 }
 
 // Stores a transaction that the controller commits after this call has started. A copy of the
@@ -136,6 +156,8 @@ Task<Status> TailSpool::store_history_position() {
     co_await sleep_for(runtime, kHistoryPollInterval);
     CO_ASSIGN_OR_RETURN(const HistoryPosition position, co_await load_position());
     if (position == first) continue;
+    record_verified_position(position);
+    stored_position_ = position;
     if (disk_bytes_ == 0) {
       CO_RETURN_IF_ERROR(co_await runtime.get_disk().create_directories(directory_));
     }
@@ -273,7 +295,8 @@ Task<Status> TailSpool::write_tail(Key key, uint64_t last_index) {
   }
   std::erase_if(frames, [&](const Frame& frame) { return frame.to.index <= pointer_index; });
   if (frames.empty()) co_return {};
-  const auto block = std::make_shared<const SpoolBlock>(key.first, key.second, std::move(frames));
+  const auto block = std::make_shared<const SpoolBlock>(key.first, key.second, stored_position_,
+                                                        std::move(frames));
   const auto encode_block = [block] { return encode_versioned(SpoolBlock::kFormat, *block); };
   const Buffer bytes = co_await run_offloaded(context_.runtime, encode_block);
   const auto length = static_cast<uint32_t>(bytes.size());
@@ -300,7 +323,13 @@ Task<TailSpool::FileContent> TailSpool::read_file(Key key) {
   if (!file) co_return {};
   const uint64_t size = std::min((co_await (*file)->get_size()).value_or(0), max_file_bytes_);
   const Buffer bytes = (co_await (*file)->read(0, size)).value_or(Buffer());
-  co_return co_await run_offloaded(context_.runtime, std::bind_front(decode_file, key, bytes));
+  FileContent content =
+      co_await run_offloaded(context_.runtime, std::bind_front(decode_file, key, bytes));
+  // After a rollback of single files, the directory's position does not cover every block.
+  for (const HistoryPosition& position : std::views::reverse(content.history_positions)) {
+    if (!co_await is_in_history(position)) co_return {};
+  }
+  co_return content;
 }
 
 TailSpool::FileContent TailSpool::decode_file(const Key& key, const Buffer& bytes) {
@@ -312,6 +341,7 @@ TailSpool::FileContent TailSpool::decode_file(const Key& key, const Buffer& byte
     auto block = decode_versioned<SpoolBlock>(SpoolBlock::kFormat, bytes.get_slice(offset, length));
     if (!block || Key(block->database_id, block->shard_id) != key) break;
     std::ranges::move(block->frames, std::back_inserter(content.frames));
+    content.history_positions.push_back(block->history_position);
     content.intact_bytes = offset + length;
   }
   return content;

@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "metadata/history.h"
 #include "metadata/worker_context.h"
 #include "protocol/stream_messages.h"
 #include "runtime/synchronization.h"
@@ -78,6 +79,7 @@ class TailSpool {
   };
   struct FileContent {
     std::vector<Frame> frames;
+    std::vector<HistoryPosition> history_positions;  // One for each block.
     uint64_t intact_bytes = 0;
   };
 
@@ -87,6 +89,8 @@ class TailSpool {
   void reset_file_state(Tail& tail);
   Task<Status> adopt_files();
   Task<bool> is_history_current();
+  Task<bool> is_in_history(HistoryPosition position);
+  void record_verified_position(const HistoryPosition& position);
   Task<Status> store_history_position();
   Task<> run_writes();
   Task<> run_sweeps();
@@ -105,6 +109,9 @@ class TailSpool {
   const size_t max_file_bytes_;
   PointerIndexGetter get_pointer_index_;
   absl::btree_map<Key, Tail> tails_;
+  HistoryPosition stored_position_;
+  // The highest transaction_count that etcd's history is known to have, by term and term_id.
+  absl::btree_map<std::pair<uint64_t, uint64_t>, uint64_t> verified_transaction_counts_;
   size_t unwritten_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   bool is_open_ = false;
