@@ -15,4 +15,12 @@ and 21,407 `ReadCachedRange` requests, of which nearly all failed. Each missing 
 points during and after the overload. The requests in 3 s fell from 8,905 to between 2,355 and 4,130. Four of the runs passed, and three took 8.9 to 9.8 s. Those requests are thus one cause and not the only one, and the bug stays open.
 
 Seed 511 failed that check too, after 16 s, when [the reconciler](reconciler.md) was combined with early frames; 700 seeds had passed without those. Its `catch_up_timeout` is under 1 s, so most of its migrations were
-abandoned and repeated on the slow servers. No warm replica moved for capacity. The cause was not traced.
+abandoned and repeated on the slow servers. No warm replica moved for capacity.
+
+## Cause of seed 511
+
+Log statements that leave the trace's hash unchanged show a lock convoy at `acquire_replay_lock` in `VersionReader`. Four keys had 4,973 waits for their locks, with a mean of 3.4 s and a maximum of 15.4 s.
+The server was not saturated: it answered every ping within 1 ms. So the guesses about placement and CPU time do not explain this seed, and neither does `FsmReadLimiter`, whose queue held at most 66 requests.
+
+By the code, a waiter gains from the previous holder only if the page cache then has a newer base at or below its LSN. With a small cache, or with retried reads at old LSNs, each waiter gathers its whole chain in turn,
+and new reads queue behind them. The waiters have passed `AdmissionQueue` already. No fix has landed. Seed 986 fails the same check at a4a777bc.

@@ -20,7 +20,7 @@ a log leader whose disk wrote 2 MB/s kept its logs, and so did [a shard server t
 | **Store the former primary's name in the shard's record** | Chosen. The transaction of the failover writes it, so it costs no request. Children and merged shards inherit it |
 
 Only a fault sets the name and a return clears it, so a shard moves at most once for each fault, and never in a healthy cluster. A shard that is idle at the server's return still goes back when its reads start.
-A server can look healthy only because it has no load, so each relapse doubles its delay. No test covers that doubling.
+A server can look healthy only because it has no load, so each relapse doubles its delay.
 
 ### Slow disks
 
@@ -74,3 +74,13 @@ a read-back, a publication and a backup in each advance. No fix was built. The l
 ## Not done
 
 The failure detectors inside a shard worker (streams, peers, relays, dependencies) still have separate tables, so [removed log servers](bug-relay-tries-removed-log-servers.md) can still delay a relay.
+
+## Independent test
+
+By a model that did not write the code. Two new tests of `RebalancerTest` pass: repeated degradations give return delays of 10, 20 and 40 s, and a server that repeatedly pauses for 5 s gets no shard back until that ends.
+A pause of 1 s of a server without shards raised no suspicion, so it does not restart the delay. 27 existing tests of placement, drains and failback pass on real processes.
+
+[The failure of seed 511](bug-slow-reads-after-overload-with-branch.md#cause-of-seed-511) is in the read path. The timeouts that [rotate leaders on slow disks](bug-slow-disks-rotate-leaders.md) are in `peer_link.cc`,
+which is unchanged since 54e35782; the test was not run at that commit.
+
+Not tested: the return from a degraded successor that has some layers, the backoff after a peer's misses, the large-packet probe under random loss, and the memory of 30,000 encoded routes.

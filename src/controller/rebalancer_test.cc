@@ -162,6 +162,43 @@ TEST_F(RebalancerTest, ShardReturnsOnlyAfterItsServerReachesTheLogAgain) {
   EXPECT_EQ(list_primary_names(), names);
 }
 
+TEST_F(RebalancerTest, EachRepeatedDegradationDoublesTheReturnDelay) {
+  start_cluster(3, 2);
+  create_database(2);
+  verify_pages_for(15s);
+  const std::vector<std::string> names = list_primary_names();
+  const auto wait_for_primary = [&](const std::string& name) {
+    return wait_until([&] {
+      verify_pages_for(500ms);
+      return list_replica_names(1) == std::vector{name};
+    });
+  };
+  for (const Duration expected_delay : {10s, 20s, 40s}) {
+    simulator_.get_network().partition(names[0], kObjectStoreHost);
+    wait_for_primary(names[1]);
+    simulator_.get_network().heal();
+    const Duration delay = wait_for_primary(names[0]);
+    EXPECT_GE(delay / 1ms, expected_delay / 1ms);
+    EXPECT_LT(delay / 1ms, (expected_delay + 10s) / 1ms);
+  }
+}
+
+TEST_F(RebalancerTest, ShardDoesNotReturnWhileItsServerPausesRepeatedly) {
+  start_cluster(3, 2);
+  create_database(2);
+  verify_pages_for(15s);
+  const std::vector<std::string> names = list_primary_names();
+  for (int count = 0; count < 6; ++count) {
+    get_server(names[0]).get_node().pause();
+    simulator_.run_for(5s);
+    get_server(names[0]).get_node().resume();
+    verify_pages_for(7s);
+    ASSERT_EQ(list_primary_names().front(), names[1]);
+  }
+  verify_pages_for(15s);
+  EXPECT_EQ(list_primary_names(), names);
+}
+
 TEST_F(RebalancerTest, OnlyShardWithReadsDoesNotReturn) {
   start_cluster(3, 2);
   create_database(1);
