@@ -24,3 +24,5 @@ The server was not saturated: it answered every ping within 1 ms. So the guesses
 
 By the code, a waiter gains from the previous holder only if the page cache then has a newer base at or below its LSN. With a small cache, or with retried reads at old LSNs, each waiter gathers its whole chain in turn,
 and new reads queue behind them. The waiters have passed `AdmissionQueue` already. No fix has landed. Seed 986 fails the same check at a4a777bc.
+
+Releasing the lock after a wait that yields no base was tried and rejected. Seed 511 still timed out after 16 s, and seed 986 took 8.9 s instead of 12.4 s. The reads probably queue for the four permits of `ChainBudget` then.
