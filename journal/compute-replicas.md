@@ -49,3 +49,13 @@ retention of 5 s. Three replicas had 1 MB of buffers and 1 MiB of cache, and two
 658,000 written pages were evicted, no replica was replaced, and the final rows and `pg_amcheck` were correct.
 
 Not built: a way past an abridged record, timeline switches within a stream, and `hot_standby_feedback`.
+
+## Independent test
+
+| Case | Result |
+|---|---|
+| Starts at the wraparound, with committed and prepared subtransactions, on an import, its replica and its branch | Correct |
+| A replica paused for 130 s while the log released older WAL | Correct before and after it resumed |
+| 48 MB over TLS to a paused `pg_receivewal` | The same segments as without TLS |
+| `pg_basebackup` of a compute on timeline 2 | Failed without the history file. Fixed |
+| Index splits, truncations and `VACUUM FULL` with 1 MiB of cache and `max_standby_streaming_delay=-1`, two runs of 45 s | One passed. In the other, a query still waited after three minutes, apparently for a relation lock. Not diagnosed |

@@ -23,3 +23,12 @@ Persistent physical slots stay refused. They would invite streaming from the com
 The port and conflicting settings are in the stored configuration, which was restored only after the fencing. A start now mounts the newest state once without
 a writer, and runs `postgres -C` there; `shared_memory_size` makes it check combinations and load libraries. It does so only if a writer is running, so a start after a kill does
 not pay for it. A port in use is normal if the predecessor has it, so each primary binds an abstract socket that names its database and port.
+
+## Independent test
+
+| Case | Result |
+|---|---|
+| A slot without a compute for 130 s, with a retention of 0 | The log released only older WAL, and the slot returned every change |
+| A new slot after the log has released the start of the current segment | Failed with `EIO`, because page headers were generated only for inherited slots. Fixed |
+| An invalidated slot after `ALTER SYSTEM` | The successor lacked `wal_level=logical`, and did not start. Fixed |
+| A setting of 125,000 bytes, a slot, and then rounds of a new table with 500 columns and `VACUUM FULL pg_attribute` | The backend and the checkpointer waited for a FUSE reply without end. Not diagnosed; `SavedFiles::save_changes` retries without a deadline or a log line |

@@ -73,6 +73,9 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
     return;
   }
   const postgres::WalCursor& cursor = wal.get_start_cursor();
+  // pg_basebackup requests this file. It is empty because the log does not record ancestors.
+  if (cursor.timeline > 1)
+    add_local_file("pg_wal/" + postgres::get_history_file_name(cursor.timeline));
   for (Lsn lsn = std::min(saved_files->get_first_needed_lsn(),
                           start_lsn_ - start_lsn_.value % cursor.segment_size);
        lsn <= start_lsn_; lsn = lsn + cursor.segment_size) {
@@ -112,8 +115,7 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
       if (path == kAutomaticSettingsPath) {
         saved_files_->include_settings();
         // PostgreSQL does not start without it, and it can have been an option of the predecessor.
-        if (saved_files_->get_restart_lsn() != kMaxLsn &&
-            content.find(kSlotSetting) == std::string::npos)
+        if (saved_files_->has_slots() && content.find(kSlotSetting) == std::string::npos)
           content += kSlotSetting;
       }
       files.push_back({path, Buffer::copy_from(to_bytes(content))});

@@ -59,7 +59,7 @@ class PrimaryRole final : public Role {
     CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await append_startup_wal());
     appender_.emplace(context_.runtime, context_.database, *writer_, startup_wal_.get_cursor(),
                       chunk, on_failure_);
-    appender_->set_first_slot_lsn(saved_files_->get_restart_lsn());
+    appender_->set_slot_lsn_getter([this] { return saved_files_->get_restart_lsn(); });
     co_return state;
   }
 

@@ -103,6 +103,11 @@ CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path, 
   };
 }
 
+bool SavedFiles::has_slots() const {
+  return std::ranges::any_of(
+      saved_.files, [](const auto& file) { return file.path.starts_with(kSlotDirectory); });
+}
+
 Lsn SavedFiles::get_restart_lsn() const { return find_restart_lsn(saved_.files); }
 
 Task<Status> SavedFiles::save_changes(FileTree& tree) {

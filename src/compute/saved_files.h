@@ -25,6 +25,8 @@ class SavedFiles {
         mutex_(scheduler, 1) {}
 
   [[nodiscard]] const std::vector<ComputeFiles::File>& get_files() const { return saved_.files; }
+  // Includes invalidated slots, which have no restart_lsn.
+  [[nodiscard]] bool has_slots() const;
   // Returns the lowest restart_lsn of the saved slots, or kMaxLsn.
   [[nodiscard]] Lsn get_restart_lsn() const;
   // Returns the start of its segment, whose header a decoder reads, or kMaxLsn.

@@ -2,6 +2,7 @@
 
 #include "compute/file_content.h"
 #include "compute/metrics.h"
+#include "postgres/wal_writer.h"
 
 namespace pagestore::compute {
 namespace {
@@ -106,14 +107,21 @@ Task<Result<Buffer>> WalAppender::read_page(Lsn page_lsn) {
   }
   if (page_lsn + kWalPageSize > acknowledged_lsn_) co_return get_zero_page();
   Result<Buffer> page = co_await reader_.read_wal(page_lsn, kWalPageSize);
-  if (page || page.error().code != ErrorCode::kLsnTooOld || first_slot_lsn_ == kMaxLsn)
-    co_return page;
-  // The log had released the start of the segment when the slot was created. A decoder needs only
-  // its page headers.
-  postgres::WalCursor cursor = start_cursor_;
-  cursor.end_lsn = first_slot_lsn_;
-  reader_.omit_records_before(cursor);
-  co_return co_await reader_.read_wal(page_lsn, kWalPageSize);
+  if (page || page.error().code != ErrorCode::kLsnTooOld) co_return page;
+  // The log can have released the start of the segment in which a slot is created. Of that part, a
+  // decoder needs only the headers of the segment's first page and of the page with restart_lsn.
+  const Lsn end_lsn = page_lsn + kWalPageSize;
+  const Lsn slot_lsn = get_slot_lsn_();
+  const bool has_slot_lsn = page_lsn <= slot_lsn && slot_lsn < end_lsn;
+  if (!has_slot_lsn && page_lsn.value % start_cursor_.segment_size != 0) co_return page;
+  std::array<uint8_t, kWalPageSize> bytes{};
+  std::ranges::copy(postgres::make_wal_page_header(start_cursor_, page_lsn, 0), bytes.begin());
+  if (has_slot_lsn) {
+    CO_ASSIGN_OR_RETURN(const Buffer records,
+                        co_await reader_.read_wal(slot_lsn, end_lsn - slot_lsn));
+    std::ranges::copy(ByteSpan(records), bytes.begin() + (slot_lsn - page_lsn));
+  }
+  co_return Buffer::copy_from(bytes);
 }
 
 }  // namespace pagestore::compute

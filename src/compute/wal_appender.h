@@ -20,8 +20,10 @@ class WalAppender final : public ServerWal {
               const postgres::WalCursor& cursor, ByteSpan last_page,
               std::function<void(const Error&)> on_failure);
 
-  // lsn is the lowest restart LSN of the inherited slots, or kMaxLsn.
-  void set_first_slot_lsn(Lsn lsn) { first_slot_lsn_ = lsn; }
+  // get_slot_lsn returns the lowest restart_lsn of the persistent slots, or kMaxLsn.
+  void set_slot_lsn_getter(std::function<Lsn()> get_slot_lsn) {
+    get_slot_lsn_ = std::move(get_slot_lsn);
+  }
 
   // Sends the records that the pages complete. Waits only while too much is unacknowledged.
   Task<Status> write_bytes(Lsn lsn, Buffer pages) override;
@@ -57,7 +59,7 @@ class WalAppender final : public ServerWal {
   TransactionTracker transactions_;
   WalParser parser_;
   Status status_;
-  Lsn first_slot_lsn_ = kMaxLsn;
+  std::function<Lsn()> get_slot_lsn_ = [] { return kMaxLsn; };
   Lsn sent_lsn_;
   Lsn acknowledged_lsn_;
   TimePoint confirmation_time_;

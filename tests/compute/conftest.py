@@ -4,10 +4,10 @@ from contextlib import ExitStack
 import pytest
 
 from tests.mount.conftest import require_fuse
-from tests.oracle.conftest import cluster, scratch_directory, start_server
+from tests.oracle.conftest import cluster, promote_standby, scratch_directory, start_server
 from tests.support.compute import Compute
 
-__all__ = ["cluster", "require_fuse", "scratch_directory", "start_server"]
+__all__ = ["cluster", "promote_standby", "require_fuse", "scratch_directory", "start_server"]
 
 
 @pytest.fixture

@@ -5,6 +5,8 @@ import signal
 import psycopg2.extras
 import pytest
 
+from tests.support.open_bugs import check_promise, open_bug
+
 CREATE_SLOT = "select pg_create_logical_replication_slot('{}', 'test_decoding', {})"
 
 
@@ -81,3 +83,34 @@ def test_logical_slot_returns_every_change_after_a_kill(create_database, start_c
     ]
     compute.stop()
     assert decode_rows(start_compute()) == []
+
+
+def test_invalidated_slot_does_not_prevent_a_start(create_database, start_compute):
+    create_database("--wal-segsize=1")
+    compute = start_compute(wal_level="logical", max_slot_wal_keep_size="1MB")
+    assert compute.run_sql(
+        "alter system set work_mem = '9MB'",
+        CREATE_SLOT.format("s", False),
+        "select pg_logical_emit_message(true, '', repeat('x', 5 << 20))",
+        "checkpoint",
+        "select wal_status from pg_replication_slots",
+    ) == [("lost",)]
+    compute.kill()
+    assert start_compute().run_sql("select slot_name from pg_replication_slots") == [("s",)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "set work_mem = '9MB'",
+        pytest.param(
+            "alter system set work_mem = '9MB'",
+            marks=open_bug("bug-alter-system-ends-inherited-settings"),
+        ),
+    ],
+)
+def test_successor_inherits_logged_settings(create_database, start_compute, statement):
+    create_database()
+    start_compute(track_commit_timestamp="on").run_sql(statement)
+    [(value,)] = start_compute().run_sql("show track_commit_timestamp")
+    check_promise(value == "on", f"track_commit_timestamp={value}")

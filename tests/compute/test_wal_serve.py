@@ -7,12 +7,15 @@ import struct
 import subprocess
 from contextlib import ExitStack, closing
 
-import psycopg2
+import psycopg2.extras
 import pytest
 
+from tests.oracle.database import OracleDatabase
+from tests.oracle.recording import Recording
 from tests.support import postgres
 from tests.support.cluster import wait_until
 from tests.support.compute import Session
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer
 
 PASSWORD = "correct password"
@@ -169,3 +172,56 @@ def test_unsafe_options_are_refused(cluster, create_database, password_path):
     assert "one nonempty line" in read_error("db")
     password_path.chmod(0o644)
     assert "all users may read" in read_error("db")
+
+
+def test_standby_and_replica_follow_timeline_2(
+    cluster, start_server, promote_standby, start_compute, start_wal_server, scratch_directory
+):
+    source = start_server()
+    database = OracleDatabase(cluster, "db", Recording.start(source))
+    database.create(shard_count=2, stripe_size=8, keeps_history=True)
+    source, database.recording = promote_standby(source, database.recording, {})
+    source.run_sql("create table t as select 1 id")
+    source.stop()
+    database.append()
+    compute = start_compute()
+    replica = start_compute("--read-only")
+    compute.run_client("pg_basebackup", "-cfast", "--no-sync", "-D", scratch_directory / "standby")
+    (scratch_directory / "standby/standby.signal").touch()
+    port = start_wal_server()
+    assert run_replication_command(port, "IDENTIFY_SYSTEM")[0][1] == "2"
+    with PostgresServer(scratch_directory / "standby") as standby:
+        options = [f"--primary_conninfo={format_conninfo(port)}", "--listen_addresses="]
+        standby.start(*options, "--fsync=off", ready_message="started streaming WAL")
+        start_compute().run_sql("insert into t values (2)")
+        wait_until(lambda: standby.run_sql("select sum(id) from t") == "3", "the standby has id=2")
+    wait_until(lambda: replica.run_sql("select sum(id) from t") == [(3,)], "the replica has id=2")
+
+
+@open_bug("bug-standby-cannot-pass-large-record")
+def test_client_passes_a_record_above_16_mib(
+    create_database, start_compute, start_wal_server, scratch_directory
+):
+    create_database()
+    compute = start_compute()
+    connection = psycopg2.connect(
+        format_conninfo(start_wal_server()),
+        connection_factory=psycopg2.extras.PhysicalReplicationConnection,
+    )
+    [(start_lsn, end_lsn)] = compute.run_sql(
+        "select pg_current_wal_flush_lsn(), "
+        "pg_logical_emit_message(true, '', repeat('x', 17 << 20))"
+    )
+
+    def stop_at_end(message):
+        if message.data_start + len(message.payload) >= postgres.parse_lsn(end_lsn):
+            raise psycopg2.extras.StopReplication
+
+    with closing(connection), pytest.raises(psycopg2.extras.StopReplication):
+        cursor = connection.cursor()
+        cursor.start_replication(start_lsn=start_lsn)
+        try:
+            cursor.consume_stream(stop_at_end)
+        except psycopg2.Error as error:
+            check_promise("abridges" not in str(error), str(error))
+            raise
