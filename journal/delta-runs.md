@@ -101,3 +101,8 @@ The steady workload had not finished its builds. Its p99 was 6 to 80 ms in the f
 4. Each step of a long chain counts as a miss of its own. That lowers the mean of reads for a miss, and can suppress write pressure until the first stripe is cached.
 
 Not run: the ten minutes of the steady workload, the other three workloads, and sanitizers.
+
+## Independent test
+
+A second reader checked the choice of a write's inputs and the loading of several delta runs, and found no defect. The model test passed 450 new seeds with the comparison on.
+Failover to a partly built secondary and outages of the store were not tried on real processes.

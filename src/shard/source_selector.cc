@@ -145,8 +145,17 @@ bool SourceSelector::should_leave(const Address& address, bool may_leave_usable_
 Task<uint64_t> SourceSelector::avoid_stalled_members(uint64_t min_commit_index,
                                                      Address exempt_address) {
   std::vector<std::pair<Address, Future<Result<uint64_t>>>> calls;
-  for (const LogMember* member : list_members()) {
+  const std::vector<const LogMember*> members = list_members();
+  // The link of a leader that delegates is full, so its probe would delay every round.
+  const bool skips_leader =
+      !delegate_name_.empty() && std::ranges::count_if(members, [&](const LogMember* member) {
+                                   const Address& address = member->location.address;
+                                   return !is_leader(address) &&
+                                          !channels_.is_unreachable(address, silence_timeout_);
+                                 }) > 1;
+  for (const LogMember* member : members) {
     const Address& address = member->location.address;
+    if (skips_leader && is_leader(address)) continue;
     calls.emplace_back(address, channels_.get_channel(address)->call(
                                     ProbeStreamRequest{database_.get_id()}, kCommitIndexTimeout));
     channels_.check_silence(address);
