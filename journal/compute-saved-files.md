@@ -31,4 +31,4 @@ not pay for it. A port in use is normal if the predecessor has it, so each prima
 | A slot without a compute for 130 s, with a retention of 0 | The log released only older WAL, and the slot returned every change |
 | A new slot after the log has released the start of the current segment | Failed with `EIO`, because page headers were generated only for inherited slots. Fixed |
 | An invalidated slot after `ALTER SYSTEM` | The successor lacked `wal_level=logical`, and did not start. Fixed |
-| A setting of 125,000 bytes, a slot, and then rounds of a new table with 500 columns and `VACUUM FULL pg_attribute` | The backend and the checkpointer waited for a FUSE reply without end. Not diagnosed; `SavedFiles::save_changes` retries without a deadline or a log line |
+| A setting of 125,000 bytes, a slot, and then rounds of a new table with 500 columns and `VACUUM FULL pg_attribute` | The backend and the checkpointer waited for a FUSE reply without end. The transport refused a save above 256 KiB, which the compute retried. Fixed |

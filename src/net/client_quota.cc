@@ -67,7 +67,9 @@ bool ClientQuota::allows_large_receive_buffers() const {
 }
 
 Status ClientQuota::reserve_large_frame(uint16_t frame_type, size_t byte_count) {
-  if (std::ranges::count(kAppendFrameTypes, frame_type) == 0) {
+  constexpr uint16_t kSaveComputeFilesType = 422;  // The log appends these files to its state.
+  if (std::ranges::count(kAppendFrameTypes, frame_type) == 0 &&
+      frame_type != kSaveComputeFilesType) {
     return make_error(ErrorCode::kInvalidArgument,
                       "request is too large: type={} byte_count={} limit={}", frame_type,
                       byte_count, kMaxSmallFrameBytes);

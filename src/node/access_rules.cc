@@ -81,6 +81,7 @@ template <typename Request>
 Result<size_t> check_request(const Identity& peer, ScopeSet scopes, Frame& frame) {
   constexpr bool kIsAppend = std::same_as<Request, AppendRequest> ||
                              std::same_as<Request, AppendPartRequest> ||
+                             std::same_as<Request, SaveComputeFilesRequest> ||
                              std::same_as<Request, CompressibleAppendRequest>;
   if (!kIsAppend && frame.payload.size() > kMaxSmallFrameBytes) {
     return make_error(ErrorCode::kInvalidArgument, "request is too large: byte_count={} limit={}",

@@ -114,3 +114,24 @@ def test_successor_inherits_logged_settings(create_database, start_compute, stat
     start_compute(track_commit_timestamp="on").run_sql(statement)
     [(value,)] = start_compute().run_sql("show track_commit_timestamp")
     check_promise(value == "on", f"track_commit_timestamp={value}")
+
+
+def test_settings_and_mappings_at_their_limits_survive_a_kill(create_database, start_compute):
+    create_database()
+    compute = start_compute(wal_level="logical")
+    compute.run_sql(
+        f"alter system set archive_command = '{'x' * 125_000}'", CREATE_SLOT.format("s", False)
+    )
+    columns = ", ".join(f"c{index} int" for index in range(1500))
+    with pytest.raises(psycopg2.errors.DiskFull):
+        for table_count in range(1, 20):
+            compute.run_sql(
+                f"create table t{table_count}({columns})",
+                f"insert into t{table_count} values (1)",
+                "vacuum full pg_attribute",
+            )
+    compute.run_sql("checkpoint")
+    compute.kill()
+    compute = start_compute()
+    assert "x" * 125_000 in (compute.mount_point / "postgresql.auto.conf").read_text()
+    assert len(decode_rows(compute)) == table_count
