@@ -42,3 +42,20 @@ One run of `bench.compute_speed --scale 20 --seconds 3` on the same machine. Its
 | Replica lag under `tpcb-like`, p50; p99, ms | 1.3; 13.2 | 1.6; 22.1 |
 | Random updates a second, 32 clients | 2,480 | 2,839 |
 | Cache miss, p50, microseconds | 256 | |
+
+## On an idle machine
+
+One run of `bench.compute_speed --systems quorum compute --seconds 3` at 93086265, with trial changes of the runtime and the append path. The VM had 32 vCPUs, 0.9 s of steal and a mean disk write of 1.0 ms.
+The bulk load met its target, and the cold scan did not. There was no control on that VM.
+
+| Measure | Compute | Peer |
+|---|---|---|
+| Cold scan, MB/s | 455 | 3,026 |
+| Bulk load, MB/s of WAL | 127 | 202 |
+| `select-only`, 1/s; p99, ms | 46,941; 0.28 | 48,198; 0.22 |
+| `tpcb-like`, 1 client | 735; 2.3 | 665; 2.3 |
+| `tpcb-like`, 32 clients | 7,682; 8.9 | 8,140; 19 |
+| Random updates a second | 13,200 | 11,534 |
+| Replica lag, p50; p99, ms | 0.6; 4.8 | 0.3; 2.7 |
+| First query, s | 0.25 | |
+| Cache miss, p50, microseconds | 238 | |

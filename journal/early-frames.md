@@ -80,8 +80,19 @@ The switches of e23389c3 in `whole_log.toml`: one run of 6 s each, with all file
 | 1 thread | 2.46 | 4.0 | 1,405 | 1.49; 4.9 |
 | **The loop, up to 60 KiB for each connection** | 1.60 | 1.8 | 946 | 1.41; 4.2 |
 
-The loop now sends. The trial gave larger writes to one thread; they keep up to four, so that bulk ingest and catch-up stay parallel. That combination was not timed on an idle machine.
-Single runs are weak evidence, and sends from the loop once saturated it ([parallel-writes.md](parallel-writes.md)), so check `main.toml` and `whole_log_360.toml` next.
+The loop now sends. The trial gave larger writes to one thread; they keep up to four, so that bulk ingest and catch-up stay parallel.
+
+Commit 63b32aa6 [alternates](machine-interference.md) the two senders each second, for 15 s each, with all files in memory. Medians over those seconds, in ms:
+
+| Workload | Steal | Sender | Read p50; p99 | Wait for the LSN of the slowest 2% | Commit p50; p99 |
+|---|---|---|---|---|---|
+| `whole_log.toml` | 1.0 | Threads | 0.33; 3.7 | 1.27 | 2.6; 9.4 |
+| | | Loop | 0.23; 1.4 | 0.31 | 3.6; 9.7 |
+| `main.toml` | 1.4 | Threads | 0.40; 3.4 | 0.80 | 2.8; 8.2 |
+| | | Loop | 0.35; 2.5 | 0.09 | 4.3; 9.8 |
+
+**So reads gain and commits lose.** The leader's loop was 80% busy over runs in which it sent for a third of the time, against 66 to 69% on other VMs without. That suggests that sending
+[saturates it again](parallel-writes.md). [main-job-steps.md](main-job-steps.md) has full runs of both.
 
 ## What the changed timing exposed
 

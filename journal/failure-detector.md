@@ -68,3 +68,5 @@ In `whole_log_paused.toml` the read p99 was 11 ms in the second of the pause, an
 takes its share of the reads again while it is 360 MB behind, because its queued frames are marked as live. It now declines a shared read that is over
 16 MiB ahead of it. A client also shares no read with a server for as long as that was silent, up to 2 s. Avoiding such a server for all reads would
 have broken `ClientTest.ReadsReturnToPrimaryAfterPause`, and a shard with little log needs no delay.
+
+**That did not remove the stall:** on an idle VM at a4a777bc, the read p99 in the second of the resumption was still 96 ms. [main-job-steps.md](main-job-steps.md) has a later run.
