@@ -248,7 +248,7 @@ They replace this comparison of 0.2.0 ("Present") with 0.1.0:
 | Split duration | 361; 432; 450 | 826; 5,149; 1,769 | 50 |
 | Steal, cores | 3.8; 0.4; 0.0 | 5.6; 5.2; 1.1 | |
 
-This table and [the manual](../docs/performance.md#faults-and-variants) have all twelve runs of da3cc13 alternating with 840ad58. Without the kill, each run of 840ad58 had more steal than
+This table and that of the last section have all twelve runs of da3cc13 alternating with 840ad58. Without the kill, each run of 840ad58 had more steal than
 the next run of da3cc13, so the table shows no gain. With the kill, da3cc13 was worse in all three pairs: its longest read took 0.5 to 1.9 s more, and its rate was 18 to 37% lower.
 Which fix costs that is not known. The runs replace these comparisons of 0.2.0 ("Present") with 0.1.0, without and with the kill:
 
@@ -277,3 +277,16 @@ Which fix costs that is not known. The runs replace these comparisons of 0.2.0 (
 |---|---|---|---|
 | `fleet.toml`; the third run had 14 cores of steal | 39; 39; 38 | 3.9; 5.1; 3,899 | p99 of 22; 33; 2,720 |
 | `larger_than_memory.toml` | 37; 25; 19 | 73; 14,549; 14,287 | About 24,000 |
+
+## The killed server in releases 0.2.1 and 0.2.0
+
+`whole_log_killed.toml` also kills that shard's server just before the split. Three runs of release 0.2.1, alternating with 0.2.0. **The latency and rate targets are missed.**
+
+| Measure | Release 0.2.1 | Release 0.2.0 | Target |
+|---|---|---|---|
+| Failed reads | 0 | 0 | 0 |
+| Log, MB/s | 36; 44; 76 | 43; 57; 120 | 120 |
+| Longest read, ms | 3,203; 4,616; 3,291 | 2,701; 2,751; 1,884 | 50 |
+| Read p99 for 5 s from the kill, ms (floor 0.34-3.9) | 3,203; 4,616; 3,277 | 2,687; 2,720; 1,802 | 5 |
+| Commit p99, ms (floor 0.91-1.5) | 11,306; 10,469; 5,801 | 10,654; 7,537; 1,114 | 2 times that without the kill |
+| Steal, cores | 3.5; 1.4; 0.0 | 3.8; 1.3; 0.0 | |

@@ -63,3 +63,59 @@ Commit 03daf73f. Five of the twelve planned runs were skipped for time.
 These runs decided for 4. On the fast disk above, 4 is also better for `main.toml`, but 8 had the lower split p99 in two of three rounds of `whole_log.toml`, and the difference in write amplification almost vanished.
 
 Not repeated: `whole_log_killed.toml`, `steady.toml`, `bench.synchronous_standby` and `bench.wal_ingest`.
+
+## Early frames, against 54e35782
+
+The same method, on a VM with a slow disk. *Old* is 54e35782. *New* is 271b3e46, with [early frames](early-frames.md), [sliced ingest](sliced-ingest.md), [the reconciler](reconciler.md) and [a wakeup without a lock](machine-interference.md).
+*Pool* is New with `kMaxInlineStreamBytes = 0`, so that threads send the frames. No read failed or was wrong.
+
+| Workload | Variant | MB/s | Read p50; p99 | Split p99; longest | Commit p50; p99 | Floors | Split duration | Cores | Steal | Write |
+|---|---|---|---|---|---|---|---|---|---|---|
+| main | Old | 120 | 0.29; 15 | 4.7; 10 | 29; 1,245 | 0.43; 0.88 | 37 | 12.7 | 0.81 | 2.4 |
+| main | New | 120 | 0.28; 2.1 | 3.8; 9.4 | 4.3; 42 | 0.44; 1.3 | 21 | 13.9 | 0.31 | 0.78 |
+| main | Pool | 120 | 0.32; 2.7 | 6.5; 22 | 3.9; 44 | 0.43; 1.0 | 21 | 14.4 | 0.19 | 0.97 |
+| whole_log | Old | 123 | 0.26; 19 | 12; 54 | 6.4; 1,901 | 0.44; 1.0 | 31 | 13.9 | 0.41 | 1.1 |
+| whole_log | New | 120 | 0.21; 3.4 | 2.5; 6.2 | 9.3; 90 | 0.41; 1.0 | 38 | 12.4 | 0.39 | 1.2 |
+| main | Old | 120 | 0.32; 3.5 | 3.3; 7.1 | 4.4; 49 | 0.43; 0.96 | 20 | 13.6 | 0.30 | 1.0 |
+| main | New | 120 | 0.27; 2.5 | 2.1; 6.8 | 5.4; 75 | 0.42; 0.96 | 18 | 14.1 | 0.13 | 1.2 |
+| main | Pool | 120 | 0.33; 2.8 | 5.2; 11 | 6.5; 52 | 0.43; 1.0 | 33 | 14.5 | 0.52 | 1.3 |
+| whole_log | Old | 123 | 0.31; 72 | 6.9; 13 | 9.1; 1,294 | 0.46; 1.1 | 17 | 13.0 | 0.67 | 1.3 |
+| whole_log | New | 122 | 0.26; 93 | 1.6; 5.1 | 7.6; 844 | 0.43; 0.85 | 35 | 13.3 | 0.09 | 1.2 |
+| main | Old | 120 | 0.29; 2.9 | 4.4; 7.7 | 13; 59 | 0.41; 1.0 | 28 | 12.9 | 0.22 | 1.7 |
+| main | New | 120 | 0.30; 2.0 | 2.9; 5.5 | 4.8; 24 | 0.41; 1.2 | 21 | 14.1 | 0.48 | 0.88 |
+| main | Pool | 120 | 0.33; 77 | 103; 115 | 9.1; 143 | 0.45; 1.7 | 174 | 14.4 | 1.2 | 1.5 |
+| whole_log | Old | 124 | 0.35; 156 | 11; 29 | 13; 2,130 | 1.9; 1.3 | 26 | 14.2 | 0.14 | 1.5 |
+| whole_log | New | 123 | 0.23; 39 | 7.4; 51 | 18; 1,475 | 0.63; 1.1 | 91 | 13.2 | 0.10 | 1.6 |
+
+The split read p99 fell in all six pairs. Pool is worse than Old in each round, so early frames gain nothing there unless the loop sends them.
+The commit latency of `main.toml` follows the disk's, and shows no gain. Five of the six runs of `whole_log.toml` began with 4 to 7 s of backlog, presumably from the shard's division in the warm-up.
+
+Single runs; the first three are on the VM above, as is each row of New:
+
+| Workload | Commit | MB/s | Read p99; longest | Commit p99 | Failed reads | Steal | Write | Note |
+|---|---|---|---|---|---|---|---|---|
+| whole_log_360 | New | 206 | 25; 1,024 | 15,729 | 0 | 0.11 | 1.4 | |
+| failover | New | 120 | 2.2; 37 | 127 | 0 | 0.02 | 1.3 | Longest commit at the leader's pause: 102 |
+| failover | Old | 118 | 6,554; 10,084 | 1,802 | 0 | 0.38 | 1.3 | The same: 322 |
+| failover | Old | 117 | 3,211; 4,894 | 3,113 | 0 | 1.9 | 1.5 | 355 |
+| failover | a4a777bc | 114 | 11,141; 14,031 | 3,736 | 0 | 0.30 | 1.0 | 105 |
+| whole_log_killed | New | 120 | 6.3; 33 | 109 | 0 | 0.52 | 1.4 | Longest read at the kill: 18 |
+| whole_log_killed | Old | 124 | 32; 63 | 1,966 | 0 | 0.86 | 2.4 | The same: 13 |
+| whole_log_paused | New | 123 | 121; 163 | 1,458 | 0 | 0.63 | 1.3 | Read p99 in the second of the resumption: 1.8 |
+| whole_log_paused | a4a777bc | 123 | 244; 329 | 2,163 | 0 | 0.62 | 1.2 | The same: 96 |
+| whole_log_paused | Old | 123 | 100; 140 | 1,524 | 0 | 0.93 | 1.1 | 113 |
+| larger_than_memory | New | 24 | 10,093; 11,225 | 30,432 | 56,405 | 0.08 | 3.4 | WA 9.7 |
+| larger_than_memory | Trial of [delta runs](delta-runs.md) | 33 | 6,291; 8,059 | 26,792 | 0 | 0.56 | 0.8 to 4.8 | WA 8.2; default seed |
+| larger_than_memory | Old | 25 | 2,015; 6,530 | 29,316 | 16,265 | 1.2 | 3.1 | WA 11 |
+| fleet-restart | a4a777bc | 33 | 6,291; 30,382 | 26,477 | 51 | 0.08 | 0.51 | Appends timed out; restarts took 12 to 32 s |
+| main | a4a777bc | 120 | 4.5; 28 | 21 | 0 | 0.64 | 0.59 | Split p99 8.3 |
+| main | Old | 120 | 8.8; 63 | 340 | 0 | 1.9 | 1.3 | Traced and profiled |
+| whole_log | Old | 52 | 215; 773 | 20,048 | 0 | 13 | 1.5 | Traced and profiled |
+
+### Regressions and open stalls
+
+- **`larger_than_memory.toml` failed 56,405 reads as overloaded**, against 16,265 and, in the first series above, none. Each run had another VM and a saturated disk, so a regression is possible but not shown.
+- **The split of `whole_log.toml` takes 35 to 91 instead of 17 to 31**, longer in each pair. It was not traced.
+- **`main.toml` uses 0.5 to 1.2 more cores**, all in the shard servers. Early frames add a confirmation, and faster commits give smaller batches; these runs do not separate the two.
+- The stall of `failover.toml` starts at the restart of the third or fourth shard server, in both versions. Those runs made 3.2 to 4.9 catch-up passes, and the good one 1.6. No change after a4a777bc addressed it, or the stall at the resumption.
+- In `fleet-restart.toml`, commits that were scheduled in the first second already had a p99 of 50 s. Old has no such run.
