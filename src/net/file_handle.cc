@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -145,7 +146,11 @@ Status FileHandle::write_paced(uint64_t offset, std::vector<Buffer> buffers) con
     const TimePoint start_time = budget_.reserve_step(byte_count, std::chrono::steady_clock::now());
     // A small write is only charged. Hundreds can be pending, and must not occupy the I/O pool.
     if (bytes.size() > DeviceBudget::kStepBytes) std::this_thread::sleep_until(start_time);
-    RETURN_IF_ERROR(write(offset + start, {bytes.get_slice(start, byte_count)}));
+    static const bool uses_idle_class = std::getenv("PS_IOPRIO") != nullptr;
+    if (uses_idle_class) ::syscall(SYS_ioprio_set, 1, 0, 3 << 13);
+    const Status status = write(offset + start, {bytes.get_slice(start, byte_count)});
+    if (uses_idle_class) ::syscall(SYS_ioprio_set, 1, 0, 0);
+    RETURN_IF_ERROR(status);
   }
   return {};
 }

@@ -24,6 +24,7 @@ constexpr uint64_t kShortTimeSliceNs = 200'000;
 struct CpuPartition {
   cpu_set_t all_cpus{};
   cpu_set_t shared_cpus{};
+  cpu_set_t background_cpus{};
   std::vector<int> reservable_cpus;
 };
 
@@ -32,8 +33,21 @@ const CpuPartition* cpu_partition = nullptr;
 const int process_nice_value = ::nice(0);
 thread_local ThreadRole current_role = ThreadRole::kForeground;
 
+int get_switch(const char* name, int default_value) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::atoi(text) : default_value;
+}
+
 void apply_role_affinity() {
   if (cpu_partition == nullptr) return;
+  if (current_role == ThreadRole::kBackground && CPU_COUNT(&cpu_partition->background_cpus) > 0) {
+    ::sched_setaffinity(0, sizeof(cpu_set_t), &cpu_partition->background_cpus);
+    return;
+  }
+  if (current_role == ThreadRole::kForeground && get_switch("PS_FOREALL", 0) != 0) {
+    ::sched_setaffinity(0, sizeof(cpu_set_t), &cpu_partition->all_cpus);
+    return;
+  }
   ::sched_setaffinity(0, sizeof(cpu_set_t),
                       current_role == ThreadRole::kEventLoop ? &cpu_partition->all_cpus
                                                              : &cpu_partition->shared_cpus);
@@ -73,7 +87,10 @@ void partition_cpus() {
   if (cpu_count < kMinPartitionedCpuCount) return;
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (!CPU_ISSET(cpu, &partition.all_cpus)) continue;
-    if (CPU_COUNT(&partition.shared_cpus) < cpu_count * 7 / 16) {
+    if (CPU_COUNT(&partition.background_cpus) < get_switch("PS_BG", 0)) {
+      CPU_SET(cpu, &partition.background_cpus);
+      CPU_CLR(cpu, &partition.all_cpus);
+    } else if (CPU_COUNT(&partition.shared_cpus) < get_switch("PS_SH", cpu_count * 7 / 16)) {
       CPU_SET(cpu, &partition.shared_cpus);
     } else {
       partition.reservable_cpus.push_back(cpu);
@@ -93,7 +110,7 @@ void set_thread_role(ThreadRole role) {
   apply_role_affinity();
   if (role == ThreadRole::kEventLoop) ::prctl(PR_SET_TIMERSLACK, 1);
   if (role == ThreadRole::kBackground) {
-    set_time_slice(SCHED_BATCH, kBackgroundNiceIncrement, 0);
+    set_time_slice(get_switch("PS_IDLE", 0) != 0 ? SCHED_IDLE : SCHED_BATCH, kBackgroundNiceIncrement, 0);
   } else if (::sched_getscheduler(0) == SCHED_OTHER) {
     set_time_slice(SCHED_OTHER, 0, kShortTimeSliceNs);
   }
