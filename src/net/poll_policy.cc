@@ -27,6 +27,8 @@ double divide_durations(Duration dividend, Duration divisor) {
 
 }  // namespace
 
+double get_trial_poll_load();
+
 void PollPolicy::set_poll_duration(Duration duration, PollCondition condition) {
   poll_duration_ = duration;
   condition_ = condition;
@@ -57,7 +59,7 @@ void PollPolicy::finish_window(TimePoint now) {
       window_.start_cpu_time - window.start_cpu_time - window.empty_poll_time;
   mean_load_ += (divide_durations(work_time, duration) - mean_load_) *
                 std::min(1.0, divide_durations(duration, kLoadAveragingDuration));
-  is_load_high_ = mean_load_ >= (is_load_high_ ? kMinLoadToContinue : kMinLoadToStart) ||
+  is_load_high_ = mean_load_ >= (is_load_high_ ? kMinLoadToContinue : kMinLoadToStart) * get_trial_poll_load() / kMinLoadToStart ||
                   divide_durations(window.short_gap_time, duration) >= kMinShortGapShare;
 }
 

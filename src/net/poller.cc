@@ -18,9 +18,17 @@ Duration get_thread_cpu_time() {
 
 }  // namespace
 
+bool refresh_trial(bool);
+bool trial_reserves(bool);
+bool trial_polls_anywhere();
+
 Poller::Poller() : policy_(get_thread_cpu_time) {}
 
 bool Poller::should_poll(TimePoint now, bool has_handled_event) {
+  if (refresh_trial(false)) {
+    release_cpu();
+    first_active_time_ = now;
+  }
   const bool polls = policy_.should_poll(now, has_handled_event);
   if (polls) poll_time_ = now;
   if (reservation_ && reservation_->is_only_for_polling() && now - poll_time_ > kReleaseDelay) {
@@ -37,6 +45,8 @@ bool Poller::should_poll(TimePoint now, bool has_handled_event) {
     // Kernel threads that are bound to this CPU, such as the one that completes a durable write,
     // would otherwise wait for the end of the time slice.
     if (polls && !has_handled_event) ::sched_yield();
+  } else if (!trial_reserves(polls)) {
+    return polls && trial_polls_anywhere();
   } else if (now - first_active_time_ > kReservationDelay) {
     reservation_ = CpuReservation::try_reserve(polls);
     if (!reservation_) policy_.pause(now);

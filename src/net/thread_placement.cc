@@ -8,7 +8,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <random>
+#include <sstream>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -19,7 +21,6 @@ namespace {
 constexpr int kMinPartitionedCpuCount = 16;
 constexpr size_t kPollingCpuDivisor = 8;
 constexpr int kBackgroundNiceIncrement = 10;
-constexpr uint64_t kShortTimeSliceNs = 200'000;
 
 struct CpuPartition {
   cpu_set_t all_cpus{};
@@ -32,11 +33,41 @@ const CpuPartition* cpu_partition = nullptr;
 const int process_nice_value = ::nice(0);
 thread_local ThreadRole current_role = ThreadRole::kForeground;
 
+// PS_TRIALS lists variants. Each applies for one second of the monotonic clock, in turn.
+struct Trial {
+  int is_idle = 0, lowers_generator = 0, background_end = 14, foreground_start = 0,
+      foreground_end = 14, loop_start = 0, loop_end = 32, reserved_start = 14,
+      reservation_rule = 0, slice_us = 200, poll_percent = 40;
+};
+
+const Trial& get_trial() {
+  static const auto* const trials = [] {
+    auto* list = new std::vector<Trial>;
+    const char* text = std::getenv("PS_TRIALS");
+    std::istringstream input(text != nullptr ? text : "");
+    for (Trial t; input >> t.is_idle >> t.lowers_generator >> t.background_end >>
+                  t.foreground_start >> t.foreground_end >> t.loop_start >> t.loop_end >>
+                  t.reserved_start >> t.reservation_rule >> t.slice_us >> t.poll_percent;) {
+      list->push_back(t);
+    }
+    if (list->empty()) list->emplace_back();
+    return list;
+  }();
+  const auto second = std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  return (*trials)[second % trials->size()];
+}
+
+thread_local bool is_generator = false;
+
 void apply_role_affinity() {
   if (cpu_partition == nullptr) return;
-  ::sched_setaffinity(0, sizeof(cpu_set_t),
-                      current_role == ThreadRole::kEventLoop ? &cpu_partition->all_cpus
-                                                             : &cpu_partition->shared_cpus);
+  const Trial& trial = get_trial();
+  std::pair range(trial.foreground_start, trial.foreground_end);
+  if (current_role == ThreadRole::kEventLoop) range = {trial.loop_start, trial.loop_end};
+  if (current_role == ThreadRole::kBackground) range = {0, trial.background_end};
+  cpu_set_t cpus{};
+  for (int cpu = range.first; cpu < range.second; ++cpu) CPU_SET(cpu, &cpus);
+  ::sched_setaffinity(0, sizeof(cpus), &cpus);
 }
 
 // Since Linux 6.12, a waking thread preempts one with a longer slice. 0 selects the default.
@@ -93,11 +124,29 @@ void set_thread_role(ThreadRole role) {
   apply_role_affinity();
   if (role == ThreadRole::kEventLoop) ::prctl(PR_SET_TIMERSLACK, 1);
   if (role == ThreadRole::kBackground) {
-    set_time_slice(SCHED_BATCH, kBackgroundNiceIncrement, 0);
-  } else if (::sched_getscheduler(0) == SCHED_OTHER) {
-    set_time_slice(SCHED_OTHER, 0, kShortTimeSliceNs);
+    set_time_slice(get_trial().is_idle != 0 ? SCHED_IDLE : SCHED_BATCH, kBackgroundNiceIncrement, 0);
+  } else {
+    set_time_slice(SCHED_OTHER, 0, get_trial().slice_us * 1000ULL);
   }
 }
+
+bool refresh_trial(bool marks_generator) {
+  thread_local const Trial* applied = nullptr;
+  is_generator |= marks_generator;
+  const Trial* trial = &get_trial();
+  if (cpu_partition == nullptr || std::exchange(applied, trial) == trial) return false;
+  if (is_generator) current_role = trial->lowers_generator != 0 ? ThreadRole::kBackground : ThreadRole::kBlockingIo;
+  set_thread_role(current_role);
+  return true;
+}
+
+// Rules: 0 all threads with frequent events, 1 polling threads, 2 loops, 3 none.
+bool trial_reserves(bool polls) {
+  const int rule = get_trial().reservation_rule;
+  return rule == 0 || (rule == 1 && polls) || (rule == 2 && current_role == ThreadRole::kEventLoop);
+}
+bool trial_polls_anywhere() { return get_trial().reservation_rule == 3; }
+double get_trial_poll_load() { return get_trial().poll_percent / 100.0; }
 
 void reset_thread_role() {
   constexpr int kDefaultTimerSlackNs = 50'000;
@@ -109,7 +158,8 @@ std::optional<CpuReservation> CpuReservation::try_reserve(bool is_polling) {
   const int descriptor = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return std::nullopt;
   // The start is random, so that a thread does not return to a CPU that another program uses.
-  const std::vector<int>& cpus = cpu_partition->reservable_cpus;
+  std::vector<int> cpus;
+  for (int cpu = get_trial().reserved_start; cpu < 31; ++cpu) cpus.push_back(cpu);
   const size_t general_count = cpus.size() - cpus.size() / kPollingCpuDivisor;
   const size_t first_index = std::random_device()() % general_count;
   for (size_t offset = 0; offset < (is_polling ? cpus.size() : general_count); ++offset) {

@@ -134,6 +134,12 @@ class ThreadPool::Worker {
     if (!poller_.has_reserved_cpu() && !has_cached_memory_) return ::sem_wait(&semaphore_) == 0;
     timespec deadline{};
     ::clock_gettime(CLOCK_REALTIME, &deadline);
+    if (poller_.has_reserved_cpu()) {
+      deadline.tv_nsec += 15'000'000;
+      deadline.tv_sec += deadline.tv_nsec / 1'000'000'000;
+      deadline.tv_nsec %= 1'000'000'000;
+      return ::sem_timedwait(&semaphore_, &deadline) == 0;
+    }
     deadline.tv_sec += kIdleSeconds;
     if (::sem_timedwait(&semaphore_, &deadline) == 0) return true;
     // The allocator's cache of a sleeping thread would otherwise keep freed memory for ever.
@@ -173,6 +179,8 @@ void ThreadPool::add_spare_thread() {
 
 void ThreadPool::disable_allocator_caches() { uses_allocator_caches = false; }
 
+bool refresh_trial(bool);
+
 void ThreadPool::run_jobs() {
   if (bool is_enabled = uses_allocator_caches; !is_enabled && &mallctl != nullptr) {
     mallctl("thread.tcache.enabled", nullptr, nullptr, &is_enabled, sizeof(is_enabled));
@@ -190,6 +198,7 @@ void ThreadPool::run_jobs() {
     }
     lock.unlock();
     if (!job) job = worker.wait_for_job();
+    if (role_ != ThreadRole::kForeground) refresh_trial(false);
     add_spare_thread();
     std::exchange(job, nullptr)();
     lock.lock();

@@ -4,6 +4,10 @@
 
 #include "net/thread_placement.h"
 
+namespace pagestore {
+bool refresh_trial(bool);
+}
+
 namespace pagestore::bench {
 namespace {
 
@@ -12,6 +16,7 @@ void run_jobs(const std::stop_token& stop_token, std::vector<BackgroundJob> jobs
   pthread_setname_np(pthread_self(), "background");
   set_thread_role(ThreadRole::kBlockingIo);
   while (!jobs.empty() && !stop_token.stop_requested()) {
+    refresh_trial(true);
     bool has_progressed = false;
     std::erase_if(jobs, [&](const BackgroundJob& job) {
       const StepResult result = job();
