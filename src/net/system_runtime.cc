@@ -2,12 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
+#include <sys/eventfd.h>
 
 #include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <condition_variable>
 #include <deque>
@@ -71,6 +71,40 @@ class DescriptorWatch : public std::enable_shared_from_this<DescriptorWatch> {
   Callback on_readable_;
 };
 
+// Wakes a sleeping loop from any thread, without a lock. boost::asio::post wakes it while holding a
+// mutex that the loop then needs, so the loop would wait for the thread that it has just preempted.
+class WakeupEvent {
+ public:
+  explicit WakeupEvent(boost::asio::io_context& context) : event_(context, create_descriptor()) {
+    start_read();
+  }
+
+  void notify_loop() {
+    if (!is_pending_.exchange(true)) ::eventfd_write(event_.native_handle(), 1);
+  }
+
+ private:
+  // Reports a failure as the constructors of Boost.Asio do.
+  static int create_descriptor() {
+    const int descriptor = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+    if (descriptor >= 0) return descriptor;
+    throw boost::system::system_error(errno, boost::system::system_category(), "eventfd");
+  }
+
+  void start_read() {
+    event_.async_read_some(boost::asio::buffer(&counter_, sizeof(counter_)),
+                           [this](const boost::system::error_code& error, size_t /*byte_count*/) {
+                             if (error) return;
+                             is_pending_ = false;
+                             start_read();
+                           });
+  }
+
+  boost::asio::posix::stream_descriptor event_;
+  eventfd_t counter_ = 0;
+  std::atomic<bool> is_pending_ = false;
+};
+
 class EventLoopRuntime final : public SystemRuntime, private JobRunner {
  public:
   explicit EventLoopRuntime(CredentialsPtr credentials) : credentials_(std::move(credentials)) {
@@ -111,12 +145,12 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   void stop() override {
     is_stop_requested_ = true;
-    boost::asio::post(context_, [] {});
+    wakeup_event_.notify_loop();
   }
 
   void post_from_any_thread(Callback callback) override {
     inbox_.add_callback(std::move(callback));
-    if (is_sleeping_) boost::asio::post(context_, [] {});
+    if (is_sleeping_) wakeup_event_.notify_loop();
   }
 
   void set_busy_poll_duration(Duration duration) override {
@@ -336,6 +370,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   TimerQueue timers_;
   IoContext context_;
   boost::asio::executor_work_guard<IoContext::executor_type> work_guard_{context_.get_executor()};
+  WakeupEvent wakeup_event_{context_};
   boost::asio::steady_timer wakeup_timer_{context_};
   TimePoint wakeup_time_ = TimePoint::max();
   const CredentialsPtr credentials_;
