@@ -7,6 +7,7 @@
 #include "client/leader_call.h"
 #include "client/reply_check.h"
 #include "protocol/audit_messages.h"
+#include "protocol/log_wait_messages.h"
 #include "runtime/retry.h"
 #include "sharding/logical_shard.h"
 
@@ -92,7 +93,8 @@ ReadTarget Database::make_target(const ShardInfo& shard, Lsn lsn, Lsn not_modifi
           .map_version = get_route().map.version,
           .lsn = lsn,
           .not_modified_since = not_modified_since,
-          .skips_range_check = skips_range_check_};
+          .skips_range_check = skips_range_check_,
+          .commit_proof = routes_.get_commit_proof()};
 }
 
 template <typename T>
@@ -477,6 +479,20 @@ Task<Result<WalPosition>> Database::get_wal_position() {
 
 Task<Result<bool>> Database::append_finding(LogFinding finding) {
   return call_leader(AppendFindingRequest{get_route().database_id, std::move(finding)});
+}
+
+Task<Result<ComputeFiles>> Database::get_compute_files() {
+  return call_leader(GetComputeFilesRequest{get_route().database_id});
+}
+
+Task<Result<EmptyResponse>> Database::save_compute_files(uint64_t writer_epoch,
+                                                         ComputeFiles files) {
+  return call_leader(
+      SaveComputeFilesRequest{get_route().database_id, writer_epoch, std::move(files)});
+}
+
+Task<Result<std::vector<LogEntry>>> Database::await_log(uint64_t first_index, size_t max_bytes) {
+  return call_leader(AwaitLogRequest{get_route().database_id, first_index, max_bytes});
 }
 
 Task<Result<std::vector<LogEntry>>> Database::read_log(uint64_t first_index, size_t max_bytes) {

@@ -7,6 +7,7 @@
 #include "client/shard_call.h"
 #include "client/writer.h"
 #include "postgres/state/state_keys.h"
+#include "protocol/compute_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"
@@ -81,6 +82,9 @@ class Database {
   // Returns AnnounceFollowerRequest::Response::has_successor.
   Task<Result<bool>> announce_follower(uint64_t follower_id, TimePoint start_time);
   Task<Result<AnnounceComputeRequest::Response>> announce_compute(uint64_t writer_epoch);
+  Task<Result<ComputeFiles>> get_compute_files();
+  // See SaveComputeFilesRequest.
+  Task<Result<EmptyResponse>> save_compute_files(uint64_t writer_epoch, ComputeFiles files);
   // Also brings the cached map up to date.
   Task<Result<LogStatus>> get_log_status();
   Task<Result<WalPosition>> get_wal_position();
@@ -88,6 +92,8 @@ class Database {
   Task<Result<bool>> append_finding(LogFinding finding);
   // See ReadLogRequest.
   Task<Result<std::vector<LogEntry>>> read_log(uint64_t first_index, size_t max_bytes);
+  // See AwaitLogRequest.
+  Task<Result<std::vector<LogEntry>>> await_log(uint64_t first_index, size_t max_bytes);
 
   // The route has the newest map seen. Valid until the caller next suspends.
   [[nodiscard]] const DatabaseRoute& get_route() const { return routes_.get_route(); }

@@ -36,8 +36,9 @@ class FakeStore final : public Store {
     versions_[block][lsn_ = lsn_ + 8] = std::move(page);
   }
 
-  [[nodiscard]] Lsn get_acknowledged_lsn() const override { return lsn_; }
-  // Answers as of the lowest LSN that the caller allows.
+  [[nodiscard]] Lsn get_read_lsn() const override { return reported_lsn.value_or(lsn_); }
+  [[nodiscard]] Lsn get_truncation_bound() const override { return lsn_; }
+  // By default, answers as of the lowest LSN that the caller allows.
   Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,
                                                Lsn not_modified_since) override {
     read_page_count += keys.size();
@@ -51,13 +52,15 @@ class FakeStore final : public Store {
       if (key.block == corrupt_block)
         co_return make_error(ErrorCode::kCorruption, "the page is corrupt");
       const auto& versions = versions_[key.block];
-      const auto next =
-          versions.upper_bound(not_modified_since != Lsn{} ? not_modified_since : lsn);
+      const auto next = versions.upper_bound(
+          not_modified_since != Lsn{} && !answers_at_highest_lsn ? not_modified_since : lsn);
       pages.push_back(next == versions.begin() ? get_zero_page() : std::prev(next)->second);
     }
     co_return pages;
   }
 
+  std::optional<Lsn> reported_lsn;  // Of a replica.
+  bool answers_at_highest_lsn = false;
   bool is_down = false;
   bool keeps_history = true;
   BlockNumber corrupt_block = kSizeBlock;
@@ -82,7 +85,7 @@ class PageCacheTest : public testing::Test {
         return make_ready_future(std::vector(ranges.size(), can_invalidate));
       };
     }
-    cache.emplace(context, page_blocks, kSlotCount * kPageSize, kTimeout);
+    cache.emplace(context, page_blocks, slot_count * kPageSize, kTimeout);
     file = std::make_shared<RelationFile>(*cache, postgres::ForkSegment{}, stored_block_count);
   }
 
@@ -112,10 +115,43 @@ class PageCacheTest : public testing::Test {
   BlockFile local_blocks{runtime, open_disk_file("local")};
   LocalSpace space{local_blocks, kQuotaPageCount* kPageSize};
   std::optional<Error> loss;
+  size_t slot_count = kSlotCount;
   bool can_invalidate = true;
   std::optional<PageCache> cache;
   std::shared_ptr<MutableContent> file;
 };
+
+TEST_F(PageCacheTest, ReplicaKeepsAZeroPageUntilItsPositionHasPassedTheTruncation) {
+  create_file(0);
+  store.reported_lsn = store.get_read_lsn();
+  store.log_page(0, make_page(1));
+  const Lsn written_lsn = store.get_truncation_bound();
+  ASSERT_TRUE(write_page(0, make_page(1)));
+  store.log_page(0, get_zero_page());
+  ASSERT_TRUE(simulator.run_task(file->set_size(0)));
+  ASSERT_TRUE(write_page(0, get_zero_page()));
+  simulator.run_for(10s);
+  store.reported_lsn = written_lsn;
+  store.answers_at_highest_lsn = true;
+  EXPECT_EQ(read_page(0), get_zero_page());
+}
+
+TEST_F(PageCacheTest, FetchesEachBlockOfAScanOnceAndNothingForRandomReads) {
+  slot_count = 2048;
+  create_file(4000);
+  const auto read_blocks = [&](BlockNumber block) {
+    ASSERT_TRUE(simulator.run_task(file->read_bytes(block * kPageSize, 16 * kPageSize)));
+  };
+  for (const BlockNumber block : {64, 896, 320, 640}) read_blocks(block);
+  EXPECT_EQ(store.read_page_count, 4 * 16);
+  for (BlockNumber block = 0; block < 4000; block += 16) {
+    read_blocks(block);
+    if (block < 1280) continue;
+    EXPECT_GE(store.read_page_count, std::min(block + 448, 4000U));
+    EXPECT_LE(store.read_page_count, block + 16 + 512);
+  }
+  EXPECT_EQ(store.read_page_count, 4000);
+}
 
 TEST_F(PageCacheTest, ReadsReturnTheLastWriteWhateverTheStoreHas) {
   std::vector<Buffer> expected_pages;
@@ -203,10 +239,10 @@ class HeapPageCacheTest : public PageCacheTest, public testing::WithParamInterfa
 
   void log_change(BlockNumber block) {
     ModelPage& page = pages[block];
-    transactions.add_record({.start_lsn = store.get_acknowledged_lsn(),
+    transactions.add_record({.start_lsn = store.get_read_lsn(),
                              .transaction_id = transaction_id,
                              .resource_manager = postgres::kHeapId});
-    postgres::PageView(page.content).set_lsn(store.get_acknowledged_lsn() + 8);
+    postgres::PageView(page.content).set_lsn(store.get_read_lsn() + 8);
     store.log_page(block, Buffer::copy_from(clear_command_ids(page.content)));
     page.is_dirty = true;
   }
@@ -291,7 +327,7 @@ TEST_F(PageCacheTest, ComparisonOfAZeroPageDoesNotApplyToALaterZeroPage) {
 
 TEST_F(PageCacheTest, ResidualsHoldTheirBaseUntilTheStoreHasThePages) {
   create_file(50);
-  const Lsn base_lsn = store.get_acknowledged_lsn();
+  const Lsn base_lsn = store.get_read_lsn();
   for (BlockNumber block = 0; block < 50; ++block)
     ASSERT_TRUE(write_page(block, make_page(block, 1)));
   EXPECT_EQ(space.get_oldest_base_lsn(), base_lsn);
@@ -318,7 +354,7 @@ TEST_F(PageCacheTest, PageThatHasChangedAgainIsComparedAtItsOwnLsn) {
   create_file(0);
   const auto log_version = [&](BlockNumber block, uint32_t seed) {
     auto page = load<Page>(make_page(seed).data());
-    postgres::PageView(page).set_lsn(store.get_acknowledged_lsn() + 8);
+    postgres::PageView(page).set_lsn(store.get_read_lsn() + 8);
     store.log_page(block, Buffer::copy_from(page));
     return page;
   };
@@ -448,20 +484,6 @@ TEST_F(PageCacheTest, DeferredFileThatRetentionHasPassedIsALoss) {
   });
   EXPECT_FALSE(simulator.run_task(local_file.load_blocks()));
   EXPECT_TRUE(loss);
-}
-
-TEST(ReadAheadTest, FetchesEachBlockOfAScanOnceAndNothingForRandomReads) {
-  ReadAhead read_ahead;
-  BlockNumber planned_end = 48;
-  for (BlockNumber block = 0; block < 4000; block += 16) {
-    const BlockRange range = read_ahead.plan_fetch({block, block + 16}, 4000, 512);
-    if (range.first == range.end) continue;
-    EXPECT_EQ(range.first, std::exchange(planned_end, range.end));
-    EXPECT_LE(range.end, block + 16 + 512);
-  }
-  EXPECT_EQ(planned_end, 4000);
-  for (const BlockNumber block : {7, 900, 300, 2000})
-    EXPECT_EQ(read_ahead.plan_fetch({block, block + 1}, 4000, 512), BlockRange{});
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "compute/path_rules.h"
 
 #include "base/log.h"
+#include "postgres/wal_files.h"
 
 namespace pagestore::compute {
 
@@ -15,10 +16,18 @@ bool is_slot_state_path(std::string_view path) {
   return path.starts_with("pg_replslot/") && path.ends_with("/state.tmp");
 }
 
+bool is_promotion_path(std::string_view path, uint32_t timeline) {
+  if (!path.starts_with("pg_wal/")) return path == "promote" || path == "standby.signal";
+  const std::string_view name = path.substr(path.find('/') + 1);
+  const auto segment = postgres::parse_segment_file_name(name);
+  return (segment ? segment->timeline : postgres::parse_history_file_name(name)) > timeline;
+}
+
 fuse::Reply<> check_changeable(std::string_view path) {
-  if (!path.ends_with(".conf") && path != "postgresql.auto.conf.tmp") return {};
-  return refuse_change(fmt::format("ALTER SYSTEM, or a write of {}", path),
-                       "pass settings to `pagestore compute` after --");
+  if (!path.ends_with(".conf")) return {};
+  return refuse_change(
+      fmt::format("a write of {}", path),
+      "use ALTER SYSTEM on a primary, or pass settings to `pagestore compute` after --");
 }
 
 fuse::ErrorReply refuse_change(std::string_view change, std::string_view alternative) {

@@ -5,8 +5,10 @@
 namespace pagestore::compute {
 namespace {
 
-// No page is ever torn, and a small WAL buffer would make a bulk load wait for its writes.
-constexpr std::array kDefaultSettings{"full_page_writes=off", "wal_buffers=16MB"};
+// No page is ever torn. A backend that finds the WAL buffers full writes them with one request for
+// each page, so the WAL writer must come first.
+constexpr std::array kDefaultSettings{"full_page_writes=off", "wal_buffers=16MB",
+                                      "wal_writer_delay=10ms"};
 // Only a sync of a WAL segment waits for the log. Crash recovery would rewrite appended WAL.
 constexpr std::array kRequiredSettings{"fsync=on", "wal_sync_method=fdatasync",
                                        "restart_after_crash=off", "wal_init_zero=off",
@@ -42,12 +44,13 @@ std::vector<std::string> make_postgres_command(const std::string& program,
   return command;
 }
 
-Result<ChildProcess> start_option_check(std::vector<std::string> command,
-                                        ChildProcess::User owner) {
-  command.insert(command.end(), {"-c", "config_file=/dev/null", "-C", "port"});
+Result<ChildProcess> start_setting_query(std::vector<std::string> command,
+                                         const std::string& setting_name,
+                                         const fuse::FileOwner& owner) {
+  command.insert(command.end(), {"-C", setting_name});
   // As for the server, which fails in a working directory that owner cannot enter.
   command.insert(command.begin(), {"env", "--chdir=/", "--unset=PAGESTORE_TOKEN"});
-  return ChildProcess::start(command, {.user = owner});
+  return ChildProcess::start(command, {.user = ChildProcess::User{owner.user_id, owner.group_id}});
 }
 
 }  // namespace pagestore::compute

@@ -5,7 +5,6 @@
 
 #include "compute/cache_entry.h"
 #include "compute/file_content.h"
-#include "compute/read_ahead.h"
 #include "postgres/data_directory.h"
 
 namespace pagestore::compute {
@@ -31,6 +30,8 @@ class RelationFile final : public MutableContent,
     return make_page_key(segment_.fork_id,
                          segment_.segment_number * postgres::kBlocksPerSegment + block);
   }
+  // Before this LSN, the store can have pages that a truncation or a removal has since discarded.
+  [[nodiscard]] Lsn get_truncation_bound() const { return truncation_bound_; }
   // Returns the entry of block if it still has source.
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
   // Also removes entry from its queue.
@@ -38,6 +39,11 @@ class RelationFile final : public MutableContent,
   void remove_entry(CacheEntry& entry);
 
  private:
+  struct BlockRange {
+    BlockNumber first = 0;
+    BlockNumber end = 0;
+  };
+
   Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber first_block,
                                                 BlockNumber block_count) override;
   Task<Status> write_block(BlockNumber block, Buffer bytes) override;
@@ -45,15 +51,16 @@ class RelationFile final : public MutableContent,
 
   CacheEntry& reset_written_entry(BlockNumber block);
   void start_fetches(BlockRange range);
+  void start_read_ahead(BlockRange read);
   Task<> run_fetch(std::shared_ptr<RelationFile> self, BlockRange range, FetchPtr fetch);
   Task<Result<Buffer>> read_entry(BlockNumber block, PageSource source, bool is_written);
 
   PageCache& cache_;
   const postgres::ForkSegment segment_;
+  Lsn truncation_bound_;
   bool is_unlogged_ = false;
   size_t not_logged_count_ = 0;  // Of residuals with that cause.
   uint64_t write_count_ = 0;
-  ReadAhead read_ahead_;
   std::map<BlockNumber, CacheEntry> entries_;
 };
 

@@ -45,7 +45,10 @@ void Leader::start() {
                            .on_archived = [this] { schedule_streams(); },
                            .on_deposed = [this] { stop(); }});
   // The previous leader's link was the limit, so this one's probably is.
-  if (replica_->get_delegation() != LogDelegation{}) environment_.mark_link_limited();
+  LogDelegation delegation = replica_->get_delegation();
+  if (delegation.has_delegate()) environment_.mark_link_limited();
+  delegation.proof_key = environment_.runtime.get_random();
+  replica_->set_delegation(std::move(delegation));
   election_ = std::make_unique<Election>(replica_, links_, epoch_);
   environment_.tasks.spawn(take_office(shared_from_this()));
 }
@@ -59,6 +62,7 @@ void Leader::stop() {
     for (const auto& [value, waiter] : *waiters) waiter.promise.set_value(check_leading());
     waiters->clear();
   }
+  entry_waiters_.fail_all();
   expiry_timer_.cancel();
   late_voter_timer_.cancel();
   staged_chunk_ = nullptr;
@@ -355,6 +359,7 @@ void Leader::advance_commit_index() {
     }
   };
   release_waiters(commit_waiters_, replica_->get_commit_index());
+  entry_waiters_.notify_through(replica_->get_commit_index());
   if (!confirmation_waiters_.empty()) {
     release_waiters(confirmation_waiters_,
                     find_quorum_value(confirmation_round_, [](const FollowerStream& stream) {

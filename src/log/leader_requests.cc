@@ -146,6 +146,8 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
   CO_RETURN_IF_ERROR(co_await wait_for_commit(position->index));
 
   AppendRequest::Response response{position->lsn};
+  response.commit_proof = make_commit_proof(replica_->get_delegation().proof_key,
+                                            replica_->get_committed_state().tail.position);
   const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
   if (map && map->version > request.map_version) response.map = *map;
   co_return response;
@@ -352,6 +354,14 @@ Task<Result<LogStatus>> Leader::get_status() {
   co_return *replica_->find_status();
 }
 
+Task<Status> Leader::wait_for_entry(uint64_t index, Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  if (index <= replica_->get_commit_index()) co_return {};
+  if (co_await entry_waiters_.wait_until(index, environment_.runtime.get_time() + timeout))
+    co_return {};
+  co_return co_await confirm_leadership();
+}
+
 // An import by an older release has not told the log on which timeline its backup ends.
 Task<Status> Leader::complete_inferred_backup() {
   const auto is_inferred = [](const LogTail& tail) {
@@ -405,6 +415,12 @@ Task<Result<uint64_t>> Leader::commit_first_index(uint64_t first_index) {
     const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
     CO_RETURN_IF_ERROR(check_leading());
     if (LogState state = make_next_state(); first_index > state.tail.first_index) {
+      if (const auto& files = state.compute_files;
+          files && first_index > files->first_needed_index.value_or(first_index)) {
+        co_return make_error(ErrorCode::kConflict,
+                             "a replication slot needs index={}, below first_index={}",
+                             *files->first_needed_index, first_index);
+      }
       state.tail.first_index = first_index;
       propose(state, MembershipEntry{get_voters()});
     }

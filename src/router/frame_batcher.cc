@@ -5,13 +5,14 @@
 namespace pagestore {
 namespace {
 
-// The fixed cost of a send is a small part of the cost of a larger frame.
-constexpr size_t kMaxDelayedFrameBytes = 64 * kKiB;
+// The fixed cost of a send is a small part of the cost of more bytes, and the receiver's event loop
+// reads and decrypts them in one step.
+constexpr size_t kMaxDelayedBytes = 64 * kKiB;
 
-bool can_delay(const StreamFrame& frame) {
+size_t count_piece_bytes(const StreamFrame& frame) {
   size_t byte_count = 0;
   for (const StreamFrame::Batch& batch : frame.batches) byte_count += batch.pieces.size();
-  return byte_count <= kMaxDelayedFrameBytes && !frame.map && !frame.finding;
+  return byte_count;
 }
 
 }  // namespace
@@ -23,14 +24,20 @@ FrameBatcher::Queue& FrameBatcher::get_queue(const RpcChannelPtr& channel) {
 void FrameBatcher::add_frame(const RpcChannelPtr& channel, const StreamFrame& frame) {
   Queue& queue = get_queue(channel);
   const TimePoint now = scheduler_.get_time();
-  if (now < queue.demand_expiry_time || now >= queue.next_send_time || !can_delay(frame)) {
+  const bool only_confirms = frame.batches.empty() && frame.idle_shard_ids.empty();
+  const bool is_demanded = frame.is_early || now < queue.demand_expiry_time ||
+                           (now < queue.early_demand_expiry_time && !only_confirms);
+  queue.byte_count += count_piece_bytes(frame);
+  if (is_demanded || now >= queue.next_send_time || queue.byte_count > kMaxDelayedBytes ||
+      frame.map || frame.finding) {
     flush_queue(queue);
     return send_frame(*channel, frame);
   }
   if (queue.frames.empty()) {
     queue.timer.start(queue.next_send_time - now, [this, &queue] { flush_queue(queue); });
   } else if (StreamFrame& last = queue.frames.back();
-             last.batches.empty() && frame.batches.empty()) {
+             last.batches.empty() && frame.batches.empty() &&
+             last.confirmed_shard_ids == frame.confirmed_shard_ids) {
     CHECK(last.to == frame.from && last.idle_shard_ids == frame.idle_shard_ids);
     last.to = frame.to;
     last.delegation = frame.delegation;
@@ -39,10 +46,18 @@ void FrameBatcher::add_frame(const RpcChannelPtr& channel, const StreamFrame& fr
   queue.frames.push_back(frame);
 }
 
-void FrameBatcher::record_demand(const RpcChannelPtr& channel) {
+void FrameBatcher::record_demand(const RpcChannelPtr& channel, const StreamDemand& demand) {
   Queue& queue = get_queue(channel);
-  queue.demand_expiry_time = scheduler_.get_time() + StreamDemand::kDuration;
-  flush_queue(queue);
+  TimePoint& expiry_time =
+      demand.has_proof ? queue.early_demand_expiry_time : queue.demand_expiry_time;
+  expiry_time = std::max<TimePoint>(expiry_time, scheduler_.get_time() + demand.duration_ms * 1ms);
+  early_demand_expiry_time_ = std::max(early_demand_expiry_time_, queue.early_demand_expiry_time);
+  if (!queue.frames.empty()) flush_queue(queue);
+}
+
+bool FrameBatcher::needs_early_frames(const RpcChannel& channel, TimePoint now) const {
+  const auto entry = queues_.find(channel.get_id());
+  return entry != queues_.end() && now < entry->second.early_demand_expiry_time;
 }
 
 void FrameBatcher::flush_channel(const RpcChannel& channel) {
@@ -52,6 +67,7 @@ void FrameBatcher::flush_channel(const RpcChannel& channel) {
 
 void FrameBatcher::flush_queue(Queue& queue) {
   queue.timer.cancel();
+  queue.byte_count = 0;
   for (const StreamFrame& frame : std::exchange(queue.frames, {})) {
     send_frame(*queue.channel, frame);
   }

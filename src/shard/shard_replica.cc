@@ -23,9 +23,14 @@ constexpr Duration kPollInterval = 5ms;
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
 constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
 constexpr double kMaxCatchUpPressure = 0.3;
+// Beyond either, committed frames are ingested at once, so that the channel's flow control applies.
+constexpr size_t kMaxQueuedFrameCount = 48;
+constexpr size_t kMaxQueuedBatchBytes = 128 * kKiB;
 
 Counter& rejected_frame_counter = get_counter(
     "shard_rejected_frames_total", "Stream frames with a wrong position, range or checksum");
+Counter& early_frame_counter =
+    get_counter("shard_early_frames_total", "Frames received before their commit");
 const CounterFamily kChildStarts("shard_child_starts_total",
                                  "Split children that have waited for their parent's replica",
                                  {{"source", {"parent", "manifest"}}});
@@ -40,6 +45,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       range_(get_info().range),
       skips_position_check_(is_test_hook_active("defect.shard.skip_position_check")),
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
+      ingests_before_commit_(is_test_hook_active("defect.shard.ingest_before_commit")),
       phase_(!database_->get_map().is_merged(get_info()) &&
              context.find_open_replica(database_->get_id(), get_info().parent_id) != nullptr),
       waiters_(context.worker.runtime),
@@ -160,6 +166,7 @@ void ShardReplica::wake_readers() {
 
 Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline) {
   std::optional<Future<bool>> is_beyond_log;
+  bool is_recovering = lsn <= outage_lsn_;
   TaskGroup tasks;
   while (!can_decide(lsn, replay_lsn)) {
     if (is_stopped_) {
@@ -170,19 +177,22 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
                            "this secondary of shard_id={} has dropped its tail for lack of memory",
                            shard_id_);
     }
-    if (!phase_.has_been_live() && !is_beyond_log) {
+    // The first live frame can be seconds old, so a read stays part of the outage that it has met.
+    is_recovering |= is_in_first_catch_up();
+    if ((is_recovering || !phase_.has_been_live()) && !is_beyond_log) {
       is_beyond_log =
           start_task(context_.worker.runtime, tasks, map_confirmer_.is_beyond_log(lsn, deadline));
     }
     ++waiting_read_count_;
     const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
     sources_.record_waiting_read();
-    demand_frames();
     const bool is_notified =
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
     if (!is_notified && !can_decide(lsn, replay_lsn)) {
-      const bool is_outage = is_in_first_catch_up() && !(is_beyond_log && co_await *is_beyond_log);
+      const bool is_outage =
+          (is_recovering || is_in_first_catch_up()) && !(is_beyond_log && co_await *is_beyond_log);
+      if (is_outage) outage_lsn_ = std::max(outage_lsn_, lsn);
       co_return make_error(
           is_outage ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
           "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time{}", shard_id_,
@@ -192,11 +202,20 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
   co_return {};
 }
 
-void ShardReplica::demand_frames() {
-  const TimePoint now = context_.worker.runtime.get_time();
-  if (!channel_ || now < next_demand_time_) return;
-  next_demand_time_ = now + StreamDemand::kMinInterval;
-  channel_->notify(StreamDemand{database_->get_id()});
+void ShardReplica::advance_for_read(const ReadTarget& target) {
+  if (target.lsn <= store_->get_position().lsn) return;
+  frames_.add_proof(target.commit_proof);
+  apply_queued_frames(target.lsn);
+  schedule_queued_frames();
+  if (!channel_) return;
+  const LogPosition& proven = frames_.get_proven_position();
+  const bool has_proof = proven.lsn >= target.lsn;
+  if (const std::optional<Duration> duration = demand_policy_.record_read(
+          context_.worker.runtime.get_time(),
+          has_proof ? std::optional(proven.index) : std::nullopt, target.is_hedge)) {
+    channel_->notify(
+        StreamDemand{database_->get_id(), static_cast<uint32_t>(*duration / 1ms), has_proof});
+  }
 }
 
 std::string ShardReplica::describe_stream_failure() const {
@@ -355,6 +374,7 @@ void ShardReplica::close_stream(bool is_temporary) {
   if (!is_temporary) channel_ = nullptr;
   stream_state_ = StreamState::kNone;
   is_live_ = false;
+  frames_.discard_all_frames();
   stream_signal_.notify_all();
 }
 
@@ -369,27 +389,89 @@ void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) 
 void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
   if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
+  frames_.set_proof_key(frame.delegation.proof_key);
+  if (frame.is_early) {
+    early_frame_counter.Increment();
+  } else {
+    frames_.discard_early_frames();
+  }
+  const bool should_defer = batch != nullptr ? batch->pieces.size() <= kMaxQueuedBatchBytes
+                                             : frames_.has_committed_frame();
+  const bool can_queue =
+      frame.is_early || (should_defer && is_live_ && frame.is_live && !frame.map && !frame.finding);
+  if (can_queue && frame.from == frames_.get_end_position(store_->get_position())) {
+    frames_.add_frame(frame, batch);
+    if (ingests_before_commit_) frames_.record_commit(frame.to);
+    schedule_queued_frames();
+  } else if (!frame.is_early) {
+    apply_queued_frames(kMaxLsn);
+    if (stream_state_ != StreamState::kNone) apply_frame(frame, batch);
+  }
+}
+
+void ShardReplica::on_confirmation(const RpcChannel& channel, const StreamFrame& frame) {
+  if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
+  if (const LogPosition end = frames_.get_end_position(store_->get_position());
+      end.index < frame.to.index) {
+    return reject_frame(
+        {ErrorCode::kConflict, fmt::format("no early frame follows position={}", end)});
+  }
+  frames_.record_commit(frame.to);
+  schedule_queued_frames();
+}
+
+// A batch of frames would delay the reads of the worker's other shards by up to a millisecond.
+void ShardReplica::schedule_queued_frames() {
+  while (frames_.has_committed_frame() &&
+         (waiting_read_count_ > 0 || frames_.get_frame_count() > kMaxQueuedFrameCount)) {
+    apply_next_frame();
+  }
+  if (frames_.has_committed_frame() && ingest_task_.get_task_count() == 0) {
+    ingest_task_.spawn(apply_frames_between_polls());
+  }
+}
+
+Task<> ShardReplica::apply_frames_between_polls() {
+  while (frames_.has_committed_frame()) {
+    co_await context_.ingest_slicer.wait_for_turn();
+    if (frames_.has_committed_frame()) apply_next_frame();
+  }
+}
+
+void ShardReplica::apply_queued_frames(Lsn lsn) {
+  while (frames_.has_committed_frame() && store_->get_position().lsn < lsn) apply_next_frame();
+}
+
+void ShardReplica::apply_next_frame() {
+  const StreamFrame frame = frames_.take_frame();
+  apply_frame(frame, frame.batches.empty() ? nullptr : &frame.batches.front());
+}
+
+void ShardReplica::reject_frame(const Error& error) {
+  rejected_frame_counter.Increment();
+  // A wrong position is normal after a resubscription, or after adopting a newer manifest.
+  const bool is_expected = error.code == ErrorCode::kConflict;
+  spdlog::log(is_expected ? spdlog::level::debug : spdlog::level::err,
+              "rejected a frame: database_id={} shard_id={}: {}", database_->get_id(), shard_id_,
+              error);
+  // Frames of the previous stream precede the response to the new subscription.
+  if (!is_expected || stream_state_ != StreamState::kRequested) close_stream(/*is_temporary=*/true);
+}
+
+void ShardReplica::apply_frame(const StreamFrame& frame, const StreamFrame::Batch* batch) {
   if (const Status status = ingest(frame, batch); !status) {
     if (status.error().code == ErrorCode::kOverloaded) {
       large_batch_ = std::make_unique<LargeBatch>(frame.from, frame.to, batch->pieces);
       return close_stream(/*is_temporary=*/true);
     }
-    rejected_frame_counter.Increment();
-    // A wrong position is normal after a resubscription, or after adopting a newer manifest.
-    const bool is_expected = status.error().code == ErrorCode::kConflict;
-    spdlog::log(is_expected ? spdlog::level::debug : spdlog::level::err,
-                "rejected a frame: database_id={} shard_id={}: {}", database_->get_id(), shard_id_,
-                status.error());
-    // Frames of the previous stream precede the response to the new subscription.
-    if (is_expected && stream_state_ == StreamState::kRequested) return;
-    return close_stream(/*is_temporary=*/true);
+    return reject_frame(status.error());
   }
   if (frame.is_live || frame.to != frame.from) stream_failure_ = nullptr;
   sources_.record_delegate(is_primary_ ? frame.delegation.primary_source
                                        : frame.delegation.secondary_source);
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {
     sources_.record_live_stream();
-    next_demand_time_ = {};  // The last demand can have gone to another log replica.
+    demand_policy_.record_new_stream();
     if (!is_primary_) start_warm_up();
   }
   if (is_live_) {

@@ -6,7 +6,9 @@
 #include "protocol/stream_messages.h"
 #include "runtime/position_waiters.h"
 #include "shard/cache_warmer.h"
+#include "shard/demand_policy.h"
 #include "shard/finding_reporter.h"
+#include "shard/frame_queue.h"
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
@@ -27,6 +29,7 @@ struct ReplicaContext {
   // Returns nullptr unless the worker has an open replica of the shard.
   absl::AnyInvocable<ShardReplica*(DatabaseId, ShardId) const> find_open_replica;
   IngestMeter& ingest_meter;
+  TimeSlicer& ingest_slicer;
   LeaseRenewer& lease_renewer;
 };
 
@@ -53,7 +56,13 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   // Stream events. batch is null if the frame has no pieces for this shard.
   void on_frame(const RpcChannel& channel, const StreamFrame& frame,
                 const StreamFrame::Batch* batch);
+  // frame has this shard in confirmed_shard_ids.
+  void on_confirmation(const RpcChannel& channel, const StreamFrame& frame);
   void on_stream_end(const RpcChannel& channel, const Error& cause);
+  // Ingests the committed frames that have arrived, until the store has reached lsn.
+  void apply_queued_frames(Lsn lsn);
+  // Ingests the queued frames that the read needs, and asks for prompt frames.
+  void advance_for_read(const ReadTarget& target);
 
   // Returns true if the map is known through lsn and the store through replay_lsn <= lsn, or if the
   // shard can never own lsn. Only then does get_info().owns_lsn(lsn) decide between answering and
@@ -104,7 +113,8 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   [[nodiscard]] bool is_in_first_catch_up() const;
   // Returns true during the first catch-up, if the log is known to have lsn.
   [[nodiscard]] bool is_recovering_to(Lsn lsn) const {
-    return is_in_first_catch_up() && lsn <= map_confirmer_.get_confirmed_lsn();
+    return (is_in_first_catch_up() || lsn <= outage_lsn_) &&
+           lsn <= map_confirmer_.get_confirmed_lsn();
   }
 
  private:
@@ -155,7 +165,6 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   [[nodiscard]] ProgressReporter::ReplicaState get_progress_state() const;
   void send_progress(StreamProgress report);
   void restart_stream();
-  void demand_frames();
   // Returns a suffix for the error of a read that has waited for the log, or an empty string.
   [[nodiscard]] std::string describe_stream_failure() const;
   void wake_readers();
@@ -173,6 +182,11 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   Task<> request_stream(SubscribeRequest request);
   Task<> leave_outranked_source();
   void close_stream(bool is_temporary);
+  void apply_frame(const StreamFrame& frame, const StreamFrame::Batch* batch);
+  void apply_next_frame();
+  void schedule_queued_frames();
+  Task<> apply_frames_between_polls();
+  void reject_frame(const Error& error);
   Status ingest(const StreamFrame& frame, const StreamFrame::Batch* batch);
   Task<> ingest_large_batch();
   [[nodiscard]] CacheWarmer::ReplicaState get_warmer_state() const;
@@ -183,6 +197,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   const HashRange range_;  // The map can lose the shard while its last reads run.
   const bool skips_position_check_;
   const bool skips_replay_wait_;
+  const bool ingests_before_commit_;
   ReplicaPhase phase_;
   bool is_primary_ = false;
   bool is_stopped_ = false;
@@ -199,7 +214,9 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   Address source_address_;
   RpcChannelPtr channel_;  // To source_address_.
   size_t waiting_read_count_ = 0;
-  TimePoint next_demand_time_;
+  Lsn outage_lsn_;  // The highest of the reads that the first catch-up has made fail.
+  DemandPolicy demand_policy_;
+  FrameQueue frames_;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
   uint64_t last_live_bytes_ = 0;  // ingested_bytes_ after the last live frame.
@@ -219,6 +236,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   std::unique_ptr<LargeBatch> large_batch_;  // follow_log ingests it while the stream is closed.
   ReadLease read_lease_{context_.worker, context_.lease_renewer, *database_, *this};
   TaskGroup stream_task_;
+  TaskGroup ingest_task_;
   CacheWarmer warmer_{context_.worker, *database_, shard_id_,
                       [this] { return get_warmer_state(); }};
   ProgressReporter reporter_{context_.worker.runtime, [this] { return get_progress_state(); },
