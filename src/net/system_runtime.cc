@@ -8,6 +8,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <condition_variable>
 #include <deque>
@@ -22,6 +23,8 @@
 #include "net/timer_queue.h"
 
 namespace pagestore {
+
+double get_trial_poll_load();
 
 namespace {
 
@@ -150,7 +153,9 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   void post_from_any_thread(Callback callback) override {
     inbox_.add_callback(std::move(callback));
-    if (is_sleeping_) wakeup_event_.notify_loop();
+    if (!is_sleeping_) return;
+    if (get_trial_poll_load() > 0.405) return boost::asio::post(context_, [] {});
+    wakeup_event_.notify_loop();
   }
 
   void set_busy_poll_duration(Duration duration) override {
