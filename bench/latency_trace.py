@@ -172,6 +172,25 @@ def print_stages(trace: Trace, report: JsonObject, window_ns: range) -> None:
     )
 
 
+def print_trials(trace: Trace, window_ns: range) -> None:
+    count = len(os.environ.get("PS_TRIALS", "").split()) // 11
+    quantile = trace_analysis.get_quantile
+    kinds = [trace_analysis.list_read_timelines(trace), trace_analysis.list_commit_timelines(trace)]
+    for index in range(count):
+        print(f"V{index}", end="")
+        for timelines in kinds:
+            rows = [t for t in timelines if t[0] // 10**9 % count == index and t[0] % 10**9 > 25e7 and t[0] in window_ns]
+            seconds: dict[int, list[int]] = {}
+            for t in rows:
+                seconds.setdefault(t[0] // 10**9, []).append((t[-1] - t[0]) // 1000)
+            p99s = [quantile(values, 0.99) for values in seconds.values()]
+            p50 = quantile((quantile(values, 0.5) for values in seconds.values()), 0.5)
+            print(" |", p50, [quantile(p99s, q) for q in (0, 0.5, 1)], end=" ")
+            if timelines is kinds[0]:
+                print(trace_analysis.format_stages(rows), end="")
+        print()
+
+
 def print_profile(path: Path, trace: Trace, threads: dict[int, ThreadUsage], groups: str) -> None:
     samples_by_group: dict[str, list[profile_analysis.Sample]] = {}
     for sample in profile_analysis.load_samples(path):
@@ -187,6 +206,15 @@ def print_profile(path: Path, trace: Trace, threads: dict[int, ThreadUsage], gro
             "off",
             profile_analysis.format_samples(waiting, 2),
         )
+        blocked: Counter[str] = Counter()
+        for sample in waiting:
+            blocked["<".join(n for n in sample.stack if "*" not in n)[:110]] += sample.duration_ns // 1000
+        print(" blocked", blocked.most_common(5))
+        stalls = {trace_analysis.Event.LONG_STEP.value: [r for r in trace[trace_analysis.Event.LONG_STEP] if r[0] - r[1] > 4e6]}
+        blocked.clear()
+        for sample in profile_analysis.select_long_steps(samples, stalls):
+            blocked["<".join(n for n in sample.stack if "*" not in n)[:60]] += sample.duration_ns // 1000
+        print(" stalls", blocked.total(), blocked.most_common(5))
     for group, _, function_count in (item.partition("=") for item in groups.split(",")):
         running = [sample for sample in samples_by_group.get(group, []) if sample.is_running]
         print(
@@ -225,7 +253,7 @@ def main() -> None:
         trace = trace_analysis.load_trace(directory, window_ns)
         threads = first.threads | last.threads
         if trace:  # Releases before 0.3.0 write none.
-            print_stages(trace, report, window_ns)
+            (print_trials(trace, window_ns) if 'PS_TRIALS' in os.environ else print_stages(trace, report, window_ns))
             print("loops", end="")
             for group in LOOP_GROUPS:
                 thread_ids = {key for key, usage in threads.items() if usage.group == group}

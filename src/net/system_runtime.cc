@@ -8,6 +8,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <condition_variable>
 #include <deque>
@@ -22,6 +23,12 @@
 #include "net/timer_queue.h"
 
 namespace pagestore {
+
+// Each of three variants applies for one second, in turn. 1 is the default.
+static int get_variant() {
+  static const bool alternates = std::getenv("PS_TRIALS") != nullptr;
+  return alternates ? std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1) % 3 : 1;
+}
 
 namespace {
 
@@ -150,7 +157,9 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   void post_from_any_thread(Callback callback) override {
     inbox_.add_callback(std::move(callback));
-    if (is_sleeping_) wakeup_event_.notify_loop();
+    if (!is_sleeping_) return;
+    if (get_variant() == 0) return boost::asio::post(context_, [] {});
+    wakeup_event_.notify_loop();
   }
 
   void set_busy_poll_duration(Duration duration) override {

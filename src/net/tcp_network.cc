@@ -11,6 +11,12 @@
 
 namespace pagestore {
 
+// Each of three variants applies for one second, in turn. 1 is the default.
+static int get_variant() {
+  static const bool alternates = std::getenv("PS_TRIALS") != nullptr;
+  return alternates ? std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1) % 3 : 1;
+}
+
 namespace {
 
 // A smaller write does not repay the hand-off to another thread.
@@ -206,7 +212,7 @@ void TcpNetwork::start_parallel_writes(const Connections& candidates) {
     if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) continue;
     if (connection->is_outgoing()) {
       start_job_if_large({connection});
-    } else {
+    } else if (get_variant() != 2 || connection->get_queued_bytes() > 60 * kKiB) {
       accepted_connections.push_back(connection);
     }
   }
