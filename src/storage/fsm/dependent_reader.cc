@@ -112,7 +112,7 @@ Task<Result<ValuePtr>> read_dependent_value(StoreState& state, const LayerSet& l
   std::optional<StoreKeyMutexes::Lock> lock;
   if (chain.is_partial || std::ranges::any_of(chain.pieces, is_truncation, &Piece::kind)) {
     chain = {};
-    lock.emplace(co_await state.reader.acquire_replay_lock(key));
+    lock.emplace(co_await state.reader.acquire_replay_lock(key, lsn));
     CO_RETURN_IF_ERROR(co_await load_dependent_chain(state, layers, /*is_long=*/true, read));
     // The source can in turn be a copy of an earlier version of this key.
     if (chain.barrier && chain.barrier->is_copy()) lock.reset();

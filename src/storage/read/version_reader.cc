@@ -670,7 +670,7 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
         context_.disk_cache.get_fetch_count() == 0) {
       ticket.emplace(get_miss_queue());
     }
-    lock.emplace(co_await acquire_replay_lock(key));
+    lock.emplace(co_await acquire_replay_lock(key, lsn));
     // The version that an earlier holder has cached usually makes a permit unnecessary.
     chain.is_partial = find_cached_lsn(layers, key, lsn) <= read.cached.last_lsn;
     if (!chain.is_partial) {

@@ -69,8 +69,8 @@ class VersionReader final : public CopySourceReader {
   // can leave the chain partial, and must then be repeated with is_long and a ChainBudget::Permit.
   Task<Status> gather_versions(const LayerSet& layers, bool is_long, VersionRead& read);
   // Concurrent readers of a long chain would each replay it, and delay the images that they lack.
-  Task<StoreKeyMutexes::Lock> acquire_replay_lock(const PageKey& key) {
-    return context_.replay_mutexes.acquire_lock({cache_id_, key});
+  Task<StoreKeyMutexes::Lock> acquire_replay_lock(const PageKey& key, Lsn lsn) {
+    return context_.replay_mutexes.acquire_lock({cache_id_, key}, lsn);
   }
   // Returns the result if it needs no replay, and null otherwise.
   [[nodiscard]] ValuePtr prepare_replay(const LayerSet& layers, VersionRead& read);
