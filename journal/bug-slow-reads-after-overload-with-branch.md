@@ -26,3 +26,14 @@ By the code, a waiter gains from the previous holder only if the page cache then
 and new reads queue behind them. The waiters have passed `AdmissionQueue` already. No fix has landed. Seed 986 fails the same check at a4a777bc.
 
 Releasing the lock after a wait that yields no base was tried and rejected. Seed 511 still timed out after 16 s, and seed 986 took 8.9 s instead of 12.4 s. The reads probably queue for the four permits of `ChainBudget` then.
+
+## Two causes of the convoy
+
+A trace of each locked read showed both.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 986, 12.4 s | Waiters at scattered old LSNs took the lock in the order of arrival, so few could use the previous result. Each gathered 100 to 300 pieces | The lock is granted in sweeps of ascending LSN |
+| 951, 5.3 s with that change | A waiter whose cached base already had its LSN still read a block of the layer around that LSN, for 5 to 40 ms under the lock | An empty range of LSNs reads no layer |
+
+Both changes shift the traces, so their own gains are not measured, and the bug stays listed.

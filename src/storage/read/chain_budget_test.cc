@@ -110,7 +110,8 @@ TEST_F(ChainBudgetTest, ReadsOfLockedUncachedPageWaitWithoutReadingBlocks) {
   flush(replica);
   run_for(30s);  // For the reads of the verifier.
   state.reader.erase_cached_value(make_key(0));
-  std::optional lock(cluster.simulator.run_task(state.reader.acquire_replay_lock(make_key(0), get_last_lsn())));
+  std::optional lock(
+      cluster.simulator.run_task(state.reader.acquire_replay_lock(make_key(0), get_last_lsn())));
   const CounterIncrease block_reads(metrics.block_reads);
   Future<Status> status = start_task(runtime, tasks, check_page(make_key(0)));
   run_for(1s);

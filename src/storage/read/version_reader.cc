@@ -382,7 +382,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
     size_t probe_count = 0;
     for (bool has_base = false; remaining_count > 0 && !has_base;) {
       const StoredLayerEntry& entry = layers.layers[--remaining_count];
-      if (!entry.overlaps(chain.after_lsn, lsn)) continue;
+      if (chain.after_lsn >= lsn || !entry.overlaps(chain.after_lsn, lsn)) continue;
       if (entry.layer->info.max_lsn <= source_lsn) {
         if (std::exchange(has_read_source, true)) continue;
         KeyQuery source_query = limit_query(query, {}, chain);
