@@ -19,7 +19,7 @@ constexpr int kMaxIntervalCount = 10;
 void ImageBuilder::request_image(const PageKey& key, Lsn lsn) {
   if (requested_lsns_.size() >= kMaxRequestedKeyCount && !requested_lsns_.contains(key)) return;
   std::vector<Lsn>& lsns = requested_lsns_[key];
-  // replay_job needs ascending LSNs, and a rewind repeats the requests.
+  // A rewind repeats the requests.
   if (!lsns.empty() && lsns.back() >= lsn) return;
   if (lsns.size() == kMaxRequestedLsnCount) lsns.pop_back();
   lsns.push_back(lsn);
@@ -65,6 +65,9 @@ Task<> ImageBuilder::run_rounds() {
 }
 
 Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
+  // A read can request an old LSN while run_rounds holds later ones.
+  std::ranges::sort(lsns);
+  lsns.erase(std::ranges::unique(lsns).begin(), lsns.end());
   const bool is_loaded = state_.get_layers()->is_loaded || co_await state_.load_layers();
   const LayerSetPtr layers = state_.get_layers();
   const MemoryLayer* const layer = state_.versions.find_active_layer();
