@@ -1,6 +1,6 @@
 # One client behind a C interface
 
-**Problem.** The Python client had its own routing, retries, TLS, WAL chunking and CRC. Ten `bug-python-*.md` files record its defects, and
+**Problem.** The Python client had its own routing, retries, TLS, WAL chunking and CRC. Ten `bugs/bug-python-*.md` files record its defects, and
 each new rule about the end of WAL had to be written twice. It scanned at about 43 MB/s, and no shared object could link the C++ library.
 
 **Result.** `libpagestore.so` exports a C interface, which Python wraps with ctypes. A scan of 16,384 pages on four shards, in calls of
@@ -32,7 +32,7 @@ The alternatives below were judged by reading, and were not built.
 
 ## What the switch exposed
 
-- Python inherited [an open bug of the C++ client](bug-secondary-masks-missing-layer.md), which is now fixed for both.
+- Python inherited [an open bug of the C++ client](bugs/bug-secondary-masks-missing-layer.md), which is now fixed for both.
 - The C++ writer's timeout restarts with each part of a large chunk, but Python promises one deadline. `pagestore_append_chunk` adds it.
   Its test then still failed: 50 parts at a round trip of 0.1 s no longer take 5 s, because 16 are in flight. It now uses 1.5 s.
 - `cut_wal_chunks` has no cursor, and the C++ reader needs the cluster's identity. The cutter takes it from the first segment header in the input;

@@ -6,9 +6,9 @@ Some defects of a base backup show only with its WAL: a tablespace or an SLRU se
 it is lost. Release 0.2.1 let each reader make those checks at its own LSN, and each shard worker derived the readable LSNs from the control page.
 The open bugs showed three consequences:
 
-- Later WAL hid a loss. After `ALTER DATABASE ... SET TABLESPACE` and `DROP TABLESPACE`, `restore` [succeeded](bug-export-omits-missing-tablespace.md) with none of that database's files.
+- Later WAL hid a loss. After `ALTER DATABASE ... SET TABLESPACE` and `DROP TABLESPACE`, `restore` [succeeded](bugs/bug-export-omits-missing-tablespace.md) with none of that database's files.
 - Reads depended on the shards of two special pages. Prefetches, a fallback to the log's leader and a cache in the packed route still left five open outages.
-- A late refusal was so costly that the import guessed, and refused valid backups ([tablespaces](bug-tablespace-check-needs-wal.md), [SLRUs](bug-slru-truncation-during-backup.md)).
+- A late refusal was so costly that the import guessed, and refused valid backups ([tablespaces](bugs/bug-tablespace-check-needs-wal.md), [SLRUs](bugs/bug-slru-truncation-during-backup.md)).
 
 ## Options
 
@@ -32,8 +32,8 @@ A record without a result is pending. So a new import, a crash, an upgrade and a
 - **`wal follow` continues after a refusal.** As a synchronous standby it would block the source's commits by stopping, and its slot would fill the source's disk. It logs an error, and an alert fires.
 - **Corrupt input is no result.** The state `blocked` is retried. Release 0.2.1 served a database whose control page was lost, without knowing of a period of minimal WAL.
 - **Release 0.1.0 and minimal WAL.** A scan of the whole retained log would be one mechanism, but one day at 120 MB/s is 10 TB. So the versions of the control page cover the LSNs above
-  the retention LSN, and only the unreleased log below it is scanned. [The earlier argument](bug-minimal-wal-in-old-images.md) that nothing can be done assumed that a refusal is final; an operator's confirmation ends it.
-- **Release 0.1.0 and `wal_log_hints`.** The log's cursor always shows [that change](bug-upgrade-changes-page-lsn.md), so it is decidable. Correcting `pd_lsn` would need the whole log, a rebuild of every layer, and a second
+  the retention LSN, and only the unreleased log below it is scanned. [The earlier argument](bugs/bug-minimal-wal-in-old-images.md) that nothing can be done assumed that a refusal is final; an operator's confirmation ends it.
+- **Release 0.1.0 and `wal_log_hints`.** The log's cursor always shows [that change](bugs/bug-upgrade-changes-page-lsn.md), so it is decidable. Correcting `pd_lsn` would need the whole log, a rebuild of every layer, and a second
   value for pages that have been served. Such a database waits for `database accept` instead, also if its log is complete.
 - **The validation runs no scrub or audit.** They read a whole database, so an upgrade of 8 TB would take hours, and their findings are enforced for each page anyway.
 
@@ -44,13 +44,13 @@ A read compares its LSN with the route; an append does nothing new. A validation
 
 ## What remains
 
-Nothing validates the pages of an earlier release whose log is released, such as those of an abandoned timeline or of [a repair](bug-repair-narrows-drop-barrier.md); `docs/faults.md` states that.
-A log that has [adopted a damaged timeline](bug-damaged-page-timeline.md) is readable, and still refuses later WAL.
+Nothing validates the pages of an earlier release whose log is released, such as those of an abandoned timeline or of [a repair](bugs/bug-repair-narrows-drop-barrier.md); `docs/faults.md` states that.
+A log that has [adopted a damaged timeline](bugs/bug-damaged-page-timeline.md) is readable, and still refuses later WAL.
 
 ## Independent test
 
 By a model. Plain, gzip, lz4 and zstd backups with a tablespace, under inserts and DDL, with and without WAL, were accepted and restored the source's sum. So were backups of a standby after an SLRU
-truncation. `database accept` survives `metadata recover`. A truncation after a standby's `minRecoveryPoint` causes [a refusal](bug-slru-truncation-after-min-recovery-point.md).
+truncation. `database accept` survives `metadata recover`. A truncation after a standby's `minRecoveryPoint` causes [a refusal](bugs/bug-slru-truncation-after-min-recovery-point.md).
 Left to the second test below: new kinds of incomplete backups, and an upgrade with a quarantine beyond `tests/compatibility/test_stored_state.py`. Verdicts on two decisions:
 
 - **`wal_log_hints` of 0.1.0: the argument holds.** The served `pd_lsn` differs from stock recovery, and a correction would give one page two values at one LSN. A complete log does not change that. Opening

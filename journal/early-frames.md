@@ -118,7 +118,7 @@ reaches the shards, a power loss of the leader, and one of all log servers. Othe
 | The same, frames from a delegate | A wrong page in 20 of 20 seeds |
 | A proof also commits the frames of earlier epochs | `frame_queue_test.cc`, and none of the 6 seeds. Probably a shard has always left the former stream before it learns the next secret |
 
-Two attempts to replace a delegate's entries failed. With the delegate cut off and the leader restarted, the log [waits for the third replica](bug-restarted-leader-needs-third-replica.md).
+Two attempts to replace a delegate's entries failed. With the delegate cut off and the leader restarted, the log [waits for the third replica](bugs/bug-restarted-leader-needs-third-replica.md).
 With a slow disk at only one follower, the defect showed in none of 20 seeds, probably because the leader's durable copy won the election.
 
 A log that cannot commit sends 32 early frames and no more, which `stream_server_test.cc` now checks. So a replica holds at most 16 MiB of early pieces.

@@ -33,4 +33,4 @@ A later examination found no defect in the hooks, and could not explain that run
 - `BlocksKeepTheirContentDuringGrowthAndPurges` verifies blocks of up to 4 MiB while 128 short-lived threads allocate, free and purge.
 - Six more runs of this size and rate, with a budget of 1 GiB, had no failed or wrong read, and no server ended.
 
-Servers below 512 MiB now [do without](bug-excess-appends-exceed-memory-budget.md) the huge pages and the headroom.
+Servers below 512 MiB now [do without](bugs/bug-excess-appends-exceed-memory-budget.md) the huge pages and the headroom.

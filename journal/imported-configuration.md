@@ -3,7 +3,7 @@
 ## Problem
 
 A `read` token gets every stored page. The import stored each file of the backup, and a filter removed the secrets that it knew. Successive fixes
-([the first](bug-import-stores-secrets.md), [continuation lines](bug-password-on-continuation-line.md), [damaged settings](bug-secret-filter-damages-configuration.md)) grew it to 200 lines of heuristics.
+([the first](bugs/bug-import-stores-secrets.md), [continuation lines](bugs/bug-password-on-continuation-line.md), [damaged settings](bugs/bug-secret-filter-damages-configuration.md)) grew it to 200 lines of heuristics.
 Keys in `archive_command`, in comments, in scripts and in the log line of a failed archive command were still stored.
 
 ## Options

@@ -1,6 +1,6 @@
 # Independent tests of 0.2.0 and of the fixes of 0.2.1
 
-Models that had written none of the code read it, and tried to break it as separate processes. Each find has a file `bug-*.md`.
+Models that had written none of the code read it, and tried to break it as separate processes. Each find has a file `bugs/bug-*.md`.
 This file has what they found right, and the leads that nobody has followed.
 
 ## Results

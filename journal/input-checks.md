@@ -122,4 +122,4 @@ changes. Stock recovery does the same, but a restore usually runs beside its sou
 
 **The scan for images refused a healthy backup,** once in 360 seeds of the random SQL test: a page whose first half was zeros had no record in the backup's WAL.
 The backup was not kept. I infer an index build, which writes pages before it logs them. Pages of a relation that the backup's WAL creates now become
-markers. A build that starts before the backup's checkpoint and outlasts the backup needed [another rule](bug-torn-page-of-index-build.md).
+markers. A build that starts before the backup's checkpoint and outlasts the backup needed [another rule](bugs/bug-torn-page-of-index-build.md).

@@ -90,4 +90,4 @@ Slices on the event loop would expose a partial entry to flushes and splits, and
 sliced. A batch above 131,072 barriers or 128 MiB instead becomes a new in-memory layer on the thread pool, which the store
 appends in one step if its position has not moved. In one run on a busy machine, 8.3 million drops were then readable 10 s after
 the append, and no server was suspected. The shard servers peaked at 3,983 MiB, so memory is still proportional. That has
-[since been reduced](bug-large-record-exceeds-memory-budget.md).
+[since been reduced](bugs/bug-large-record-exceeds-memory-budget.md).

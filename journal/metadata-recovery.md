@@ -42,7 +42,7 @@ which a crash and a rollback dropped the log, so the join now waits for the file
 | Option for the pointers | Why not |
 |---|---|
 | The newest manifest in the object store | A manifest may never have been published, and does not hold its log position |
-| A copy of the pointer at each publication | One more write on each flush of each shard. [Added later](bug-archive-is-only-copy-of-tail.md#a-recovery-undid-the-flush), on top of the backup |
+| A copy of the pointer at each publication | One more write on each flush of each shard. [Added later](bugs/bug-archive-is-only-copy-of-tail.md#a-recovery-undid-the-flush), on top of the backup |
 | **A backup before each deletion** | Chosen |
 
 Only the controller deletes log and objects. If it first stores the pointers that it deletes against, the

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since [the fix of the damaged last frame](bug-damaged-last-frame-taken-as-torn.md), each replica wrote its frame and then its durable end before it answered.
+Since [the fix of the damaged last frame](bugs/bug-damaged-last-frame-taken-as-torn.md), each replica wrote its frame and then its durable end before it answered.
 Bare writers of 100 KB took 390 us at p50 and 532 at p99 with one write, and 681 and 1,153 with two. The two writes alone exceeded the commit floor.
 
 One disk cannot tell a torn frame from a damaged one without the second write. Three replicas can: a restarted replica votes only in an election that hears

@@ -3,7 +3,7 @@
 ## Problem
 
 A replica kept a slot of 312 bytes, 456 with its allocations, for each entry in its journal. During an outage of the object store nothing is trimmed, so 8 GiB
-[lasted 9 minutes](bug-unarchived-entries-exhaust-log-memory.md) at 10,000 appends a second.
+[lasted 9 minutes](bugs/bug-unarchived-entries-exhaust-log-memory.md) at 10,000 appends a second.
 
 ## Options
 

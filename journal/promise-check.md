@@ -315,7 +315,7 @@ Both runs used the same seed, on 8 cores of a machine with other load. The secon
 | 71694f7 | 73 | 1,454,099 | 0 | The same in 1 of 19. One FSM read took 6.5 s, 12 s after all shard servers had returned with empty disks |
 
 In the two schedules whose logs were read, the lagging database was in one merge after another, and a merge holds back retention. That cause was not confirmed by a run without merges.
-The runs omit four schedules that had violations of availability at da3cc13: bit rot, whose [bug](bug-secondary-hides-damage.md) is fixed, and four concurrent faults,
+The runs omit four schedules that had violations of availability at da3cc13: bit rot, whose [bug](bugs/bug-secondary-hides-damage.md) is fixed, and four concurrent faults,
 crash loops and CPU throttling, which remain [leads](independent-tests.md#leads).
 
 ## With read leases
@@ -366,6 +366,6 @@ A review of the same changes found three defects, each fixed with a test that fa
 
 - A `StreamDemand` from a channel without a subscription created a queue of the frame batcher, which kept the channel after it had closed.
 - A layer that a compaction replaced during its upload was removed without the delay for peers, so a secondary fetched it from the object store. Batching only changed the timing of the test that showed it.
-- A [partial repair of a branch's layer](bug-repair-resets-folded-lsn.md) reset `folded_lsn`.
+- A [partial repair of a branch's layer](bugs/bug-repair-resets-folded-lsn.md) reset `folded_lsn`.
 
 The batcher's order and its assertion rest on `set_mode`, which flushes the channel before any change of a subscriber. Reading the changes of `src/net` and `src/runtime` found no race, lost wakeup or reused buffer; no sanitizer ran.

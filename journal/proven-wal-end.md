@@ -7,9 +7,9 @@ Three pairs of inputs have the same bytes and need opposite results, so no heuri
 
 | Bytes | Harmless cause | Harmful cause |
 |---|---|---|
-| A last page with its own LSN and a lower timeline | A promotion has recycled the segment | [One flipped bit](bug-damaged-timeline-taken-as-torn-tail.md): commits are omitted |
-| Valid, linked records in a standby's last page | They were received | [They are of an abandoned timeline](bug-append-takes-abandoned-records.md), and enter the log permanently |
-| A first page with timeline 3 | The source is on timeline 3 | [One flipped bit](bug-damaged-timeline-of-first-record.md): the log refuses the intact WAL afterwards |
+| A last page with its own LSN and a lower timeline | A promotion has recycled the segment | [One flipped bit](bugs/bug-damaged-timeline-taken-as-torn-tail.md): commits are omitted |
+| Valid, linked records in a standby's last page | They were received | [They are of an abandoned timeline](bugs/bug-append-takes-abandoned-records.md), and enter the log permanently |
+| A first page with timeline 3 | The source is on timeline 3 | [One flipped bit](bugs/bug-damaged-timeline-of-first-record.md): the log refuses the intact WAL afterwards |
 
 A promotion during the command also renamed the last segment to `.partial`. The missing file counted as the end, and the command exited with status 0 without a commit.
 

@@ -4,7 +4,7 @@
 
 One flipped bit in a stored layer lost a page although the log had it: no read touched the block before retention released the log. The periodic
 scrub cannot prevent that. At 8 MiB/s, 2 TB take three days, and the default window is one. Earlier fixes held the log in the controller's memory
-for two special cases, [a shared layer](bug-repair-omits-sibling.md) and [a recovery](bug-takeover-abandons-recovery-scrub.md), and a restart defeated both.
+for two special cases, [a shared layer](bugs/bug-repair-omits-sibling.md) and [a recovery](bugs/bug-takeover-abandons-recovery-scrub.md), and a restart defeated both.
 
 Three steps delete a last other source, and none checked what replaced it: the release of the log, the collection of a merge's inputs, and a journal's trim.
 

@@ -6,8 +6,8 @@ P4 says that a page that has failed verification is never returned. Several repl
 while only one has the evidence. Release 0.2.1 sent failures between them, and added a rule for each way in which a message could be missed: a sealed shard asked its
 successors for each read, a lagging secondary asked its primary, a restarted replica replayed its tail first, an idle one did that in the background, and
 a server stopped after 1 s without contact to any node. Each rule failed open where it could not decide, because reads had to continue without the log.
-Three wrong answers remained ([isolated replica](bug-isolated-replica-misses-quarantine.md), [lagging log replica](bug-rolled-back-leader-reports-empty-tail.md),
-[FSM leaf](bug-fsm-slot-of-failed-version.md)), and [sealed shards failed with their successors](bug-sealed-shard-needs-successors.md).
+Three wrong answers remained ([isolated replica](bugs/bug-isolated-replica-misses-quarantine.md), [lagging log replica](bugs/bug-rolled-back-leader-reports-empty-tail.md),
+[FSM leaf](bugs/bug-fsm-slot-of-failed-version.md)), and [sealed shards failed with their successors](bugs/bug-sealed-shard-needs-successors.md).
 
 A replica in a minority cannot tell a partition from an outage. So it must stop in both, and whoever reports a failure must know when it has.
 
@@ -77,10 +77,10 @@ By a model that had written none of this code. Within this release, no page foll
 
 | Tried | Outcome |
 |---|---|
-| `finding_resharding_test.cc`, 120 seeds: splits, merges, moves, idle shards, retention, an FSM leaf in another shard, empty and rolled-back disks, destroyed servers, then `metadata recover` | No late page or leaf. In 6 of the first 20 seeds no finding became final until the test marked the destroyed log server as lost: the [known limit](bug-restarted-leader-needs-third-replica.md) now stops reads too |
+| `finding_resharding_test.cc`, 120 seeds: splits, merges, moves, idle shards, retention, an FSM leaf in another shard, empty and rolled-back disks, destroyed servers, then `metadata recover` | No late page or leaf. In 6 of the first 20 seeds no finding became final until the test marked the destroyed log server as lost: the [known limit](bugs/bug-restarted-leader-needs-third-replica.md) now stops reads too |
 | [Faults under load](promise-check.md#with-read-leases), each longer than a lease | No failed read |
 | 500 reads of a failed page in 10 s | **Broke.** Their retries exhausted the client's budget, and 261 ended in `unavailable` after 30 s. Four such reads sufficed to stop the hedges of healthy ones. They now wait outside the budget |
-| A sealed shard after 1,000 archived findings | **Broke**, and is [open](bug-sealed-shard-reads-every-finding.md) |
+| A sealed shard after 1,000 archived findings | **Broke**, and is [open](bugs/bug-sealed-shard-reads-every-finding.md) |
 | Evidence that arrives while a split's children are closed | **Weaker than 0.2.1.** After 25 s the sealed parent served the wrong page, and `restore` exited with 0; 0.2.1 refused both. The fault model permits this, but no time bounds it. `scrub` ends it |
 | An upgrade from 0.2.1 with a failed page in a child, its sealed parent and a copied database | Refused after a normal stop, and after a kill once the manifests had the failure. After a kill within a second of the first `corruption`, **the parent served the page once more**: 0.2.1 has committed no finding |
 

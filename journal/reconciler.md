@@ -3,8 +3,8 @@
 ## Problem
 
 Load returned to a server only if the controller had seen the right event. `DisplacedShards` was filled by two callbacks, for a change of health and for a drain, and lived in memory. So load stayed off
-[a server that had been degraded or cut off](bug-load-stays-off-recovered-server.md), and off [any server after a takeover or a split](bug-load-stays-off-restarted-server.md). Health meant liveness:
-a log leader whose disk wrote 2 MB/s kept its logs, and so did [a shard server that could send no page](bug-shard-server-cannot-send-pages.md). Placement ignored what a warm replica's worker would inherit.
+[a server that had been degraded or cut off](bugs/bug-load-stays-off-recovered-server.md), and off [any server after a takeover or a split](bugs/bug-load-stays-off-restarted-server.md). Health meant liveness:
+a log leader whose disk wrote 2 MB/s kept its logs, and so did [a shard server that could send no page](bugs/bug-shard-server-cannot-send-pages.md). Placement ignored what a warm replica's worker would inherit.
 
 ## Design
 
@@ -35,7 +35,7 @@ within 0.25 s for 1.8 s. The members write the same bytes, so a common overload 
 On real processes, with the leader's disk at 2 MB/s under 15 MB/s, the longest commit took 1.1 s in one run. That shows no gain: without the rule it took 0.25 to 1.3 s in four runs, because on that machine
 the slow server also missed its pings, and lost its logs as a suspect. The same happened in the run with the rule, which logged no move. Only the simulator's tests exercise it.
 
-The first test of uniformly slow disks failed with 137 elections. That is [an older bug](bug-slow-disks-rotate-leaders.md), which is open.
+The first test of uniformly slow disks failed with 137 elections. That is [an older bug](bugs/bug-slow-disks-rotate-leaders.md), which is open.
 
 ### Large packets
 
@@ -73,14 +73,14 @@ a read-back, a publication and a backup in each advance. No fix was built. The l
 
 ## Not done
 
-The failure detectors inside a shard worker (streams, peers, relays, dependencies) still have separate tables, so [removed log servers](bug-relay-tries-removed-log-servers.md) can still delay a relay.
+The failure detectors inside a shard worker (streams, peers, relays, dependencies) still have separate tables, so [removed log servers](bugs/bug-relay-tries-removed-log-servers.md) can still delay a relay.
 
 ## Independent test
 
 By a model that did not write the code. Two new tests of `RebalancerTest` pass: repeated degradations give return delays of 10, 20 and 40 s, and a server that repeatedly pauses for 5 s gets no shard back until that ends.
 A pause of 1 s of a server without shards raised no suspicion, so it does not restart the delay. 27 existing tests of placement, drains and failback pass on real processes.
 
-[The failure of seed 511](bug-slow-reads-after-overload-with-branch.md#cause-of-seed-511) is in the read path. The timeouts that [rotate leaders on slow disks](bug-slow-disks-rotate-leaders.md) are in `peer_link.cc`,
+[The failure of seed 511](bugs/bug-slow-reads-after-overload-with-branch.md#cause-of-seed-511) is in the read path. The timeouts that [rotate leaders on slow disks](bugs/bug-slow-disks-rotate-leaders.md) are in `peer_link.cc`,
 which is unchanged since 54e35782; the test was not run at that commit.
 
 Not tested: the return from a degraded successor that has some layers, the backoff after a peer's misses, the large-packet probe under random loss, and the memory of 30,000 encoded routes.

@@ -4,8 +4,8 @@
 
 `metadata recover` of 0.2.1 erased etcd, let the first node fence every earlier etcd, and only then learned from the log servers whether
 each database could be recovered. To protect a healthy etcd, `--force` predicted that outcome from etcd and the store. That needed a guess: is the
-store an older copy, or the current one with objects missing? Successive fixes refined the guess, and the [last case](bug-forced-recovery-skips-unpublished-database.md)
-has identical inputs for both answers. Other safeguards continued after a failure: a [backup that could not be moved](bug-delayed-deletion-follows-recovery.md),
+store an older copy, or the current one with objects missing? Successive fixes refined the guess, and the [last case](bugs/bug-forced-recovery-skips-unpublished-database.md)
+has identical inputs for both answers. Other safeguards continued after a failure: a [backup that could not be moved](bugs/bug-delayed-deletion-follows-recovery.md),
 an unreadable `etcd-position`, and an unknown name in `--lost`.
 
 ## The former etcd
@@ -37,7 +37,7 @@ that, but an acknowledged empty database with a lost backup looks the same. The 
 
 ## Object names
 
-A rolled-back etcd can grant a writer term twice, and the second holder [overwrote the first one's layers](bug-recovery-adopts-overwritten-layers.md).
+A rolled-back etcd can grant a writer term twice, and the second holder [overwrote the first one's layers](bugs/bug-recovery-adopts-overwritten-layers.md).
 
 | Option | Outcome |
 |---|---|
@@ -50,7 +50,7 @@ its older layers are garbage to the later history's collector, which may be paus
 
 ## Names of databases
 
-Only etcd [confirms a name](bug-name-resolves-to-deleted-database.md). The alternative keeps the log's quorum as a witness, and never counts a lost server as
+Only etcd [confirms a name](bugs/bug-name-resolves-to-deleted-database.md). The alternative keeps the log's quorum as a witness, and never counts a lost server as
 having seen a deletion. It keeps opening available without etcd, but reserves a name for ever after the loss of two of its log servers. It was not built.
 
 Eight fault tests then failed, because every command opens its database by name: an outage of etcd would have left an operator without `verify`, `export` or `wal append`.

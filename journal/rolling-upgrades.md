@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each of three releases needed a stop of all databases ([one attempt without it](bug-rolling-upgrade-stops-appends.md) stopped appends). Structs
+Each of three releases needed a stop of all databases ([one attempt without it](bugs/bug-rolling-upgrade-stops-appends.md) stopped appends). Structs
 [could gain fields](versioned-codec.md), but messages were decoded at one version, and writers stored the newest format, which excluded a rollback.
 
 ## The version of a message

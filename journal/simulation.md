@@ -118,8 +118,8 @@ These failures are open. None gave a wrong answer.
 | Cluster 34,403, 42,619, 300,243, 300,288 | Reading every key 5 s after an overload took 5.1 to 9.0 s | Probably that of seed 3,773 below |
 | Cluster 9,872 | A shard server had another `cluster_uuid` after `metadata recover`, and refused to start | By reading, not reproduced: with an empty disk, it read the term just before the recovery erased it, and then created a UUID. Its old node record let it skip the check of the object store |
 
-The model's seeds are fixed: [10,463, 12,386 and 14,533](bug-disk-cache-stays-empty-after-errors.md),
-[11,615](bug-manifest-unloaded-during-read.md), and [11,383 and 14,838](bug-read-fails-at-rewind.md).
+The model's seeds are fixed: [10,463, 12,386 and 14,533](bugs/bug-disk-cache-stays-empty-after-errors.md),
+[11,615](bugs/bug-manifest-unloaded-during-read.md), and [11,383 and 14,838](bugs/bug-read-fails-at-rewind.md).
 
 ### Slow reads after an overload
 

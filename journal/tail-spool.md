@@ -3,7 +3,7 @@
 ## Problem
 
 A restarted shard server replayed the unflushed log of all its databases at once, and a slow database flushes once an hour
-([bug-dense-restart-fails-reads.md](bug-dense-restart-fails-reads.md)). The log servers read and route that log entry by entry, beside their appends.
+([bug-dense-restart-fails-reads.md](bugs/bug-dense-restart-fails-reads.md)). The log servers read and route that log entry by entry, beside their appends.
 A planned stop flushed the tails instead, at two objects and an etcd transaction for each shard. A worker reached 2,000 of its 3,100 in 15 s.
 
 ## Options

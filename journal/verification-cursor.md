@@ -37,7 +37,7 @@ a failure, even if a compaction has replaced its layer.
 Retention prepares only verified LSNs, and compaction drops nothing above the prepared LSN, so compaction needs no rule of its own. An image that replaces
 a delta has been compared with that delta's evidence. For the same reason the pointer's `prepared_lsn` is a lower bound of the cursor, which spares an upgraded idle shard its scan.
 
-[I had rejected a cursor](bug-split-child-misses-quarantine.md) because a read could not tell whether its key is affected. It can, for its own key: only a read below the last
+[I had rejected a cursor](bugs/bug-split-child-misses-quarantine.md) because a read could not tell whether its key is affected. It can, for its own key: only a read below the last
 unscanned evidence looks up the key's next image, so a read at a recent LSN pays one comparison.
 
 ## Cost

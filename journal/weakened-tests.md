@@ -6,8 +6,8 @@ A model that wrote none of these changes compared each test with its former vers
 
 | Test | Change | Verdict |
 |---|---|---|
-| `FailoverTest.WarmReplicaHasHotPagesOfPausedPrimary` | 62ca242, a commit about peer caches, raised its limit from 10 misses to 25. 6d8f921 says that it restores the limit, but adds a second test with 10 and no other reads | **Weaker, and restored.** The higher limit hid [a bug](bug-warm-replica-pauses-after-empty-round.md) |
-| `FailoverTest.LimitedLinkMovesStreams...` | b99f25c reads 1 page for each append instead of 3, derives the link's rate from the measured traffic, and replaces two counts of stream moves by a limit of 100 ms on reads during a partition | **Weaker, and restored** beside it as `FullLinksMoveEveryStreamToFollowerAndBack`, which failed because of [a bug](bug-full-link-causes-elections.md). The changed workload avoids a full link of a shard server, and growth of the log's traffic raises the rate with it. The new limit shows that one server's streams have left the leader; the count covered all shards |
+| `FailoverTest.WarmReplicaHasHotPagesOfPausedPrimary` | 62ca242, a commit about peer caches, raised its limit from 10 misses to 25. 6d8f921 says that it restores the limit, but adds a second test with 10 and no other reads | **Weaker, and restored.** The higher limit hid [a bug](bugs/bug-warm-replica-pauses-after-empty-round.md) |
+| `FailoverTest.LimitedLinkMovesStreams...` | b99f25c reads 1 page for each append instead of 3, derives the link's rate from the measured traffic, and replaces two counts of stream moves by a limit of 100 ms on reads during a partition | **Weaker, and restored** beside it as `FullLinksMoveEveryStreamToFollowerAndBack`, which failed because of [a bug](bugs/bug-full-link-causes-elections.md). The changed workload avoids a full link of a shard server, and growth of the log's traffic raises the rate with it. The new limit shows that one server's streams have left the leader; the count covered all shards |
 | `tests/faults/test_split_matrix.py` | 8cbed6d has 8 steps instead of 6, but starts each case with a warm replica | **Coverage was lost, and is restored.** All 10 cases also run with `warm-replica-reads=0`, with the same steps and assertions |
 | `LoadBalancerTest.ShortBursts...` | The same commit shortened the split delay, and the bursts from 67% of it to 47% | **Slightly weaker, and restored.** The bursts last 2 s of 3 |
 | `OverloadTest` | 728ba2f takes the reference p99 after 16 s instead of 1 s, and requires 90% goodput instead of 60% | **Stricter on goodput, weaker on recovery,** whose reference rose from 0.8 to 1.3 ms. The reason holds: by the commit's measurement, a new store's p99 rises that much without any overload |

@@ -45,7 +45,7 @@ TEST_F(SlowDiskTest, LeaderStaysIfAllDisksAreSlow) {
   EXPECT_EQ(append_for(3min), 0);
 }
 
-// journal/bug-slow-disks-rotate-leaders.md
+// journal/bugs/bug-slow-disks-rotate-leaders.md
 TEST_F(SlowDiskTest, LeaderStaysIfAllDisksAreSlowerThanThePeerTimeout) {
   for (const char* name : {"l1", "l2", "l3"}) set_disk_latency(name, 300ms, 1500ms);
   const uint64_t epoch = read_database().log.epoch;

@@ -54,7 +54,7 @@ TEST(PackedIndexFaultTest, EntriesSurviveTruncationsRepairsAndRestartsDuringASto
   }
 }
 
-// journal/bug-unarchived-entries-exhaust-log-memory.md
+// journal/bugs/bug-unarchived-entries-exhaust-log-memory.md
 TEST(PackedIndexFaultTest, AppendsContinueDuringAStoreOutageWhileTheJournalHasSpace) {
   LogOptions options = make_tiny_log_options();
   options.max_entry_count = 200;

@@ -1,5 +1,5 @@
 // Gives each node the time of the majority of the nodes, for security/token_clock.h. See
-// journal/bug-server-clock-refuses-tokens.md.
+// journal/bugs/bug-server-clock-refuses-tokens.md.
 #pragma once
 
 #include "metadata/worker_context.h"

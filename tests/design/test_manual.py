@@ -31,7 +31,14 @@ def test_readme_links_every_page_of_the_manual():
 
 
 def test_links_name_existing_files_and_headings():
-    patterns = ["*.md", "docs/*.md", "journal/*.md", "src/**/*.md", "tools/*/*.md", "tests/*/*.md"]
+    patterns = [
+        "*.md",
+        "docs/*.md",
+        "journal/**/*.md",
+        "src/**/*.md",
+        "tools/*/*.md",
+        "tests/*/*.md",
+    ]
     paths = [path for pattern in patterns for path in REPOSITORY_DIRECTORY.glob(pattern)]
     assert [f"{path}: {link}" for path in paths for link in list_broken_links(path)] == []
 
@@ -49,4 +56,6 @@ def test_known_issues_link_the_journal_file_of_every_open_bug():
         for path in REPOSITORY_DIRECTORY.glob("tests/*/test_*.py")
         for name in re.findall(r'open_bug\(\s*"([\w-]+)"', path.read_text())
     }
-    assert [name for name in journal_names if f"(../journal/{name}.md" not in known_issues] == []
+    assert [
+        name for name in journal_names if f"(../journal/bugs/{name}.md" not in known_issues
+    ] == []

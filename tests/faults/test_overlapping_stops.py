@@ -1,4 +1,4 @@
-"""SIGTERM at a log server while another one is down (journal/bug-dense-restart-fails-reads.md)."""
+"""SIGTERM at a log server while another is down (journal/bugs/bug-dense-restart-fails-reads.md)."""
 
 import signal
 from pathlib import Path

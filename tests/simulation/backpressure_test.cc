@@ -231,7 +231,7 @@ TEST_F(BackpressureTest, ShardThatCannotFlushStopsThrottling) {
   EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
 }
 
-// An open bug: journal/bug-unflushable-primary-falls-behind.md.
+// An open bug: journal/bugs/bug-unflushable-primary-falls-behind.md.
 TEST_F(BackpressureTest, OnlyServerThatCannotFlushServesAcknowledgedLsn) {
   start_writer();
   set_disk_latency(servers.back(), 1h);

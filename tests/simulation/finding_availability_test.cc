@@ -57,7 +57,7 @@ TEST_F(FindingAvailabilityTest, PendingFindingLeavesTheRetryBudgetToHedges) {
   EXPECT_LT(max_milliseconds[kHealthyKey], 20);  // A failover without a hedge takes 25 ms.
 }
 
-// An open bug: journal/bug-sealed-shard-reads-every-finding.md.
+// An open bug: journal/bugs/bug-sealed-shard-reads-every-finding.md.
 TEST_F(FindingAvailabilityTest, SealedShardOpensQuicklyAfterManyArchivedFindings) {
   options.log = make_tiny_log_options();
   options.log.retained_journal_bytes = 0;

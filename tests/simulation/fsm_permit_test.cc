@@ -95,7 +95,7 @@ TEST_P(LaggingFsmPermitTest, LaggingShardDelaysNoFsmReadOfOtherShards) {
       runtime.get_time() - start_time < 100ms;
   if (GetParam() < FsmReadLimiter::kMaxRequestCount) {
     EXPECT_TRUE(is_served_in_time);
-  } else {  // Open bug: journal/bug-fsm-reads-wait-for-unrelated-shard.md.
+  } else {  // Open bug: journal/bugs/bug-fsm-reads-wait-for-unrelated-shard.md.
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served_in_time), "is_served_in_time");
   }
 }

@@ -121,7 +121,7 @@ TEST_F(ReadCapacityTest, LoadReturnsToRestartedServerWhenOtherLinksAreFull) {
   EXPECT_EQ(count_failed_reads(10s), 0);
 }
 
-// journal/bug-zone-loss-saturates-object-store.md
+// journal/bugs/bug-zone-loss-saturates-object-store.md
 TEST_F(ReadCapacityTest, ReadsContinueAfterLossOfZoneWithSlowObjectStore) {
   options.shard.storage.fetch_chunk_bytes = 4 * kKiB;
   options.shard.storage.max_fetch_count = 4;

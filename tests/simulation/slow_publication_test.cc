@@ -56,7 +56,7 @@ TEST_F(SlowPublicationTest, ShardWithSpareDiskCatchesUp) {
   EXPECT_TRUE(is_readable_after_restart(16 * kMiB));
 }
 
-// An open bug: journal/bug-slow-publications-prolong-lag.md.
+// An open bug: journal/bugs/bug-slow-publications-prolong-lag.md.
 TEST_F(SlowPublicationTest, ShardAtItsLimitOfUnpublishedBytesCatchesUp) {
   const bool is_readable = is_readable_after_restart(128 * kKiB);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");

@@ -27,10 +27,10 @@ def wait_for_promise(
 
 
 def open_bug(journal_name: str, is_race: bool = False) -> pytest.MarkDecorator:
-    """Expects the test to fail in check_promise. journal/JOURNAL_NAME.md describes the bug.
+    """Expects the test to fail in check_promise. journal/bugs/JOURNAL_NAME.md has details.
 
     A pass fails the suite, unless is_race says that timing or load can hide the bug.
     """
     return pytest.mark.xfail(
-        raises=BrokenPromiseError, strict=not is_race, reason=f"journal/{journal_name}.md"
+        raises=BrokenPromiseError, strict=not is_race, reason=f"journal/bugs/{journal_name}.md"
     )

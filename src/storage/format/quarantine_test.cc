@@ -107,7 +107,7 @@ TEST(QuarantineTest, ServesHealthyKeysBeyondTheLimitOfMasks) {
   EXPECT_LE(quarantine.failed_ranges.at(0).masks.size(), kMaxBlockMaskCount);
   EXPECT_TRUE(quarantine.includes(range));
   EXPECT_FALSE(is_served(quarantine, make_failure(64).key));
-  // Open: journal/bug-merged-quarantine-ranges.md.
+  // Open: journal/bugs/bug-merged-quarantine-ranges.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served(quarantine, make_failure(1).key)), "is_served");
 }
 

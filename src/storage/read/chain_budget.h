@@ -1,5 +1,5 @@
 // Bounds the memory of the chains that one worker gathers from stored layers. See
-// journal/bug-queued-reads-exhaust-memory.md.
+// journal/bugs/bug-queued-reads-exhaust-memory.md.
 #pragma once
 
 #include "runtime/synchronization.h"

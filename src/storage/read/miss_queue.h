@@ -1,4 +1,5 @@
-// Bounds the device reads of one store's cache misses. See journal/bug-unbounded-cache-misses.md.
+// Bounds the device reads of one store's cache misses. See
+// journal/bugs/bug-unbounded-cache-misses.md.
 #pragma once
 
 #include "base/result.h"

@@ -1,6 +1,6 @@
 // Moves packed barriers to a temporary file once those in memory have reached a limit. The state is
 // shared by the process, and all functions are thread-safe. The I/O blocks, because barriers are
-// looked up synchronously. See journal/bug-barriers-exceed-memory-budget.md.
+// looked up synchronously. See journal/bugs/bug-barriers-exceed-memory-budget.md.
 #pragma once
 
 #include <optional>

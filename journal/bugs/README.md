@@ -1,0 +1,500 @@
+# Bugs
+
+One file for each bug: its symptom, cause, fix and test. The groups follow keywords in the file names.
+The [known issues](../../docs/known-issues.md) list the open ones.
+
+## Mounts, computes and restore
+
+- [ALTER SYSTEM ends the inheritance of logged settings](bug-alter-system-ends-inherited-settings.md)
+- [A complete overlay was mounted under the name of another database](bug-complete-overlay-of-another-database.md)
+- [An overlay that `--local-only` had converted never got its database's name](bug-converted-overlay-lacks-name.md)
+- [`mount --copy` stopped a file at its first corrupt page](bug-copy-stops-at-corrupt-page.md)
+- [A dead mount behind a symbolic link was not removed](bug-dead-mount-behind-link.md)
+- [`export` and reads ignore a tablespace that the base backup lacks](bug-export-omits-missing-tablespace.md)
+- [A briefly full disk disabled a mount](bug-full-disk-disables-mount.md)
+- [A mount's read-ahead caused `EIO` on a slow link](bug-mount-read-ahead-fills-slow-link.md)
+- [A mount's read failed long before its timeout](bug-mount-read-inherits-failure.md)
+- [A running mount served the pages of another cluster](bug-mount-reads-replaced-cluster.md)
+- [A mount succeeded without a lease](bug-mount-without-lease.md)
+- [PostgreSQL 15.10 panicked at its first new WAL segment on a mount](bug-mount-without-links-in-wal-directory.md)
+- [`tar --sparse` archived mounted tables as zeros](bug-mounted-files-have-no-blocks.md)
+- [A flipped bit in an overlay's bitmap gave a wrong page](bug-overlay-bitmap-without-checksum.md)
+- [A mount lost its lease while it created the overlay](bug-overlay-creation-loses-lease.md)
+- [An overlay did not mount once its LSN was gone](bug-overlay-without-history.md)
+- [One failed page of a database copy stopped retention and exports](bug-quarantined-copy-stops-retention.md)
+- [One read error of the overlay shortened a table](bug-read-error-shortens-mounted-file.md)
+- [`release-lease` ended the lease of a running mount](bug-release-ends-lease-of-mount.md)
+- [A remount needed a controller although its lease was valid](bug-remount-refused-in-outage.md)
+- [A restore failed over a slow link](bug-restore-fails-on-slow-link.md)
+- [`restore` succeeded although writes had failed](bug-restore-misses-write-error.md)
+- [`restore` and `export` needed a quorum of the log](bug-restore-needs-log-quorum.md)
+- [`restore` requires a segment of `pg_commit_ts` that `VACUUM` has removed](bug-restore-needs-truncated-commit-timestamps.md)
+- [A restored server created its socket in the source's data directory](bug-restored-socket-in-source-directory.md)
+- [PostgreSQL could not create its socket in a mount](bug-socket-in-mount.md)
+- [An export lost its lease while its output disk stalled](bug-stalled-export-loses-lease.md)
+- [A standby cannot pass a WAL record above 16 MiB](bug-standby-cannot-pass-large-record.md)
+- [`syncfs` on a mount was not durable](bug-syncfs-on-mount.md)
+- [The manual misdescribed the release of a running mount's lease](bug-unmount-undoes-lease-release.md)
+- [wal serve lacks the start of the current segment](bug-wal-serve-lacks-segment-start.md)
+
+## Recovery of metadata
+
+- [A copied local cluster read and wrote the log of its running original](bug-copied-cluster-reaches-original.md)
+- [One flipped bit in the cluster's backup blocked every recovery](bug-damaged-cluster-backup-blocks-recovery.md)
+- [A former controller's deletion took effect in the next recovery](bug-delayed-deletion-follows-recovery.md)
+- [An etcd that had lost only publications went unnoticed](bug-etcd-rollback-of-publications.md)
+- [A forced recovery erased the only usable metadata of a database](bug-forced-recovery-erases-only-metadata.md)
+- [A forced recovery erases the only usable leases and retention window](bug-forced-recovery-ignores-record-copy.md)
+- [A forced recovery erases etcd although a backup predates the log's release](bug-forced-recovery-misses-released-log.md)
+- [A forced recovery refuses an older copy of the store](bug-forced-recovery-refuses-older-copy.md)
+- [A forced recovery erases the only metadata if a marker is missing](bug-forced-recovery-skips-check-without-markers.md)
+- [A forced recovery erases the only name of a database without layers](bug-forced-recovery-skips-unpublished-database.md)
+- [All nodes of release 0.1.0 once accepted a foreign etcd](bug-foreign-etcd-accepted-by-all-nodes.md)
+- [Former log disks and an unrelated empty one block `metadata recover`](bug-former-disks-block-recovery.md)
+- [A later disk of one node stopped a restored cluster](bug-later-disk-stops-restored-cluster.md)
+- [`cluster up` and a local recovery waited for nodes that could not answer](bug-local-cluster-start-and-recovery.md)
+- [A node could create a new cluster UUID during a recovery](bug-new-cluster-uuid-during-recovery.md)
+- [`node wait` returned while a log replica was still recovering](bug-node-wait-ignores-recovery.md)
+- [A recovery adopted a pointer copy of replaced log entries](bug-recovery-adopts-copy-of-replaced-entries.md)
+- [`metadata recover` adopted a pointer whose layers had been overwritten](bug-recovery-adopts-overwritten-layers.md)
+- [One recovery attempt with an outdated store blocked all later ones](bug-recovery-bound-to-first-store.md)
+- [A recovery called a current backup outdated](bug-recovery-calls-current-backup-outdated.md)
+- [Several lost disks of one log server blocked `metadata recover`](bug-recovery-counts-disks-of-one-server.md)
+- [A recovery deleted a database because another had its name](bug-recovery-deletes-database-by-name.md)
+- [A new server with a removed name was draining after a recovery](bug-recovery-drains-reused-name.md)
+- [Returning disks dropped a moved log if their servers had run without them](bug-recovery-forgets-absent-disks.md)
+- [`metadata recover` undid a repair from the log](bug-recovery-forgets-damaged-layer.md)
+- [A recovery from an outdated backup destroyed the database](bug-recovery-from-outdated-backup.md)
+- [`metadata recover` advised abandoning an intact database, and accepted any name as lost](bug-recovery-gives-wrong-advice.md)
+- [A failed recovery into a wrong etcd stopped the healthy cluster](bug-recovery-into-wrong-etcd-stops-cluster.md)
+- [A recovery on a slow clock lost short leases](bug-recovery-lease-uses-operators-clock.md)
+- [`shard split` reported a conflict for its own split after `metadata recover`](bug-recovery-loses-split-token.md)
+- [A recovery placed a shard on a log server](bug-recovery-places-shard-on-log-server.md)
+- [A recovery advised `--abandon` for a manifest that its backup held](bug-recovery-refuses-damaged-manifest.md)
+- [`--lost` was refused for a log server that could not read its journal](bug-recovery-refuses-lost-server.md)
+- [A recovery brought back a deleted database](bug-recovery-restores-deleted-database.md)
+- [A recovery without the cluster's backup reused a generation](bug-recovery-reuses-generation.md)
+- [`metadata recover` skipped a publication whose layer a cache could repair](bug-recovery-skips-repairable-layer.md)
+- [`metadata recover` undid a finished repair](bug-recovery-undoes-repair.md)
+- [After a recovery, returning disks dropped a log that had moved](bug-recovery-uses-former-log-members.md)
+- [After a recovery, the release of one lease ended another](bug-release-after-recovery-ends-other-lease.md)
+- [`metadata recover` of 0.2.0 erases an upgraded cluster's etcd, fails, and advises `--abandon`](bug-released-recovery-erases-etcd.md)
+- [A client reached another database after a revert of its cluster](bug-reverted-cluster-repeats-ids.md)
+- [A recovery chose a stale backup after etcd was copied key by key](bug-stale-backup-after-etcd-key-copy.md)
+- [A copy of the store from before a recovery could not be recovered](bug-store-copy-predates-recovery.md)
+- [A takeover releases the log during the scrub after a recovery](bug-takeover-abandons-recovery-scrub.md)
+- [One unreadable sector in a backup of the metadata stopped all backups](bug-unreadable-backup-stops-backups.md)
+
+## Client libraries
+
+- [A client refuses a leased LSN after a recovery of the metadata](bug-client-keeps-higher-retention-lsn.md)
+- [C++ clients missed failovers, or could not connect, at long round trips](bug-cpp-client-fails-at-long-round-trip.md)
+- [The libraries refuse the first segment file of a new timeline](bug-libraries-refuse-promoted-segment.md)
+- [The C++ library hung in a forked child](bug-library-hangs-after-fork.md)
+- [A Python append with an unknown outcome raised UNAVAILABLE](bug-python-append-unknown-outcome.md)
+- [A damaged record length ended Python's WAL chunks silently](bug-python-chunker-ignores-continuation-length.md)
+- [The Python chunker reported a false gap in a recycled segment](bug-python-chunker-lacks-timeline.md)
+- [The Python chunker continued into a former timeline's page](bug-python-chunks-include-former-timeline.md)
+- [The Python client failed if all nodes were distant](bug-python-fails-at-long-round-trip.md)
+- [The Python client could not connect at a round trip of 1 s](bug-python-handshake-exceeds-silence-limit.md)
+- [The Python client missed a failover if the controller was distant](bug-python-misses-failover-at-distant-controller.md)
+- [The Python client kept reading from a replaced server](bug-python-read-ignores-failover.md)
+- [A timed-out Python read delayed or failed later calls](bug-python-refresh-delays-healthy-calls.md)
+- [One node that refused the credentials failed a Python call](bug-python-stops-at-refusing-seed.md)
+- [`sdk::Writer::append` returned success for WAL that it dropped](bug-sdk-append-drops-wal.md)
+- [Six small differences between the clients and their documents](bug-small-client-contract-violations.md)
+- [The only writer was fenced by its own abandoned request](bug-writer-fences-itself.md)
+- [Writers flooded a slow link with resends](bug-writer-floods-slow-link.md)
+
+## Import, append and follow
+
+- [The log followed a timeline that a second recovery had abandoned](bug-abandoned-timeline-is-followed.md)
+- [`wal append` omitted a `.partial` segment that was renamed meanwhile](bug-append-omits-renamed-partial-segment.md)
+- [A repeated `wal append` fails after the log has passed a promotion](bug-append-refuses-ancestor-timeline.md)
+- [`wal append` omitted the switch record before an abandoned segment](bug-append-stops-at-abandoned-segment.md)
+- [`wal append` takes records of an abandoned timeline from a standby's `pg_wal`](bug-append-takes-abandoned-records.md)
+- [`audit` failed on valid WAL after a backup without a manifest](bug-audit-fails-without-backup-manifest.md)
+- [A shard's catch-up never left a log follower whose disk was stalled](bug-catch-up-at-stalled-follower.md)
+- [Settings of the source's command line were not restored](bug-command-line-settings-not-restored.md)
+- [A flipped bit in a WAL page's timeline ends a database's log](bug-damaged-page-timeline.md)
+- [A log without a base backup adopts a damaged timeline with its first record](bug-damaged-timeline-of-first-record.md)
+- [`wal append` takes a damaged page timeline for a torn record](bug-damaged-timeline-taken-as-torn-tail.md)
+- [Directly after an import, a diverged copy's WAL was accepted](bug-diverged-copy-after-import.md)
+- [An import accepted a tablespace archive without entries](bug-empty-tablespace-archive-is-accepted.md)
+- [An import accepted a tablespace link to an empty directory](bug-empty-tablespace-directory.md)
+- [An import that failed in its creation step left its database](bug-failed-creation-leaves-import.md)
+- [`wal append` reported a gap in a promoted server's `pg_wal`](bug-false-gap-after-promotion.md)
+- [`wal follow` aborted when its standard error could not be written](bug-follower-aborts-on-output-error.md)
+- [A standby could not shut down while `wal follow` streamed from it](bug-follower-blocks-standby-shutdown.md)
+- [`follower` ran out of descriptors when it was started from a shell](bug-follower-descriptor-limit.md)
+- [`wal follow` exited while a standby replayed a timeline switch from the archive](bug-follower-exits-during-archive-recovery.md)
+- [The `follower` service fenced the import of a database that it lists](bug-follower-fences-import.md)
+- [Unresponsive sources stalled the healthy databases of a `follower`](bug-follower-shared-thread-pool.md)
+- [`wal follow` into an empty database skipped the WAL of its slot](bug-follower-skips-slot-wal.md)
+- [`wal follow` ignored its startup timeout and signals while the cluster was unavailable](bug-follower-startup-without-cluster.md)
+- [The end of another backup lowers the consistency point of a standby's backup](bug-foreign-backup-end.md)
+- [`wal append` ignored a history file without a segment](bug-history-file-without-segment.md)
+- [A retried follower leaves its slot if the backup has a manifest](bug-history-refusal-leaves-slot.md)
+- [A replaced follower that has not appended yet fences its successor](bug-idle-follower-fences-successor.md)
+- [An import needed three times the size of a server log in memory](bug-import-holds-whole-log-file.md)
+- [An import that was killed before its first chunk served zeros](bug-import-killed-before-first-chunk.md)
+- [An import stored passwords and the targets of symbolic links](bug-import-stores-secrets.md)
+- [In a store outage, the shard of an imported database never fails back](bug-imported-database-never-fails-back.md)
+- [A restored server ran on the source's data directory](bug-included-file-names-source-directory.md)
+- [An import omitted a configuration file that starts with an IPv6 address](bug-ipv6-setting-taken-for-password-file.md)
+- [`wal append` failed if a listed file of a running server disappeared](bug-listed-wal-file-disappears.md)
+- [A segment file that the source had lost was imported as zeros](bug-lost-segment-is-restored-as-zeros.md)
+- [A `wal_level=minimal` period in a database of 0.1.0 can leave no trace](bug-minimal-wal-in-old-images.md)
+- [An import stored a logged password on a statement's continuation line](bug-password-on-continuation-line.md)
+- [`wal follow` ignored its startup timeout on a standby before the backup's end](bug-read-ahead-waits-for-lagging-standby.md)
+- [`wal append` reported corruption for a standby's healthy `pg_wal`](bug-recycled-bytes-in-standby-wal.md)
+- [A refused follower drops the slot of another server](bug-refused-follower-drops-other-slot.md)
+- [A refused follower left its new replication slot](bug-refused-follower-leaves-slot.md)
+- [A refused first read prevents the prefetch of the tablespace check](bug-refused-read-skips-tablespace-prefetch.md)
+- [`verify` and `restore` of 0.2.0 fail on some databases that 0.2.1 has imported](bug-released-commands-fail-on-new-imports.md)
+- [The first read of a released import needs the shard of the control page](bug-released-import-needs-control-page-shard.md)
+- [A follower leaves its new slot on a server that lacks the log's next WAL](bug-removed-wal-leaves-slot.md)
+- [A follower that the service restarted fenced its successor](bug-restarted-follower-fences-successor.md)
+- [A follower that is refused after a retry leaves its slot](bug-retried-follower-leaves-slot.md)
+- [The filter of secrets damaged valid configuration, and missed some passwords](bug-secret-filter-damages-configuration.md)
+- [An import of a standby reuses a slot that does not retain the backup's WAL](bug-slot-ahead-of-backup.md)
+- [A failed import leaves its slot if `--source` has a socket and a list of addresses](bug-slot-reconnect-fails-with-address-list.md)
+- [An import accepted the loss of the first SLRU segment after a wraparound](bug-slru-check-ignores-wraparound.md)
+- [The SLRU check missed a lost segment with more than 2^31 multixact members in use](bug-slru-check-of-wide-member-range.md)
+- [A backup without WAL could lack `pg_xact` unnoticed](bug-slru-check-without-start-checkpoint.md)
+- [A standby's backup without WAL is refused after a late SLRU truncation](bug-slru-truncation-after-min-recovery-point.md)
+- [A valid backup was refused if VACUUM truncated an SLRU during it](bug-slru-truncation-during-backup.md)
+- [`--source` failed at a damaged visibility map page](bug-source-import-refuses-damaged-map-page.md)
+- [`--source` refused a torn page with its old header](bug-source-import-refuses-torn-page.md)
+- [`--source` accepted an invalidated slot](bug-source-import-reuses-lost-slot.md)
+- [`--source` omitted the check of the current SLRU pages](bug-source-import-without-slru-check.md)
+- [A restore keeps `ssl = on` if the backup lacks `postgresql.auto.conf`](bug-ssl-stays-on-without-key.md)
+- [`wal append` reports a diverged history for a standby that is behind the log](bug-stale-standby-taken-as-diverged.md)
+- [A restored server does not start because of the two-phase file of an ended transaction](bug-stale-two-phase-file.md)
+- [A restore lacks the first commit timestamps of a standby's backup](bug-standby-backup-hides-commit-timestamps.md)
+- [`pd_lsn` differed from stock recovery for a standby's backup](bug-standby-backup-hint-logging.md)
+- [A valid backup of a standby never took its WAL](bug-standby-backup-refuses-its-wal.md)
+- [The import of a standby requires transaction state from after the backup's start](bug-standby-backup-slru-check.md)
+- [A standby that had not followed a promotion counted as diverged](bug-standby-behind-promotion.md)
+- [An empty tablespace was refused or accepted according to its file type](bug-tablespace-check-depends-on-link.md)
+- [A tar backup without WAL could still lack its in-place tablespace](bug-tablespace-check-needs-wal.md)
+- [`--source` failed if a tablespace was created meanwhile](bug-tablespace-created-during-import.md)
+- [An import refuses a tar backup during which a tablespace was dropped](bug-tablespace-dropped-during-backup.md)
+- [A malformed `tablespace_map` crashed the import](bug-tablespace-map-stack-overflow.md)
+- [A size in a user's tablespace of a complete import needs another shard](bug-tablespace-read-needs-other-shard.md)
+- [A tar backup was imported without its in-place tablespace](bug-tar-backup-lacks-in-place-tablespace.md)
+- [A tar import stored the main fork of an unlogged table](bug-tar-import-keeps-unlogged-forks.md)
+- [`restore --time` accepted a time up to 1 s before the backup](bug-time-before-backup.md)
+- [A timeline that forked during the base backup was accepted](bug-timeline-fork-within-backup.md)
+- [A restore lacks commit timestamps after a promotion that starts their tracking](bug-timestamps-after-promotion.md)
+- [An import refused a healthy backup that an index build spanned](bug-torn-page-of-index-build.md)
+- [Open: a lagging follower does not pass two promotions in one segment](bug-two-promotions-in-one-segment.md)
+- [`wal follow` took unflushed WAL for a diverged history](bug-unflushed-wal-taken-as-diverged.md)
+- [`wal append --until-lsn` took abandoned records from a lagging standby](bug-until-lsn-takes-abandoned-records.md)
+- [`verify` reports corruption while the retention LSN is within the base backup](bug-verify-starts-within-backup.md)
+- [Zeros in a later header ended a tablespace's archive](bug-zeroed-header-ends-tablespace-archive.md)
+
+## Verification and quarantines
+
+- [`audit` exited with status 0 although a page was unreadable](bug-audit-ignores-unreadable-key.md)
+- [`audit` skipped a window whose start had expired](bug-audit-skips-window.md)
+- [A split's child kept the quarantine entries of its sibling](bug-child-keeps-quarantine-of-sibling.md)
+- [A reopened shard answered before it had ingested new evidence](bug-closed-shard-misses-evidence.md)
+- [A database copy of a quarantined page was served](bug-copy-of-quarantined-page.md)
+- [After a split, a damaged earlier version fails the copy of an intact page](bug-damaged-version-fails-database-copy.md)
+- [A damaged earlier version made a page with an intact image unreadable](bug-damaged-version-fails-later-image.md)
+- [A quarantine that a truncation had ended returned in a second copy](bug-ended-quarantine-returns-in-copy.md)
+- [A quarantine that a truncation had ended returned](bug-ended-quarantine-returns.md)
+- [A version that failed in a database copy was served by its source](bug-evidence-in-database-copy.md)
+- [An FSM leaf stays quarantined after its heap page has passed the recheck](bug-fsm-entry-outlasts-heap-entry.md)
+- [An FSM read checked versions from which no slot came](bug-fsm-read-checks-unused-version.md)
+- [An FSM read skips queued evidence against layers without FSM entries](bug-fsm-read-skips-evidence-in-old-layers.md)
+- [One broken link between two shard servers stops FSM reads and retention](bug-fsm-reads-need-direct-link.md)
+- [FSM reads waited for an unreachable shard that they did not need](bug-fsm-reads-wait-for-unrelated-shard.md)
+- [FSM reads of cached layers waited behind stalled ones](bug-fsm-reads-wait-in-store-outage.md)
+- [An FSM slot comes from a version that has failed verification](bug-fsm-slot-of-failed-version.md)
+- [A replica that is cut off serves a page that another has failed](bug-isolated-replica-misses-quarantine.md)
+- [A manifest repair dropped the quarantine](bug-manifest-repair-drops-quarantine.md)
+- [A third shard's quarantine aborted the merge of two healthy shards](bug-merge-counts-other-shards-quarantine.md)
+- [Healthy pages are refused beyond 8,192 failed keys](bug-merged-quarantine-ranges.md)
+- [A sealed shard that is cut off served a failed page for up to a second](bug-quarantine-delivery-delay.md)
+- [The runbook's remedy cleared neither the alert nor `scrub`'s failure](bug-quarantine-outlives-its-remedy.md)
+- [Without etcd, a child's quarantine made its parent's healthy pages unreadable](bug-quarantine-recheck-needs-etcd.md)
+- [A restart cleared the quarantine's gauge](bug-quarantine-unreported-after-restart.md)
+- [A read skipped its pending evidence while a layer was damaged](bug-read-skips-evidence-in-damaged-layer.md)
+- [A manifest that was rebuilt from the log lost the findings of audits](bug-rebuilt-manifest-loses-findings.md)
+- [A repair from the log discarded the FSM images of retention](bug-repair-loses-fsm-images.md)
+- [Replay errors without evidence are served](bug-replay-errors-without-evidence.md)
+- [`restore --time` calls a shard's replayed LSN the whole log](bug-replayed-lsn-taken-as-log-end.md)
+- [A quarantine found during an outage was lost at a restart](bug-restart-drops-unpublished-quarantine.md)
+- [Retention discarded evidence that the verifier had not reached](bug-retention-discards-pending-evidence.md)
+- [`scrub` failed for a layer that it also listed as repaired](bug-scrub-keeps-finding-of-former-primary.md)
+- [`scrub --report-only` omits a quarantine while a requested pass runs](bug-scrub-report-during-pass-omits-quarantine.md)
+- [`scrub --report-only` omits a quarantine after a restart](bug-scrub-report-omits-quarantine.md)
+- [A sealed shard served a page that its successor had quarantined](bug-sealed-shard-misses-quarantine.md)
+- [A sealed shard reads every later finding before its first read](bug-sealed-shard-reads-every-finding.md)
+- [A split child served a page that its parent quarantined after the split](bug-split-child-misses-quarantine.md)
+- [A failed page was served after the log servers had restarted with the shard server](bug-stale-commit-index-ends-evidence-wait.md)
+- [A restarted shard served a failed page while it caught up](bug-unflushed-evidence-after-restart.md)
+- [An audit's finding during an outage was lost at a restart](bug-unpublished-audit-finding.md)
+- [An upgrade dropped the images that awaited verification](bug-upgrade-drops-pending-evidence.md)
+- [`VACUUM` does not always end the quarantine of an FSM leaf](bug-vacuum-keeps-fsm-quarantine.md)
+- [`verify` exceeded its memory limit with many databases](bug-verify-exceeds-memory.md)
+- [`verify` and `audit` failed when the log's start was released](bug-verify-loses-log-start.md)
+- [A warm replica served a page that its primary had quarantined](bug-warm-replica-misses-quarantine.md)
+
+## Corruption, scrub and repair
+
+- [Bit rot on the disk of MinIO counted as an outage](bug-bit-rot-in-s3-server.md)
+- [A damaged manifest that the controller found was not repaired](bug-controller-finds-damaged-manifest.md)
+- [A damaged last frame was taken for a torn tail](bug-damaged-last-frame-taken-as-torn.md)
+- [Fetched pages whose writeback had failed read as zeros](bug-failed-writeback-reads-zeros.md)
+- [A bit flip in a heap outline became a stored FSM value](bug-heap-outline-without-checksum.md)
+- [The libraries reported a timeout for a failed page at an insert LSN](bug-insert-lsn-hides-corruption.md)
+- [The rebuild of thousands of keys caused failovers without end](bug-key-rebuild-blocks-event-loop.md)
+- [A listing of a mount consumed the error that `sync -f` had to report](bug-listing-consumes-writeback-error.md)
+- [A long chain skipped the check for a lost image of a copy](bug-long-chain-skips-lost-image.md)
+- [A lost block hides another layer's pending repair from the scrub](bug-lost-block-hides-pending-repair.md)
+- [One lost block with the control page failed every read of a database](bug-lost-control-page-fails-all-reads.md)
+- [An FSM key of a copied database fails with `LSN too old` after the loss of its image](bug-lost-image-of-unmaterialized-copy.md)
+- [`metadata recover` undoes a repair whose manifest is lost too](bug-lost-manifest-undoes-repair.md)
+- [Partly fixed: a lost block of sizes also fails relations that are created later](bug-lost-size-block-fails-new-relations.md)
+- [A merge found a damaged layer, and caused no repair](bug-merge-ignores-damaged-layer.md)
+- [Bit rot in a manifest on MinIO counted as throttling](bug-minio-reports-bit-rot-as-throttling.md)
+- [A later pass overwrites the error of a scrub](bug-next-pass-overwrites-scrub-error.md)
+- [With four log servers, a replaced disk was ready before its replicas were rebuilt](bug-ready-during-rebuild-elsewhere.md)
+- [A rebuild ended a quarantine without changing the page](bug-rebuild-releases-unchanged-page.md)
+- [The log is released before a failed repair is retried](bug-release-precedes-repair-retry.md)
+- [The repair of a merged shard's layer brought back a dropped relation](bug-repair-after-merge-restores-dropped-pages.md)
+- [A repair during the materialization of a copy turned pages into zeros](bug-repair-during-materialization.md)
+- [A repair shrank a table of a copied database from 1,000 pages to 300](bug-repair-loses-base-of-copied-key.md)
+- [A repair from the log exposed FSM pieces of a dropped relation](bug-repair-narrows-drop-barrier.md)
+- [A repair from the log leaves a shared layer damaged for the other shards](bug-repair-omits-sibling.md)
+- [After one database copy, no younger layer could be repaired from the log](bug-repair-refused-after-database-copy.md)
+- [A second repair served a copied page without its inherited content (fixed)](bug-repair-resets-folded-lsn.md)
+- [A failed repair delayed all repairs of its shard by up to 15 minutes](bug-repair-retry-delay.md)
+- [The hour before a block counts as lost started again at each restart](bug-restart-repeats-repair-timeout.md)
+- [A replaced primary of a retired shard answered with `corruption`](bug-retired-shard-reports-corruption.md)
+- [`scrub` succeeded although a shard could not repair a shared layer](bug-scrub-hides-shared-layer.md)
+- [A scrub left damage in the cached files of shards that had moved away](bug-scrub-misses-unused-cached-files.md)
+- [`scrub` did not end while databases were being created](bug-scrub-never-ends-during-creations.md)
+- [A scrub report omits the error of the last pass](bug-scrub-report-omits-last-pass.md)
+- [A scrub reported a collected manifest as damage](bug-scrub-reports-collected-manifest.md)
+- [Each scrub of one database restarted the periodic pass](bug-scrub-restarts-periodic-pass.md)
+- [`scrub` succeeded although it had skipped a shard that moved](bug-scrub-skips-moved-shard.md)
+- [`scrub` skipped a shard that left and returned, or was not attached](bug-scrub-skips-returning-shard.md)
+- [A secondary fails reads of a repairable block, and starts no repair](bug-secondary-hides-damage.md)
+- [A warm replica hides the primary's final `corruption` from the C++ client](bug-secondary-masks-final-corruption.md)
+- [An unreadable entry of one replica blocked elections](bug-unreadable-entry-blocks-elections.md)
+- [One unreadable sector kept a log server from starting](bug-unreadable-journal-sector.md)
+- [An unreadable sector of a stored layer was never repaired](bug-unreadable-stored-layer.md)
+- [An unreadable sector of an unpublished layer stopped its shard](bug-unreadable-unpublished-layer.md)
+
+## Retention and leases
+
+- [The collection of objects aborted merges under load](bug-collection-aborts-merge.md)
+- [A controller that was paused across a recovery deleted recovered layers](bug-former-controller-collects.md)
+- [A clock that was ahead for 3 s stopped retention](bug-future-sample-stops-retention.md)
+- [A running command lost its lease in an outage of the controllers](bug-lease-expires-in-controller-outage.md)
+- [Leases above an hour timed out on a slow object store](bug-leases-time-out-on-slow-store.md)
+- [Overlapping leases stopped retention for ever](bug-overlapping-leases-stop-retention.md)
+- [Polling `database show --times` stopped retention](bug-polling-times-stops-retention.md)
+- [`release-lease` reported success although it released nothing](bug-release-reports-false-success.md)
+- [An overlay mounts in an outage although its lease was released](bug-released-lease-stays-recorded.md)
+- [`set-retention` and `release-lease` time out on a slow object store](bug-retention-changes-time-out.md)
+- [Retention cannot free a full object store](bug-retention-needs-free-space.md)
+- [A warm replica never adopted the FSM images of retention](bug-secondary-misses-retention-images.md)
+- [`restore --time` was refused while retention advanced](bug-time-refused-during-retention.md)
+- [`restore --time` read 262,000 status pages near a wraparound](bug-time-search-reads-unused-status-pages.md)
+
+## Upgrades and formats
+
+- [Three stored formats changed without a new version](bug-formats-changed-without-a-version.md)
+- [Messages changed within protocol version 4](bug-messages-changed-without-a-version.md)
+- [A rolling upgrade from 0.2.0 stopped appends](bug-rolling-upgrade-stops-appends.md)
+- [One page had two values of `pd_lsn` after the upgrade from 0.1.0](bug-upgrade-changes-page-lsn.md)
+- [After the upgrade, a journal did not open on a full disk](bug-upgraded-journal-on-full-disk.md)
+
+## Memory and overload
+
+- [Drop barriers took 860 MiB of a server with 256 MiB](bug-barriers-exceed-memory-budget.md)
+- [One writer could keep a worker's bulk permit for ever](bug-bulk-permit-starvation.md)
+- [A catch-up slowed the writer more with each pause of its pressure](bug-catch-up-pressure-compounds.md)
+- [A read of a long chain of database copies ended every shard server](bug-copy-chain-overflows-stack.md)
+- [Excess appends took servers of 128 MiB beyond their budget](bug-excess-appends-exceed-memory-budget.md)
+- [Appends above a shard server's capacity fail reads](bug-excess-appends-fail-reads.md)
+- [One read request takes gigabytes](bug-history-request-exhausts-memory.md)
+- [One valid record can exceed any memory budget](bug-large-record-exceeds-memory-budget.md)
+- [Copies of layers starve reads on a slow link](bug-layer-copies-starve-reads.md)
+- [Queued reads exhaust a shard server's memory](bug-queued-reads-exhaust-memory.md)
+- [One `SlowDown` limits an idle worker until its next failover](bug-rate-limit-never-expires.md)
+- [Slow calls make a fleet collapse](bug-route-polling-overloads-controller.md)
+- [Reads stay slow after an overload, beside a branch (open)](bug-slow-reads-after-overload-with-branch.md)
+- [FSM reads do not recover after an overload or a failover](bug-slow-recovery-after-overload.md)
+- [Small records that each create a state page exceeded a shard server's memory budget](bug-state-records-exhaust-memory.md)
+- [An outage of the object store stops small appends while the journal has space](bug-unarchived-entries-exhaust-log-memory.md)
+- [Cache misses overload a shard whose data exceeds its memory](bug-unbounded-cache-misses.md)
+- [Connections with unread replies exceeded the memory budget](bug-unread-replies-exceed-memory-budget.md)
+- [An append of 4 MiB took gigabytes on four servers](bug-zeroed-state-pages-exhaust-memory.md)
+
+## The object store and etcd
+
+- [A shard server that lost etcd during ingest kept its shards](bug-attached-shard-without-etcd.md)
+- [A directory store that blocked stopped appends, cached reads and restarts](bug-blocked-directory-store.md)
+- [An active controller that could read from S3, but not upload, kept its term](bug-controller-cannot-upload.md)
+- [An active controller that alone lacked the object store, or all servers of a role, kept its term](bug-controller-without-object-store.md)
+- [Lost replies of etcd made a creation time out](bug-creation-outlasts-lost-etcd-replies.md)
+- [A deleted database left the files of interrupted uploads](bug-deleted-database-leaves-uploads.md)
+- [A DNS timeout for the S3 host blocked all requests to etcd](bug-dns-timeout-blocks-etcd.md)
+- [A failover during an outage of the object store ended cached reads](bug-failover-drops-cache-in-store-outage.md)
+- [A worker that has not uploaded yet stops ingesting in a long outage of etcd](bug-first-upload-needs-etcd.md)
+- [A full etcd is not reported](bug-full-etcd-is-silent.md)
+- [A deletion could not free a full object store](bug-full-store-cannot-be-freed.md)
+- [Invalid credential files cut a running node off from etcd](bug-invalid-credentials-cut-off-etcd.md)
+- [Appends stopped under a log leader that alone lacks the object store](bug-leader-without-store-stops-appends.md)
+- [A log leader that alone lacked the object store stopped log reads and collection](bug-log-leader-without-object-store.md)
+- [A long outage of etcd stopped ingest](bug-long-etcd-outage-stops-ingest.md)
+- [The S3 requests of an upload grow with the number of workers](bug-marker-requests-grow-with-workers.md)
+- [A move during an outage of the object store removed the only replica that could serve](bug-move-during-store-outage.md)
+- [No alert covered a store that refuses the log's archive](bug-no-alert-for-read-only-store.md)
+- [`node` commands timed out on a slow object store](bug-node-commands-time-out-on-slow-store.md)
+- [Nodes could run on two copies of the object store](bug-nodes-on-two-copies-of-the-store.md)
+- [After a rollback of its disk, a worker accepted an outdated copy of the store](bug-outdated-marker-file.md)
+- [A node started with an `etcd-client.key` that all users could read](bug-readable-etcd-key.md)
+- [A store that refused all uploads moved a shard from server to server](bug-refused-uploads-move-shards.md)
+- [An idle or restarted shard could not serve its cached layers without the object store](bug-reopened-shard-needs-object-store.md)
+- [One lost reply of etcd made a cluster refuse its own object store](bug-repeated-etcd-request-reports-conflict.md)
+- [A replacement of the object store ended the servers that had just started](bug-replaced-store-stops-new-servers.md)
+- [A replacement of the object store ends an uploader that has just started](bug-replaced-store-stops-new-uploader.md)
+- [A node restarts with a nonexistent bucket](bug-restart-accepts-missing-bucket.md)
+- [A restored layer is reported as damaged after a scrub has passed it](bug-restored-layer-is-reported-again.md)
+- [A mistyped S3 location became a local directory](bug-s3-location-becomes-directory.md)
+- [An S3 status of 403 was a final error, and stopped a restart](bug-s3-refusal-is-final.md)
+- [A shard server that could read from S3, but not upload, kept its shards](bug-shard-server-cannot-upload.md)
+- [A store that was slow for everybody made shards alternate between servers](bug-slow-store-moves-shards.md)
+- [SIGTERM takes 25 s while etcd is silent](bug-stop-waits-for-silent-etcd.md)
+- [Under load, an outdated copy became the cluster's object store](bug-unrecorded-marker-validates-copy.md)
+- [The upload probe delays the replacement of a controller that lacks the log servers](bug-upload-probe-delays-reports.md)
+- [Shards moved after an outage of the whole store had ended](bug-upload-probes-share-one-object.md)
+- [Uploads that reached a foreign S3 server counted as stored](bug-upload-to-foreign-s3-server.md)
+- [A shard server with an uppercase letter in its name stays degraded](bug-uppercase-name-fails-upload-probe.md)
+- [Reads fail after the loss of a zone if the object store cannot carry them](bug-zone-loss-saturates-object-store.md)
+
+## The log
+
+- [One flipped bit in an archive object ended an idle database](bug-archive-is-only-copy-of-tail.md)
+- [A mount took bits whose sync had failed as durable](bug-cached-bits-taken-as-durable.md)
+- [A catch-up left a source that was still sending a large entry](bug-catch-up-abandons-large-entry.md)
+- [A catch-up with large entries hardly advanced on a slow link](bug-catch-up-on-slow-link.md)
+- [Commits stall after each split](bug-commits-stall-after-split.md)
+- [A draining log server blocked the rebuild of another one's empty disk](bug-drain-blocks-log-repair.md)
+- [An election filled a journal's disk](bug-election-fills-journal-disk.md)
+- [Small appends left a log worker full for good](bug-entry-limit-stops-log-worker.md)
+- [An entry never expired after a series of copies was dropped](bug-entry-of-dropped-copies.md)
+- [The first read of an imported database needs the control page or the log's leader](bug-first-read-needs-control-page-or-leader.md)
+- [A full link caused elections, and streams moved back and forth](bug-full-link-causes-elections.md)
+- [`wal_fuzz` did not test the log's validation](bug-fuzzer-skipped-log-validation.md)
+- [An idle shard serves no page without a current log replica](bug-idle-shard-needs-log-replica.md)
+- [A leader with slow links to its followers kept its logs](bug-leader-with-slow-links-stays.md)
+- [A long tail left the journals up to a minute before its flush](bug-long-tail-expires-before-flush.md)
+- [The probe of a leader with a full link delayed the move of a stream](bug-probe-of-full-leader-delays-move.md)
+- [One failed read of `durable-end` made an intact journal count as lost](bug-read-error-of-durable-end.md)
+- [A dead log follower slowed a sealed shard's relayed reads to one a second](bug-relay-returns-to-broken-link.md)
+- [Removed log servers delayed the relay around a broken link](bug-relay-tries-removed-log-servers.md)
+- [A restart reset the deadline of the archive](bug-restart-postpones-archiving.md)
+- [A restarted leader dropped the tail of a shard that was down](bug-restarted-leader-drops-unreported-tail.md)
+- [A log with one server down waits after its leader restarts](bug-restarted-leader-needs-third-replica.md)
+- [Restarts on a full disk used up the journal's reserve](bug-restarts-use-up-journal-reserve.md)
+- [A rolled-back log leader made a shard serve a failed page](bug-rolled-back-leader-reports-empty-tail.md)
+- [A secondary that was ahead of the last log replica served no page](bug-secondary-ahead-of-log-replica.md)
+- [Leaders rotate if all disks of a log are very slow (open)](bug-slow-disks-rotate-leaders.md)
+- [A candidate that could not win its election was never replaced](bug-stalled-election-is-never-replaced.md)
+- [Every node was ready while a log had stopped for good](bug-stopped-log-is-not-reported.md)
+- [A superseded leader refused valid appends with a final error](bug-superseded-leader-refuses-valid-append.md)
+- [A journal dropped an unflushed tail after 10 minutes of an outage](bug-tail-pin-expires.md)
+- [A controller's stop ends a log server's wait for its peer](bug-takeover-ends-wait-for-log-peer.md)
+
+## Shards, placement and failover
+
+- [Automatic splits stop at 1,024 entries of a map](bug-automatic-splits-stop-at-map-limit.md)
+- [Brief common outages made a standby take the term](bug-brief-outages-cause-takeover.md)
+- [A primary that could not reach the log's leader did not slow the writer](bug-cut-off-primary-does-not-slow-writer.md)
+- [A cut-off primary was never replaced under a large backlog](bug-cut-off-primary-stalls-successor.md)
+- [A shard with a warm replica lost both when all servers were cut off](bug-cut-off-warm-replica-is-dropped.md)
+- [A shard server without etcd, the object store or disk space kept its shards](bug-degraded-shard-server.md)
+- [A brief pause under a busy log leaves a shard on a server that cannot serve it](bug-degraded-successor-stays-primary.md)
+- [With a draining log server, a member that cannot lead was appointed again and again](bug-drain-repeats-failed-appointment.md)
+- [The alert for two dead log servers ignored a draining one](bug-draining-server-not-counted-as-down.md)
+- [A fault of all shard servers removed the only replica that could serve](bug-failover-between-cut-off-servers.md)
+- [An idle database did not reclaim a dropped relation](bug-idle-shard-keeps-dropped-relation.md)
+- [A refused split aborted a running merge](bug-invalid-split-cancels-merge.md)
+- [A log leader whose replies became late gradually was not replaced](bug-late-server-is-not-suspected.md)
+- [Load did not return to a server that was degraded or cut off](bug-load-stays-off-recovered-server.md)
+- [Load did not return to a restarted server](bug-load-stays-off-restarted-server.md)
+- [A disk that was marked lost displaced its replacement](bug-lost-disk-displaces-replacement.md)
+- [A merge forgot a database copy, and the copy of a failed page was served](bug-merge-forgets-database-copy.md)
+- [A merge on a saturated server outlasted its command](bug-merge-outlasts-its-command.md)
+- [A merged shard had 1,750 deltas of one page in one layer](bug-merged-layer-lacks-images.md)
+- [`shard migrate --to X` exited 0 with the shard elsewhere](bug-migration-ends-on-another-server.md)
+- [A restart after a split in a store outage makes the right child unreadable](bug-migration-target-without-layers-is-promoted.md)
+- [A migration waited for a cut-off primary](bug-migration-waits-for-cut-off-primary.md)
+- [One missing object blocked a drain, and was not repaired](bug-missing-object-blocks-drain.md)
+- [A probe behind a large append closed the connection](bug-probe-closes-busy-connection.md)
+- [A shard server that receives no large packets keeps its shards](bug-probes-miss-large-packet-loss.md)
+- [A reopened shard serves nothing without the shard of the control page](bug-reads-need-control-page-shard.md)
+- [A removed controller overwrote the registration of its replacement](bug-removed-controller-displaces-replacement.md)
+- [`node remove` did not free a name for another role](bug-removed-name-keeps-its-role.md)
+- [A replaced controller that resumed stopped all failovers](bug-replaced-controller-takes-the-term.md)
+- [Reads of a sealed shard depended on its successors' manifests and links](bug-sealed-shard-needs-successors.md)
+- [A warm replica hides the final `corruption` of a missing layer from the C++ client](bug-secondary-masks-missing-layer.md)
+- [A secondary without any log replica served a quarantined page](bug-secondary-stays-exempt-from-lag-check.md)
+- [A server whose clock is ahead refuses valid tokens](bug-server-clock-refuses-tokens.md)
+- [A shard server that could send no large packets kept its shards](bug-shard-server-cannot-send-pages.md)
+- [A shard server whose disk blocked kept its shards](bug-shard-server-with-stalled-disk.md)
+- [Each shard fails back only after its own first read](bug-shards-fail-back-sequentially.md)
+- [A silent controller ended a log server's wait for its peer](bug-silent-controller-ends-wait.md)
+- [A decommissioned controller kept the status page degraded](bug-stopped-controller-cannot-be-removed.md)
+- [A primary that cannot flush falls behind if no other server can take over](bug-unflushable-primary-falls-behind.md)
+- [A warm replica ignored its primary's hot pages for a second](bug-warm-replica-pauses-after-empty-round.md)
+
+## Reads and layers
+
+- [A compaction deleted cached layers before their replacement was published](bug-compaction-evicts-published-layers.md)
+- [Restarts in a dense fleet fail reads](bug-dense-restart-fails-reads.md)
+- [Retention was slow for a minute after write errors of the cache disk](bug-disk-cache-stays-empty-after-errors.md)
+- [A list of forks took gigabytes after many dropped database copies](bug-fork-list-expands-dropped-copies.md)
+- [A mount's local page waited for its neighbors](bug-local-page-waits-for-kernel-read-ahead.md)
+- [Reads of local pages waited behind fetches](bug-local-reads-wait-for-fetches.md)
+- [A long chain was read one layer at a time](bug-long-chain-reads-one-layer-at-a-time.md)
+- [A secondary retried an FSM image for ever](bug-manifest-unloaded-during-read.md)
+- [A storage read was unavailable without any fault](bug-read-fails-at-rewind.md)
+- [Reads end with `timeout` before their deadline](bug-read-times-out-before-deadline.md)
+- [A log server with an empty disk was ready before it had joined a log](bug-ready-with-empty-disk.md)
+- [One reader whose replies arrive hides the stalled replies of the others](bug-unaffected-reader-hides-stalled-replies.md)
+
+## Commands, configuration and others
+
+- [`--check-config` accepted unusable addresses](bug-check-config-accepts-invalid-addresses.md)
+- [`--check-config` accepted six kinds of invalid configuration](bug-check-config-accepts-invalid-values.md)
+- [A chunk in parts had no limit on its decoded size](bug-chunk-in-parts-has-no-decoded-limit.md)
+- [`database delete` missed an idle writer](bug-delete-guard-misses-idle-writer.md)
+- [One append blocked two log workers for minutes](bug-directory-drops-block-router.md)
+- [A directory's listing could miss an object and its replacement](bug-directory-listing-misses-replaced-object.md)
+- [The expiry metric omits the CA](bug-expiry-metric-omits-ca.md)
+- [A diverged source got a flush report](bug-flush-report-before-history-check.md)
+- [`wal follow` reports a diverged history while the source's WAL writer hibernates](bug-flush-wait-ignores-hibernation.md)
+- [The generated configuration did not start](bug-generated-configuration-does-not-start.md)
+- [Idle connections filled the HTTP port](bug-idle-connections-fill-http-port.md)
+- [`page get` timed out at the insert LSN of an idle source](bug-insert-lsn-after-page-header.md)
+- [Two wrong assumptions about the kernel](bug-kernel-differences.md)
+- [A late attempt of a command undid a later command](bug-late-change-undoes-later-command.md)
+- [A stale node gave clients a deleted database under its reused name](bug-name-resolves-to-deleted-database.md)
+- [A new local cluster took the ports of a killed one](bug-new-cluster-takes-killed-clusters-ports.md)
+- [`node wait` ignored a timeout below 30 s](bug-node-wait-exceeds-timeout.md)
+- [A running node loaded a certificate that lacks its host](bug-reload-accepts-certificate-of-other-host.md)
+- [A replaced follower returned after a partition, and fenced its successor](bug-replaced-follower-returns.md)
+- [A size or a fork list could answer another connection's request](bug-reply-of-another-request.md)
+- [A log stayed stopped after its original disks had returned](bug-returned-disks-stay-lost.md)
+- [A shard that waits for its publications lags for seconds without slowing the writer](bug-slow-publications-prolong-lag.md)
+- [Redo accepted a state change with a page image](bug-state-change-with-image.md)
+- [Commands exited 0 when their result could not be written](bug-unwritten-result-exits-zero.md)

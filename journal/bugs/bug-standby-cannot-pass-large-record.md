@@ -1,0 +1,9 @@
+# A standby cannot pass a WAL record above 16 MiB
+
+**Found by** an independent test of the compute, by a model.
+
+**Symptom.** A standby, `pg_receivewal` or a logical slot cannot pass a WAL record above 16 MiB.
+
+**Cause.** The log [abridges](../large-records.md) such a record, so its raw bytes are stored nowhere.
+
+**Test.** `tests/compute/test_wal_serve.py`.
