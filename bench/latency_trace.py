@@ -1,6 +1,6 @@
 """Runs `pagestore bench` with the event trace, and prints where the slowest requests waited.
 
-Further arguments go to `pagestore bench`. docs/benchmark.md explains the output.
+Further arguments go to `pagestore bench`. bench/README.md explains the output.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Plots the output of bench.goodput.
 
-Usage: python3 -m bench.plot_goodput <docs/goodput.jsonl >docs/goodput.svg
+Usage: python3 -m bench.plot_goodput <journal/goodput.jsonl >journal/goodput.svg
 """
 
 import json

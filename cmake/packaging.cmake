@@ -17,7 +17,11 @@ install(FILES deploy/pagestore-compute@.service DESTINATION lib/systemd/system C
 install(FILES deploy/alerts.yml docs/openapi.yaml DESTINATION share/pagestore COMPONENT server)
 install(DIRECTORY bench/workloads DESTINATION share/pagestore COMPONENT server)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/pagestore COMPONENT server)
-install(DIRECTORY docs DESTINATION share/doc/pagestore COMPONENT server)
+# The manual, and the targets of its relative links.
+install(DIRECTORY docs deploy examples DESTINATION share/doc/pagestore COMPONENT server)
+install(DIRECTORY bench journal spec src tests tools DESTINATION share/doc/pagestore
+        COMPONENT server FILES_MATCHING REGEX "\\.(md|pml|svg)$" REGEX "/src/sdk/include/.*\\.h$"
+        PATTERN __pycache__ EXCLUDE)
 
 # Component `library`: what programs in C and Python need at run time.
 install(TARGETS pagestore_shared LIBRARY DESTINATION lib COMPONENT library

@@ -92,7 +92,7 @@ server's kill was 30 ms with warm replicas and 3.1 s without.
 
 ## Release 0.1.0 on separate machines
 
-[docs/scaling.md](../docs/scaling.md) describes the machines and the loads.
+[earlier-figures.md](earlier-figures.md#separate-machines) describes the machines and the loads.
 
 ### Split against shard size
 

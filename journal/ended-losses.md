@@ -53,5 +53,5 @@ Paths are under `tests/`. Each file has a case that passes now, and that its aut
 | L33 | A name opens a deleted database | `clients/test_reused_name.py` |
 | L35 | Unreproduced leads | `faults/test_unreadable_etcd_position.py`, `faults/test_store_copy_before_recovery.py`, `faults/test_layer_read_back.py`, `restore/test_multixact_ranges.py` |
 
-The [fault model](../docs/faults.md#assumptions) states the assumptions. Of the leads, the controller's term in map changes has only a C++ test, which cannot
+The [fault model](../docs/architecture.md#assumptions) states the assumptions. Of the leads, the controller's term in map changes has only a C++ test, which cannot
 be built against 15caa1a. The lead on a retiring parent has `test_damage_that_only_a_retiring_parent_has_found_is_repaired_for_its_children`, which was not run against 15caa1a.

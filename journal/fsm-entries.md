@@ -42,7 +42,7 @@ read was wrong.
 
 On 64 shards, the slow reads of both classes are those of the 3 s after the restart. That was the catch-up, and not the missing
 outlines: on 16 CPUs it took 5.5 s with FSM reads and 5.3 s without. With a shared catch-up cursor,
-[1.7 s and 1.0 s](../docs/overload.md#fsm-reads) remain on 32 CPUs. Stored outlines could gain part of that, and are still not built.
+[1.7 s and 1.0 s](earlier-figures.md#fsm-reads) remain on 32 CPUs. Stored outlines could gain part of that, and are still not built.
 
 The root page of a table with 100 truncations takes 0.04 s with `page get`, and its `export` 0.5 s. With 10,000 truncations
 and 3,040 pages, on a very busy machine, they took 0.07 to 0.09 s and 15 s, and `restore` 3 s.

@@ -61,7 +61,7 @@ resident, of which 250 MB were huge pages, and still 420 MB a minute later.
 
 ## One thousand servers
 
-The control plane ran with 1,000 real shard server processes ([capacity.md](../docs/capacity.md)). In a
+The control plane ran with 1,000 real shard server processes ([deploy/sizing.md](../deploy/sizing.md)). In a
 first attempt the controller took 0.33 cores with 354 servers, pinging each ten times a second and polling
 in between. Shard servers of a large fleet are now pinged up to four times less often; with both changes
 it takes 0.16 cores for 1,000.

@@ -6,7 +6,7 @@ This describes the staged split of release 0.1, which [split-in-place.md](split-
 
 A split must finish within 30 s for a shard of 2 TB, under 120 MB/s of log. The main job's shard of
 0.5 GB took 7.5 to 9.0 s, and the generator could not model more pages than it had memory for.
-[docs/scaling.md](../docs/scaling.md) has the machines and the final figures. Each figure below is one
+[earlier-figures.md](earlier-figures.md#separate-machines) has the machines and the final figures. Each figure below is one
 run on VMs whose speeds vary.
 
 ## A database without memory for each page

@@ -63,7 +63,7 @@ The simulator reproduces the collapse. With admission, the server's deadlines an
 
 ## Open
 
-[docs/overload.md](../docs/overload.md#goodput) has the measured goodput. Under excess appends it varies between 46 and 89 MB/s from one step
+[earlier-figures.md](earlier-figures.md#goodput) has the measured goodput. Under excess appends it varies between 46 and 89 MB/s from one step
 to the next, and reads stay slow after the overload. The cause has not been profiled on an idle machine. On the busy one, the
 thread pool fell behind, so the queue of redo on outlines overflowed and the write buffer filled. The writer is not slowed for the former.
 

@@ -52,7 +52,7 @@ One run of `main.toml` at a tenth of its scale, on a machine with a load average
 
 ## Loss of a zone
 
-`FleetTest.DISABLED_ShardsOfLostZoneArePlacedAtFullScale` has the real controller and mock servers; [capacity.md](../docs/capacity.md#measured-control-plane) has the result. Nothing was changed for it.
+`FleetTest.DISABLED_ShardsOfLostZoneArePlacedAtFullScale` has the real controller and mock servers; [earlier-figures.md](earlier-figures.md#measured-control-plane) has the result. Nothing was changed for it.
 The time is the failover delay of 2 s plus the transactions in sequence, so etcd's latency decides it. The simulator counts no CPU time, of which the phase took 2.9 s. Real processes were not measured again.
 
 ## Lag of retention

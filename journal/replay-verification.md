@@ -103,4 +103,4 @@ I expected digests to detect every dropped VM clear. In one test 2 of 184 went u
 a truncation cleared the bit before the page's next record. The measurement also corrected my idea of
 stock WAL: redo's own bounds checks find 70% of skipped deltas and 90% of doubled ones, far more than
 the images do, while a wrong byte is invisible without hint logging
-([rates](../docs/integrity.md#detection-rates)).
+([rates](../tools/detection/rates.md)).

@@ -51,7 +51,7 @@ wrote the wrong range of `pg_commit_ts`. The value is now clamped to the live ra
 
 ## Speed
 
-The current figures are in [docs/restore.md](../docs/restore.md). All runs were on a 32-core virtual machine with a load
+The current figures are in [docs/postgresql.md](../docs/postgresql.md#restore). All runs were on a 32-core virtual machine with a load
 average of 40 to 75 from other work, in `/dev/shm`, with pgbench at scale 100 (197,000 pages).
 
 The first run on a log of 10.1 GB gave 13.2, 8.4 and 6.2 s against 36.8, 30.0 and 23.9 s for stock recovery: 2.8 to 3.8

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Throughput should grow at 80% of linear from 4 to 48 shard servers. [docs/scaling.md](../docs/scaling.md)
+Throughput should grow at 80% of linear from 4 to 48 shard servers. [earlier-figures.md](earlier-figures.md#separate-machines)
 has the method and the final figures. Each figure below is one run.
 
 ## The machines limit the measurement

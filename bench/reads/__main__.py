@@ -1,7 +1,7 @@
 """Measures reads of one shard server on a local cluster, with its peers or floor.
 
 Usage: python3 -m bench.reads {cached,cold,scan,fairness}
-Prints one JSON report; docs/read-benchmarks.md defines its figures. The server's workers get the
+Prints one JSON report; bench/reads/README.md defines its figures. The server's workers get the
 first CPUs that the command may use, and all other threads share the rest.
 """
 

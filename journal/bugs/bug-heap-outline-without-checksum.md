@@ -37,4 +37,4 @@ and before the page's CRC. Hash tables, search indexes and the list of database 
 
 A test of a flip in an index would need a hook that changes it inside a running server.
 
-The [fault model](../../docs/faults.md#fault-model) therefore assumes ECC memory and correct CPUs.
+The [fault model](../../docs/architecture.md#fault-model) therefore assumes ECC memory and correct CPUs.

@@ -1,6 +1,6 @@
 # Replay errors without evidence are served
 
-Found by a model's review of the [detection rates](../../docs/integrity.md#detection-rates). Open; no fix is possible within the store.
+Found by a model's review of the [detection rates](../../tools/detection/rates.md). Open; no fix is possible within the store.
 
 ## How it shows
 
@@ -31,5 +31,5 @@ The writer can supply the evidence: digests, `wal_consistency_checking`, or in p
 
 ## Outcome
 
-No program can pass a test of this, so the [fault model](../../docs/faults.md#assumptions) now assumes correct redo, and the expected failure
+No program can pass a test of this, so the [fault model](../../docs/architecture.md#assumptions) now assumes correct redo, and the expected failure
 `test_no_read_returns_a_wrong_page` is deleted. `tests/cluster/test_replay_verification.py` tests the detection where evidence exists.

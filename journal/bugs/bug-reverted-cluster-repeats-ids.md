@@ -29,4 +29,4 @@ keeps its ID, and its clients do not learn of the revert.
 
 A test of a snapshot with memory would need virtual machines, or a checkpoint and restore of all processes.
 
-No server keeps a fact that could reveal such a revert, so the [fault model](../../docs/faults.md#fault-model) excludes it.
+No server keeps a fact that could reveal such a revert, so the [fault model](../../docs/architecture.md#fault-model) excludes it.

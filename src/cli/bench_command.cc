@@ -10,7 +10,7 @@ class BenchCommand : public Command {
  public:
   void declare_arguments(ArgumentList& arguments) override {
     arguments.add_required_option("--workload", "FILE", workload_path_,
-                                  "Workload in TOML; see docs/benchmark.md");
+                                  "Workload in TOML; see bench/README.md");
     arguments.add_option("--seed", "N", seed_, "Seed of the log and the reads");
     arguments.add_option("--duration", "SECONDS", duration_seconds_,
                          "Length of the measurement; the timeline moves in proportion");

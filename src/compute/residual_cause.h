@@ -5,7 +5,7 @@
 
 namespace pagestore::compute {
 
-// Why the store's page cannot replace a written page. docs/compute.md explains each.
+// Why the store's page cannot replace a written page. behavior.md explains each.
 enum class ResidualCause : uint8_t {
   kUnflushedWal,
   kNotLogged,

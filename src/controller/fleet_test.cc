@@ -190,7 +190,7 @@ TEST_F(FleetTest, RoutesOfIdleDatabasesAreSentInBatchesAfterTheLossOfAZone) {
   EXPECT_TRUE(std::ranges::all_of(routes, is_delivered));
 }
 
-// Takes too long for each run of the tests. See docs/capacity.md.
+// Takes too long for each run of the tests. See journal/earlier-figures.md.
 TEST_F(FleetTest, DISABLED_ShardsOfLostZoneArePlacedAtFullScale) {
   start_fleet(9, 99);
   create_databases(30'000);

@@ -5,7 +5,7 @@
 
 namespace pagestore {
 
-// The checks of docs/monitoring.md. Each error says why the check fails.
+// The checks of deploy/metrics.md. Each error says why the check fails.
 struct NodeHealth {
   Status workers;       // Every worker has loaded its routes, and its disk works.
   Status recovery;      // Every log replica counts in its quorum.

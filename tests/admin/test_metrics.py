@@ -1,4 +1,4 @@
-"""The exported metrics against docs/monitoring.md and deploy/alerts.yml."""
+"""The exported metrics against deploy/metrics.md and deploy/alerts.yml."""
 
 import re
 import subprocess
@@ -21,7 +21,7 @@ ROLES_BY_HEADING = {
 
 def read_documented_metrics():
     """Returns (name, label names, type, role) tuples."""
-    manual = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()
+    manual = (REPOSITORY_DIRECTORY / "deploy/metrics.md").read_text()
     pattern = r"^\| `(\w+)(?:{([\w,]+)})?` \| (counter|gauge|histogram) \| (\w+) \|"
     return {
         (name, ",".join(sorted(labels.split(","))), kind, role)

@@ -20,7 +20,7 @@ OPERATIONS = {
 def test_source_and_manual_have_the_specified_routes():
     source = (REPOSITORY_DIRECTORY / "src/admin/api_routes.cc").read_text()
     assert set(re.findall(r'{"([A-Z]+)",\s+"(/[^"]*)"', source)) == set(OPERATIONS)
-    manual = (REPOSITORY_DIRECTORY / "docs/admin-api.md").read_text()
+    manual = (REPOSITORY_DIRECTORY / "docs/reference.md").read_text()
     assert set(re.findall(r"^\| `([A-Z]+) (/v1\S*)`", manual, re.MULTILINE)) == set(OPERATIONS)
 
 

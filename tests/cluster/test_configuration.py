@@ -84,8 +84,9 @@ def test_missing_key_missing_file_and_utf16_are_named(tmp_path):
 def test_manual_lists_every_key():
     help_text = "".join(run_program(role, "--help").stdout for role in ROLES)
     keys = set(re.findall(r"^  (?:-h,)?--([\w-]+)", help_text, re.MULTILINE)) - COMMAND_LINE_ONLY
-    manual = (REPOSITORY_DIRECTORY / "docs/configuration.md").read_text()
-    assert set(re.findall(r"^\| `(\w[\w-]*)` \|", manual, re.MULTILINE)) == keys
+    manual = (REPOSITORY_DIRECTORY / "docs/reference.md").read_text()
+    section = manual.split("\n## Node configuration\n")[1].split("\n## ")[0]
+    assert set(re.findall(r"^\| `(\w[\w-]*)` \|", section, re.MULTILINE)) == keys
 
 
 def test_nodes_use_the_file_and_options_override_it(start_cluster, tmp_path):

@@ -232,6 +232,7 @@ def test_health_and_documented_metrics(create_database, start_compute):
     text = fetch_url(f"{compute.http_url}/metrics")
     promtool = REPOSITORY_DIRECTORY / ".tools/bin/promtool"
     subprocess.run([promtool, "check", "metrics"], input=text, text=True, check=True)
-    manual = (REPOSITORY_DIRECTORY / "docs/compute.md").read_text()
-    documented = re.findall(r"^\| `(\w+)\S*` \| (counter|gauge) \|", manual, re.MULTILINE)
+    manual = (REPOSITORY_DIRECTORY / "deploy/metrics.md").read_text()
+    section = manual.split("\n## Compute\n")[1].split("\n## ")[0]
+    documented = re.findall(r"^\| `(\w+)\S*` \| (counter|gauge) \|", section, re.MULTILINE)
     assert set(re.findall(r"# TYPE pagestore_compute_(\w+) (\w+)", text)) == set(documented)

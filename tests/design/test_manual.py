@@ -3,24 +3,9 @@
 import re
 from pathlib import Path
 
+from tests.support.markdown import list_broken_links, list_links, list_manual_pages
+
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-
-
-def read_prose(path):
-    return re.sub(r"```.*?```", "", path.read_text(), flags=re.DOTALL)
-
-
-def list_anchors(path):
-    headings = re.findall(r"^#+ (.*)", read_prose(path), re.MULTILINE)
-    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
-
-
-def list_broken_links(path):
-    for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", read_prose(path)):
-        relative_path, _, anchor = link.partition("#")
-        target = path.parent / (relative_path or path.name)
-        if not target.exists() or (anchor and anchor not in list_anchors(target)):
-            yield link
 
 
 def test_readme_links_every_page_of_the_manual():
@@ -31,16 +16,17 @@ def test_readme_links_every_page_of_the_manual():
 
 
 def test_links_name_existing_files_and_headings():
-    patterns = [
-        "*.md",
-        "docs/*.md",
-        "journal/**/*.md",
-        "src/**/*.md",
-        "tools/*/*.md",
-        "tests/*/*.md",
-    ]
+    directories = ["bench", "deploy", "docs", "journal", "spec", "src", "tests", "tools"]
+    patterns = ["*.md", *(f"{directory}/**/*.md" for directory in directories)]
     paths = [path for pattern in patterns for path in REPOSITORY_DIRECTORY.glob(pattern)]
     assert [f"{path}: {link}" for path in paths for link in list_broken_links(path)] == []
+
+
+def test_manual_links_only_files_that_the_package_has():
+    """The quick form of the link test in tests/package. cmake/packaging.cmake lists the files."""
+    pattern = r"#.*|.*\.md(#.*)?|openapi\.yaml|\.\./(deploy|examples|src/sdk/include)/.*"
+    links = [link for path in list_manual_pages(REPOSITORY_DIRECTORY) for link in list_links(path)]
+    assert [link for link in links if not re.fullmatch(pattern, link)] == []
 
 
 def test_broken_links_are_reported(tmp_path):

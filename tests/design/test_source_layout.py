@@ -1,4 +1,4 @@
-"""The source tree against its description in docs/architecture.md."""
+"""The source tree against its description in src/README.md."""
 
 import re
 from pathlib import Path
@@ -17,8 +17,8 @@ STORAGE_LEVELS = [
 
 
 def list_documented_components():
-    """Returns the directories in the table "Source layout" of docs/architecture.md, in order."""
-    text = (REPOSITORY_DIRECTORY / "docs/architecture.md").read_text()
+    """Returns the directories in the table "Source layout" of src/README.md, in order."""
+    text = (REPOSITORY_DIRECTORY / "src/README.md").read_text()
     section = text.split("## Source layout")[1]
     return re.findall(r"^\| \[`((?:src|tools)/\w+)`\]", section, re.MULTILINE)
 

@@ -1,4 +1,4 @@
-"""The procedures of docs/runbook.md under load."""
+"""The procedures of docs/operations.md under load."""
 
 import signal
 from pathlib import Path

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from tests.support.cluster import Cluster, wait_until
+from tests.support.markdown import list_broken_links, list_manual_pages
 
 ROLES = ["controller", "log-server", "shard-server", "follower"]
 
@@ -25,8 +26,17 @@ def test_control_files_declare_dependencies_and_configuration(package_root):
     configuration_files = {f"/etc/pagestore/{p.name}" for p in package_root.glob("etc/pagestore/*")}
     assert set((package_root / "pagestore/conffiles").read_text().split()) == configuration_files
     assert b", stripped" in run_command("file", package_root / "usr/bin/pagestore")
-    for path in ["pagestore/alerts.yml", "pagestore/openapi.yaml", "doc/pagestore/docs/runbook.md"]:
+    for path in ["pagestore/alerts.yml", "pagestore/openapi.yaml"]:
         assert (package_root / "usr/share" / path).stat().st_size > 0
+
+
+def test_packaged_manual_has_no_dead_link(package_root):
+    paths = list_manual_pages(package_root / "usr/share/doc/pagestore")
+    assert "operations.md" in [path.name for path in paths]
+    assert [f"{path.name}: {link}" for path in paths for link in list_broken_links(path)] == []
+    for unit_path in package_root.glob("usr/lib/systemd/system/*.service"):
+        page_path = re.search(r"^Documentation=file:/(.*)", unit_path.read_text(), re.MULTILINE)[1]
+        assert package_root / page_path in paths
 
 
 @pytest.mark.parametrize("role", ROLES)

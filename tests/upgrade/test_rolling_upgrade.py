@@ -1,4 +1,4 @@
-"""The upgrade of docs/operations.md, between this program and one of a fictitious next version."""
+"""The upgrade of docs/installation.md, between this program and a fictitious next version."""
 
 import contextlib
 import os

@@ -8,7 +8,7 @@ namespace pagestore::bench {
 
 using Json = nlohmann::ordered_json;
 
-// Returns the document that docs/benchmark.md describes. A latency without samples is null.
+// Returns the document that bench/README.md describes. A latency without samples is null.
 [[nodiscard]] Json make_report(const Workload& workload, const BenchmarkResult& result);
 
 // Returns the main figures of report as text.

@@ -1,4 +1,4 @@
-// A benchmark's description; see docs/benchmark.md. Times count from the start of the measurement.
+// A benchmark's description; see bench/README.md. Times count from the start of the measurement.
 #pragma once
 
 #include <string>

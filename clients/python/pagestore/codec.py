@@ -1,4 +1,4 @@
-"""Decodes results in the encoding of docs/protocol.md, by the annotations of dataclasses."""
+"""Decodes results (src/protocol/wire-protocol.md) by the annotations of dataclasses."""
 
 import dataclasses
 import io

@@ -10,7 +10,7 @@ namespace pagestore::storage::testing {
 
 class ObjectDamage {
  public:
-  // Without allows_loss, causes only damage whose repair docs/integrity.md promises.
+  // Without allows_loss, causes only damage whose repair src/integrity/behavior.md promises.
   ObjectDamage(TestCluster& cluster, bool allows_loss)
       : cluster_(cluster), allows_loss_(allows_loss) {
     cluster.first_log_index = 1;

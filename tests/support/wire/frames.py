@@ -1,4 +1,4 @@
-"""The frames of docs/protocol.md."""
+"""The frames of src/protocol/wire-protocol.md."""
 
 import struct
 from collections.abc import Callable

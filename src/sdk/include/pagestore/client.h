@@ -84,7 +84,7 @@ struct Page {
 struct Options {
   // HOST:PORT of the controllers, optionally followed by shard servers.
   std::vector<std::string> seed_addresses;
-  // If empty, taken from the environment or a local cluster; see docs/security.md.
+  // If empty, taken from the environment or a local cluster; see docs/installation.md.
   std::string ca_file;
   std::string token_file;
   // Every call ends within this time, and retries transient failures until then. An append ends

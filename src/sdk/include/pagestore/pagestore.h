@@ -50,7 +50,7 @@ typedef struct PagestoreContext {
   bool (*is_interrupted)(void* argument);
   void* interrupt_argument;
   // A failed call sets these two.
-  uint32_t error_reason;     // Distinguishes causes within a status; see docs/protocol.md.
+  uint32_t error_reason;     // Distinguishes causes within a status; see wire-protocol.md.
   char error_message[4096];  // NUL-terminated, and truncated if necessary.
 } PagestoreContext;
 
@@ -111,7 +111,7 @@ typedef struct PagestoreCursor {
 
 #pragma GCC visibility push(default)
 
-// Returns the version of docs/protocol.md in which results are encoded.
+// Returns the version of src/protocol/wire-protocol.md in which results are encoded.
 uint32_t pagestore_get_protocol_version(void);
 // Returns a static string, for example "invalid WAL".
 const char* pagestore_get_status_name(PagestoreStatus status);
