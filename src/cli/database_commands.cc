@@ -84,6 +84,8 @@ class CreateCommand final : public ClientCommand {
                          "How long old page versions stay readable");
     arguments.add_option("--from-base-backup", "DIR", backup_directory_,
                          "Import a pg_basebackup in plain or tar format");
+    arguments.add_flag("--assume-complete", assumes_complete_,
+                       "State that a backup without backup_manifest has every file in full");
     arguments.add_option(
         "--source", "CONNINFO", source_conninfo_,
         "Import from a live server, and create the replication slot of `wal follow` there");
@@ -99,6 +101,10 @@ class CreateCommand final : public ClientCommand {
       return make_error(ErrorCode::kInvalidArgument,
                         "--initdb excludes --from-base-backup and --source");
     }
+    if (assumes_complete_ && !backup_directory_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--assume-complete requires --from-base-backup");
+    }
     RETURN_IF_ERROR(initdb_.check_usage());
     RETURN_IF_ERROR(make_initial_map(request_.shard_count, request_.stripe_size_pages));
     return ClientCommand::check_usage(options);
@@ -113,7 +119,8 @@ class CreateCommand final : public ClientCommand {
     }
     std::optional<OpenedBackup> backup;
     if (backup_directory_) {
-      CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_));
+      const bool requires_manifest = !assumes_complete_ && !initdb_.is_selected();
+      CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_, requires_manifest));
     }
     const std::string next_step =
         has_import && !initdb_.is_selected() ? describe_next_step(backup) : "";
@@ -159,6 +166,7 @@ class CreateCommand final : public ClientCommand {
 
   CreateDatabaseRequest request_;
   std::optional<std::string> backup_directory_;
+  bool assumes_complete_ = false;
   std::optional<std::string> source_conninfo_;
   InitdbSource initdb_;
 };

@@ -124,12 +124,22 @@ Task<Status> import_tablespace_check(Runtime& runtime, AppendPipeline& pipeline,
 
 }  // namespace
 
-Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
+Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory,
+                                      bool requires_manifest) {
   ASSIGN_OR_RETURN(auto reader, wal_source::open_backup_directory(directory, check_stop_request));
   ASSIGN_OR_RETURN(const auto wal, wal_source::verify_backup_wal(reader));
   if (wal && !reader.has_manifest()) reader.set_consistent_lsn(wal->end_lsn);
   if (wal) reader.omit_gap_markers();
   RETURN_IF_ERROR(check_slru_pages(reader, wal));
+  // Last, so that the error does not suggest --assume-complete for a backup with a known defect.
+  if (requires_manifest && !reader.has_manifest()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has no backup_manifest, so a missing or shortened relation file would "
+                      "lose rows undetected; put the backup's manifest there, or run pg_basebackup "
+                      "without --no-manifest, or use --source. If the tool that has made the "
+                      "backup has verified every file, state that with --assume-complete",
+                      directory.string());
+  }
   return OpenedBackup{std::make_shared<postgres::BaseBackupReader>(std::move(reader)),
                       wal.has_value()};
 }

@@ -11,8 +11,10 @@ struct OpenedBackup {
   std::string conninfo;  // Of the server, if reader is streaming.
 };
 
-// Makes every check that does not need the content of relation files.
-Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory);
+// Makes every check that does not need the content of relation files. requires_manifest is false
+// only if the caller knows that the backup is complete, which no other check can establish.
+Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory,
+                                      bool requires_manifest);
 
 // Appends the backup to the empty log of database, and shows progress. Fails once a stop is
 // requested (stop_signal.h). After a failure the database holds part of the backup and must be

@@ -87,6 +87,8 @@ def record_workload(scratch_directory: Path, wal_directory: Path) -> list[str]:
 def create_stored_database(cluster: Cluster, backup: Path) -> None:
     cluster.start("--controllers=1", "--shard-servers=2", "--workers=1", "--memory-mib=512")
     options = ["--shards=2", "--stripe-size=2", f"--retention={100 * 365 * 86400}"]
+    if b"--assume-complete" in cluster.run("database", "create", "--help").stdout:
+        options.append("--assume-complete")  # Releases up to 0.2.1 lack the option.
     cluster.run("database", "create", DATABASE_NAME, *options, f"--from-base-backup={backup}")
 
 

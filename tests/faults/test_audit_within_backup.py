@@ -7,6 +7,7 @@ import pytest
 from tests.support import postgres
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
+from tests.support.postgres import get_import_options
 
 FILLER = (  # 10 MB that hardly compress, so that the audit needs several windows.
     "SELECT count(pg_logical_emit_message(true, '', sha512(id::text::bytea))) "
@@ -48,7 +49,7 @@ def test_audit_accepts_a_table_that_was_dropped_during_the_backup(start_cluster,
         assert process.wait() == 0
         server.mark_lsn()
         cluster = start_cluster(*SIZE_OPTIONS, "--memory-mib=512")
-        cluster.run("database", "create", "db", "--shards=1", f"--from-base-backup={backup}")
+        cluster.run("database", "create", "db", "--shards=1", *get_import_options(backup))
         cluster.run("wal", "append", "db", *server.get_wal_options())
         cluster.verify_database("db")
         result = cluster.run("audit", "db", check=False)

@@ -11,7 +11,13 @@ from typing import Any
 from tests.oracle.comparison import compare_forks, index_forks
 from tests.oracle.recording import Recording
 from tests.support.cluster import Cluster, wait_until
-from tests.support.postgres import TIMEOUT_SECONDS, format_lsn, get_wal_options, parse_lsn
+from tests.support.postgres import (
+    TIMEOUT_SECONDS,
+    format_lsn,
+    get_import_options,
+    get_wal_options,
+    parse_lsn,
+)
 
 
 class OracleDatabase:
@@ -35,8 +41,8 @@ class OracleDatabase:
         self._keeps_history = keeps_history
         options = [f"--shards={shard_count}", f"--stripe-size={stripe_size}"]
         options += [] if keeps_history else ["--retention=0"]
-        backup_option = f"--from-base-backup={self.recording.backup_directory}"
-        self.run_command("database", "create", *options, backup_option)
+        import_options = get_import_options(self.recording.backup_directory)
+        self.run_command("database", "create", *options, *import_options)
 
     def append(self, until_lsn: int | None = None, wal_directory: Path | None = None) -> Any:
         options = [f"--until-lsn={format_lsn(until_lsn)}"] if until_lsn else []

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tests.support import postgres
 from tests.support.cluster import Cluster, wait_until
-from tests.support.postgres import PostgresServer, Settings, parse_lsn
+from tests.support.postgres import PostgresServer, Settings, get_import_options, parse_lsn
 
 DATABASE_NAME = "shop"
 NOTES_QUERY = "SELECT string_agg(note, ',' ORDER BY note) FROM event"
@@ -189,7 +189,7 @@ class Sources:
         return result.stderr.decode()
 
     def import_backup(self, backup_directory: Path) -> None:
-        self.run_command("database create", "--shards=2", f"--from-base-backup={backup_directory}")
+        self.run_command("database create", "--shards=2", *get_import_options(backup_directory))
 
     def import_server(self, server: PostgresServer) -> None:
         self.run_command("database create", "--shards=2", f"--source={server.conninfo}")

@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.support.postgres import get_import_options
+
 
 @pytest.mark.parametrize("zeroed_byte_count", [0, 4096], ids=["intact", "zeroed_block"])
 def test_damaged_tablespace_archive_is_refused(sources, zeroed_byte_count):
@@ -15,8 +17,8 @@ def test_damaged_tablespace_archive_is_refused(sources, zeroed_byte_count):
     with archive_path.open("r+b") as file:
         file.write(bytes(zeroed_byte_count))
 
-    backup_option = f"--from-base-backup={backup_directory}"
-    result = sources.run_command("database create", "--shards=2", backup_option, check=False)
+    import_options = get_import_options(backup_directory)
+    result = sources.run_command("database create", "--shards=2", *import_options, check=False)
     if zeroed_byte_count and result.returncode == 1:
         return
     server.run_sql("INSERT INTO item VALUES (0)")

@@ -1,19 +1,20 @@
 """What an import takes from a backup or a server, and what it refuses."""
 
+import os
 import shutil
 import subprocess
 
 import pytest
 
 from tests.oracle.sources import get_flush_lsn, insert_note, read_failure, wait_for_result
-from tests.support.postgres import format_lsn, grant_to_server_user, parse_lsn
+from tests.support.postgres import format_lsn, get_import_options, grant_to_server_user, parse_lsn
 
 PASSWORD = "example-replication-password"
 
 
 def read_import_refusal(sources, backup_directory):
-    option = f"--from-base-backup={backup_directory}"
-    return sources.read_refusal("database create", "--shards=1", option)
+    import_options = get_import_options(backup_directory)
+    return sources.read_refusal("database create", "--shards=1", *import_options)
 
 
 def read_validation_refusal(sources, backup_directory, server):
@@ -26,6 +27,29 @@ def read_validation_refusal(sources, backup_directory, server):
     )
     sources.run_command("database delete", "--force")
     return str(error.value)
+
+
+@pytest.mark.parametrize("backup_format", ["plain", "tar"])
+def test_backup_without_a_manifest_needs_a_statement_of_completeness(sources, backup_format):
+    primary = sources.start_primary()
+    primary.run_sql("CREATE TABLE t AS SELECT generate_series(1, 2000) id")
+    relation_path = primary.run_sql("SELECT pg_relation_filepath('t')")
+    backup_directory = sources.take_backup(primary, f"--format={backup_format}")
+    manifest_path = (backup_directory / "backup_manifest").rename(sources.make_path())
+    if backup_format == "plain":
+        os.truncate(backup_directory / relation_path, 8192)
+    option = f"--from-base-backup={backup_directory}"
+
+    error = sources.read_refusal("database create", "--shards=1", option)
+    assert "has no backup_manifest" in error and "--assume-complete" in error
+    assert sources.cluster.run_json("database", "list") == {"databases": []}
+
+    options = ["--shards=1", option, "--assume-complete"]
+    if backup_format == "tar":
+        sources.run_command("database create", *options)
+    else:  # The statement does not override a manifest.
+        manifest_path.rename(backup_directory / "backup_manifest")
+        assert "has size=8192" in sources.read_refusal("database create", *options)
 
 
 def test_import_stores_no_password_and_no_file_outside_the_backup(sources):

@@ -9,7 +9,7 @@ from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import BrokenPromiseError
-from tests.support.postgres import format_lsn, parse_lsn
+from tests.support.postgres import format_lsn, get_import_options, parse_lsn
 from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
 
 COPY_STATEMENT = "CREATE DATABASE copy TEMPLATE original STRATEGY FILE_COPY"
@@ -103,8 +103,8 @@ def import_server(start_cluster, server):
             has_hooks=True,
         )
         database = RepairedDatabase(cluster, server, backup_options)
-        backup_option = f"--from-base-backup={database.recording.backup_directory}"
-        database.run_command("database", "create", f"--shards={shard_count}", backup_option)
+        import_options = get_import_options(database.recording.backup_directory)
+        database.run_command("database", "create", f"--shards={shard_count}", *import_options)
         return database
 
     return run_import

@@ -5,6 +5,7 @@ import pytest
 from tests.oracle.sources import get_flush_lsn, insert_note, wait_for_replay
 from tests.oracle.test_import_input import read_validation_refusal
 from tests.oracle.test_incomplete_backups import CREATE_TABLESPACE
+from tests.support.postgres import get_import_options
 
 
 def take_tar_backup(sources, sql_before, sql_during):
@@ -45,7 +46,7 @@ def test_tar_backup_without_its_tablespace_is_refused(sources):
 
 def test_changed_catalog_defers_the_refusal_to_the_end_of_the_backup(sources):
     primary, backup = take_tar_backup(sources, CREATE_TABLESPACE, "TABLE pg_tablespace")
-    result = sources.run_command("database create", "--shards=2", f"--from-base-backup={backup}")
+    result = sources.run_command("database create", "--shards=2", *get_import_options(backup))
     assert b"tablespace_absent_from_base_backup" in result.stderr
     with pytest.raises(RuntimeError, match="not empty"):
         primary.run_sql("DROP TABLESPACE embedded")

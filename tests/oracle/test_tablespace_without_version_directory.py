@@ -6,7 +6,12 @@ import pytest
 from pagestore import PagestoreError, Relation
 
 from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, insert_note
-from tests.support.postgres import PostgresServer, grant_to_server_user, parse_lsn
+from tests.support.postgres import (
+    PostgresServer,
+    get_import_options,
+    grant_to_server_user,
+    parse_lsn,
+)
 from tests.support.wal_generator import make_key
 
 
@@ -21,8 +26,8 @@ def take_manual_backup(server, backup_directory, copy_script):
 
 
 def run_import(sources, backup_directory):
-    backup_option = f"--from-base-backup={backup_directory}"
-    return sources.run_command("database create", "--shards=2", backup_option, check=False)
+    import_options = get_import_options(backup_directory)
+    return sources.run_command("database create", "--shards=2", *import_options, check=False)
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])

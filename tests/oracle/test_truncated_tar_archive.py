@@ -4,6 +4,8 @@ import gzip
 import subprocess
 import tarfile
 
+from tests.support.postgres import get_import_options
+
 
 def test_archive_without_some_members_is_refused(sources):
     server = sources.start_primary()
@@ -30,9 +32,9 @@ def test_archive_without_some_members_is_refused(sources):
         for suffix, encode in ((".tar", bytes), (".tar.gz", gzip.compress)):
             path = archive_path.with_suffix(suffix)
             path.write_bytes(encode(damaged_content))
-            backup_option = f"--from-base-backup={backup_directory}"
+            import_options = get_import_options(backup_directory)
             result = sources.run_command(
-                "database create", "--shards=2", backup_option, check=False
+                "database create", "--shards=2", *import_options, check=False
             )
             assert result.returncode == 1
             assert f"the archive {path.name} is truncated or overwritten" in result.stderr.decode()

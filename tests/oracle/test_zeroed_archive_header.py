@@ -4,6 +4,8 @@ import tarfile
 
 import pytest
 
+from tests.support.postgres import get_import_options
+
 
 @pytest.mark.parametrize(
     "zeroed_byte_count",
@@ -25,8 +27,8 @@ def test_archive_with_data_after_zeros_is_refused(sources, zeroed_byte_count):
         file.seek(offset)
         file.write(bytes(zeroed_byte_count))
 
-    backup_option = f"--from-base-backup={backup_directory}"
-    result = sources.run_command("database create", "--shards=2", backup_option, check=False)
+    import_options = get_import_options(backup_directory)
+    result = sources.run_command("database create", "--shards=2", *import_options, check=False)
     if zeroed_byte_count and result.returncode == 1:
         print(result.stderr.decode())
         return

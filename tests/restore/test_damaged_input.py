@@ -11,7 +11,7 @@ from tests.oracle.recording import Recording
 from tests.restore.restoring import list_state_differences, restore_to_lsn
 from tests.support import postgres
 from tests.support.cluster import wait_until
-from tests.support.postgres import format_lsn
+from tests.support.postgres import format_lsn, get_import_options
 
 PG_CLASS = "1663/5/1259"
 
@@ -119,9 +119,9 @@ def test_interrupted_import_is_deleted_or_refused(
         except RuntimeError:
             return False
 
-    backup_option = f"--from-base-backup={recording.backup_directory}"
+    import_options = get_import_options(recording.backup_directory)
     process = cluster.start_command(
-        "database", "create", database.name, "--shards=1", backup_option
+        "database", "create", database.name, "--shards=1", *import_options
     )
     wait_until(is_importing, "the import has started")
     process.send_signal(signal_number)

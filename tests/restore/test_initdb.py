@@ -87,6 +87,7 @@ def test_failure_leaves_no_database_and_no_file(cluster, temporary_directory):
         (["--owner=absent-user"], 2, "is no user"),
         (["--owner=root"], 2, "--owner must name"),
         (["--from-base-backup=backup"], 2, "--initdb excludes"),
+        (["--assume-complete"], 2, "requires --from-base-backup"),
         (["--", "--encoding=unknown"], 1, "not a valid server encoding"),
     ]:
         result = cluster.run(*CREATE_ARGUMENTS, *arguments, check=False)

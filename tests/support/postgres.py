@@ -248,6 +248,15 @@ class PostgresServer:
         return backup_directory
 
 
+def get_import_options(backup_directory: Path) -> list[str]:
+    """Returns the options of `database create`, which state the completeness if necessary."""
+    has_manifest = (backup_directory / "backup_manifest").exists()
+    return [
+        f"--from-base-backup={backup_directory}",
+        *([] if has_manifest else ["--assume-complete"]),
+    ]
+
+
 def get_wal_options(wal_directory: Path, *options: str) -> list[str]:
     """Returns the options of `wal append`, with the end unless the input proves it."""
     data_directory = wal_directory.parent
