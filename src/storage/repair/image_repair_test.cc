@@ -200,6 +200,21 @@ TEST_F(ImageRepairTest, ManifestWithRequiredImagesIsNotReplacedFromTheLog) {
   expect_value(make_key(1));
 }
 
+TEST_F(ImageRepairTest, RebuiltManifestQuarantinesTheCopyOfADroppedDependentKey) {
+  append({make_candidate(kFsmKey, 1, 0)});
+  append({make_copy(kDirectory, kCopyDirectory)});
+  append({{PieceKind::kDropRelation, {kFsmKey.relation}}});
+  prepare_last_lsn();
+  expire_prepared_history();
+  get_objects().erase(get_pointer().object_name);
+  restart(primary);
+  scrub_primary();
+  EXPECT_TRUE(has_unrepaired_finding());
+  run_for(2 * cluster.options.repair_timeout);
+  expect_refusal({kCopiedKey.relation, Fork::kFsm, kFsmKey.block});
+  expect_value(kCopiedKey);
+}
+
 TEST_F(ImageRepairTest, CompactionAddsImagesToRepairedLayer) {
   write_deltas(make_key(0), 3 * cluster.options.image_delta_count);
   flush(primary);

@@ -9,14 +9,25 @@ Task<Result<bool>> scan_dependent_keys(StoreState& state, const LayerSet& layers
                                        Lsn lsn) {
   PieceScanner scanner(state.context, layers, {state.identity.range, KeyClass::kFsmPage}, after_lsn,
                        lsn);
+  std::vector<Barrier> copies = layers.get_copies(lsn);
+  std::erase_if(copies, [&](const Barrier& copy) { return layers.is_materialized(copy, lsn); });
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
     if (pieces.empty()) co_return false;
     for (const Piece& piece : pieces) {
       if (!is_dependent(piece.key) || piece.kind == PieceKind::kImage) continue;
-      CO_ASSIGN_OR_RETURN(const Chain chain,
-                          co_await state.reader.gather_chain(layers, piece.key, lsn));
-      if (!chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage) co_return true;
+      // A copy that is not materialized reads its source, also after that has been dropped.
+      std::vector<Lsn> read_lsns{lsn};
+      for (const Barrier& copy : copies) {
+        if (copy.source == piece.key.relation.directory && piece.lsn < copy.lsn) {
+          read_lsns.push_back(copy.lsn - 1);
+        }
+      }
+      for (const Lsn read_lsn : read_lsns) {
+        CO_ASSIGN_OR_RETURN(const Chain chain,
+                            co_await state.reader.gather_chain(layers, piece.key, read_lsn));
+        if (!chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage) co_return true;
+      }
       co_await state.context.background_slicer.wait_for_turn();
     }
   }

@@ -14,7 +14,8 @@ namespace pagestore::storage {
                                         const Barrier& copy);
 
 // Returns true if, in the stored layers, a dependent key has a piece in (after_lsn, lsn] that no
-// image up to lsn includes. Damage that prevents the answer counts as true.
+// image includes, at lsn or as the source of a copy that is not materialized.
+// Damage that prevents the answer counts as true.
 Task<Result<bool>> lacks_dependent_image(StoreState& state, LayerSet layers, Lsn after_lsn,
                                          Lsn lsn);
 
