@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "log/payload_format.h"
 #include "log/traffic_counters.h"
 #include "runtime/concurrency.h"
@@ -91,6 +92,24 @@ std::optional<Archive::ObjectRange> parse_object_name(const std::string& name) {
     }
   }
   return Archive::ObjectRange{name, numbers[0], numbers[1], Lsn{numbers[2]}};
+}
+
+// An object has the journal's compression of a payload unless it is compressed with zstd.
+bool is_same_entry(const Buffer& left, const Buffer& right) {
+  return left == right ||
+         decompress_payload(left).value_or(left) == decompress_payload(right).value_or(right);
+}
+
+Failure report_disagreement(const Archive::ObjectRange& left, const Archive::ObjectRange& right,
+                            uint64_t index) {
+  Failure failure = make_error(
+      ErrorCode::kUnavailable,
+      "object={} and object={} have different histories at index={}, because the log's disks were "
+      "reverted without the object store; remove the objects under databases/ that were written "
+      "between the snapshot and the revert",
+      left.name, right.name, index);
+  log_error("archive_objects_disagree", {{"error", failure.value().message}});
+  return failure;
 }
 
 }  // namespace
@@ -201,23 +220,42 @@ Task<Result<std::vector<Buffer>>> Archive::read_covering_object(DatabaseId datab
                                                                 size_t max_bytes) {
   Failure failure = make_error(ErrorCode::kNotFound, "the archive of database_id={} lacks index={}",
                                database_id, first_index);
+  std::erase_if(ranges, [&](const ObjectRange& range) {
+    return first_index < range.first_index || first_index > range.last_index;
+  });
+  std::vector<Buffer> common_payloads;
+  const ObjectRange* source = nullptr;
   for (const ObjectRange& range : ranges) {
-    if (first_index < range.first_index || first_index > range.last_index) continue;
     const Result<OpenObjectPtr> object = co_await open_object(database_id, range);
-    if (!object) {
-      failure = Failure(object.error());
-      continue;
+    Result<std::vector<Buffer>> payloads;
+    if (object) {
+      payloads = co_await read_object(*object, first_index, max_bytes);
+    } else {
+      payloads = Failure(object.error());
     }
-    auto payloads = co_await read_object(*object, first_index, max_bytes);
     if (!payloads) {
+      if (is_transient(payloads.error().code)) co_return payloads;
       failure = Failure(payloads.error());
       continue;
     }
-    recent_objects_.push_front(*object);
-    if (recent_objects_.size() > kMaxRecentObjectCount) recent_objects_.pop_back();
-    co_return payloads;
+    if (ranges.size() == 1) {
+      recent_objects_.push_front(*object);
+      if (recent_objects_.size() > kMaxRecentObjectCount) recent_objects_.pop_back();
+    }
+    if (source == nullptr) {
+      source = &range;
+      common_payloads = std::move(*payloads);
+      continue;
+    }
+    const size_t common_count = co_await run_offloaded(
+        scheduler_, [left = common_payloads, right = std::move(*payloads)]() -> size_t {
+          return std::ranges::mismatch(left, right, is_same_entry).in1 - left.begin();
+        });
+    if (common_count == 0) co_return report_disagreement(*source, range, first_index);
+    common_payloads.resize(common_count);
   }
-  co_return failure;
+  if (source == nullptr) co_return failure;
+  co_return common_payloads;
 }
 
 Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id,

@@ -14,7 +14,9 @@ namespace pagestore {
 //   databases/<id>/log/<directory number>/<first index>-<last index>-<last LSN>
 //
 // The name determines the entries, so any number of replicas, zombies included, may write at once;
-// objects may overlap. An object is a 4-byte index size, the index in an envelope, and the
+// objects may overlap. Only a revert of the log's disks leaves objects of another history. Each
+// archived entry is also in one of the present history, so a read compares all objects that hold
+// its first entry. An object is a 4-byte index size, the index in an envelope, and the
 // payloads, each in a frame of base/compression.h. Version 1 has no frames.
 class Archive {
  public:
@@ -38,7 +40,8 @@ class Archive {
   Task<Status> write_object(DatabaseId database_id, LogPosition last_position,
                             std::vector<Buffer> payloads);
 
-  // Returns at least one verified payload, and about max_bytes, or kNotFound.
+  // Returns at least one verified payload, and about max_bytes, or kNotFound. Returns kUnavailable
+  // if two objects disagree on the entry at first_index.
   Task<Result<std::vector<Buffer>>> read_payloads(DatabaseId database_id, uint64_t first_index,
                                                   size_t max_bytes);
 
@@ -59,7 +62,7 @@ class Archive {
 
   [[nodiscard]] std::string get_directory(DatabaseId database_id, uint64_t index) const;
   static std::vector<ObjectRange> parse_objects(const std::vector<ObjectInfo>& objects);
-  // Reads from the first intact object of ranges that holds first_index.
+  // Returns the entries on which all intact objects of ranges that hold first_index agree.
   Task<Result<std::vector<Buffer>>> read_covering_object(DatabaseId database_id,
                                                          std::vector<ObjectRange> ranges,
                                                          uint64_t first_index, size_t max_bytes);
@@ -74,6 +77,7 @@ class Archive {
   Scheduler& scheduler_;
   ObjectStore& store_;
   const LogOptions& options_;
+  // Each was the only object with an entry that has been read, so it is of the present history.
   std::deque<OpenObjectPtr> recent_objects_;
 };
 

@@ -49,6 +49,36 @@ TEST_P(ArchiveTest, FlipOfAnySingleByteIsDetected) {
   }
 }
 
+// After a revert of the log's disks, the store still has the objects of the abandoned history.
+TEST_P(ArchiveTest, EntryOnWhichOverlappingObjectsDisagreeIsRefused) {
+  Archive archive(node_.get_runtime(), node_.get_object_store(), options_);
+  const Buffer& common = payloads_[0];
+  const Buffer& current = payloads_[1];
+  const Buffer abandoned = Buffer::copy_from(to_bytes("an abandoned payload"));
+  const auto write_object = [&](uint64_t last_index, std::vector<Buffer> payloads) {
+    ASSERT_TRUE(simulator_.run_task(
+        archive.write_object(kDatabaseId, {.index = last_index}, std::move(payloads))));
+  };
+  const auto read_payloads = [&](uint64_t index) {
+    return simulator_.run_task(archive.read_payloads(kDatabaseId, index, kMiB));
+  };
+  write_object(4, {common, common, abandoned, abandoned});
+  write_object(2, {common});
+  write_object(1, {common});
+  EXPECT_EQ(read_payloads(1).value(), std::vector{common});
+  EXPECT_EQ(read_payloads(2).value(), std::vector{common});
+
+  write_object(3, {common, current});
+  EXPECT_EQ(read_payloads(2).value(), std::vector{common});
+  const auto refusal = read_payloads(3);
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().code, ErrorCode::kUnavailable);
+
+  const auto range = archive.make_range(kDatabaseId, 1, {.index = 4});
+  ASSERT_TRUE(simulator_.run_task(archive.remove_objects({range})));
+  EXPECT_EQ(read_payloads(3).value(), std::vector{current});
+}
+
 INSTANTIATE_TEST_SUITE_P(Codecs, ArchiveTest,
                          testing::Values(Compression::kNone, Compression::kLz4,
                                          Compression::kZstd));

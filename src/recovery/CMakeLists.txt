@@ -1,1 +1,1 @@
-add_component(recovery LIBRARIES pagestore_log pagestore_storage)
+add_component(recovery LIBRARIES pagestore_controller pagestore_log pagestore_storage)

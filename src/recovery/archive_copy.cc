@@ -67,6 +67,16 @@ Status update_commit_time(const LogEntry& entry, std::optional<postgres::Timesta
 
 Task<Status> ArchiveCopier::list_source_objects() {
   CO_ASSIGN_OR_RETURN(ranges_, co_await archive_.list_objects(source_id_, std::nullopt));
+  // After a revert of the log's disks, objects of the abandoned history can extend beyond those of
+  // the present one. Only a read of an overlap shows that.
+  for (uint64_t last_index = 0; const Archive::ObjectRange& range : ranges_) {
+    if (range.first_index <= last_index) {
+      const auto payloads =
+          co_await archive_.read_payloads(source_id_, std::min(last_index, range.last_index), 1);
+      if (!payloads && !is_damage(payloads.error())) co_return Failure(payloads.error());
+    }
+    last_index = std::max(last_index, range.last_index);
+  }
   co_return {};
 }
 

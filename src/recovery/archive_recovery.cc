@@ -5,6 +5,7 @@
 #include "integrity/finding_log.h"
 #include "log/branch_tail.h"
 #include "recovery/archive_copy.h"
+#include "recovery/published_failures.h"
 #include "recovery/quarantine_recovery.h"
 #include "recovery/shard_objects.h"
 #include "runtime/concurrency.h"
@@ -69,9 +70,11 @@ void place_database(DatabaseRecord& record, const ServerTable& servers) {
 
 class SuccessorPlanner {
  public:
-  SuccessorPlanner(Scheduler& scheduler, ObjectStore& object_store, const DatabasePlan& former)
+  SuccessorPlanner(Scheduler& scheduler, ObjectStore& object_store, const DatabasePlan& former,
+                   const PublishedFailures& failures)
       : object_store_(object_store),
         former_(former),
+        failures_(failures),
         copier_(scheduler, object_store, former.record.id) {}
 
   // The result has no placements. Returns kNotFound or kCorruption if the objects do not suffice.
@@ -112,7 +115,7 @@ class SuccessorPlanner {
       co_return make_error(ErrorCode::kNotFound, "its import is incomplete without index={}",
                            copy.last_source_index + 1);
     }
-    CO_ASSIGN_OR_RETURN(storage::Quarantine failures, co_await load_published_failures());
+    CO_ASSIGN_OR_RETURN(storage::Quarantine failures, failures_.collect_failures(former));
     CO_RETURN_IF_ERROR(co_await copier_.append_findings(id, std::move(failures), copy.tail));
     if (lsn < record.validation->first_readable_lsn) record.validation = Validation{};
     *record.archive_end = ArchiveEnd{former.id, encode_tagged(copy.tail)};
@@ -157,33 +160,6 @@ class SuccessorPlanner {
     }
     CO_RETURN_IF_ERROR(co_await check_files_exist(state.manifests));
     co_return state;
-  }
-
-  // A manifest can have a failure of an archived version whose finding and evidence are not
-  // archived. The children of a split or merge after the backup have manifests, but no pointer.
-  Task<Result<storage::Quarantine>> load_published_failures() {
-    std::set<std::string> names;
-    ShardId last_shard_id = ShardId::kNone;
-    for (const auto& [shard_id, pointer] : former_.pointers) {
-      if (!pointer.object_name.empty()) names.insert(pointer.object_name);
-      last_shard_id = std::max(last_shard_id, shard_id);
-    }
-    CO_ASSIGN_OR_RETURN(const auto objects, co_await object_store_.list(
-                                                storage::make_object_prefix(former_.record.id)));
-    for (const ObjectInfo& object : objects) {
-      const auto id = storage::parse_object_name(object.name);
-      if (id && id->shard_id > last_shard_id &&
-          object.name.find(".manifest") != std::string::npos) {
-        names.insert(object.name);
-      }
-    }
-    storage::Quarantine failures;
-    for (const std::string& name : names) {
-      CO_ASSIGN_OR_RETURN(const auto manifest,
-                          co_await read_saved_manifest(object_store_, former_.record.id, name));
-      if (manifest) failures.add_failures(manifest->quarantine);
-    }
-    co_return failures;
   }
 
   Task<Result<storage::Manifest>> read_manifest(std::string name) {
@@ -235,6 +211,7 @@ class SuccessorPlanner {
 
   ObjectStore& object_store_;
   const DatabasePlan& former_;
+  const PublishedFailures& failures_;
   ArchiveCopier copier_;
 };
 
@@ -248,8 +225,9 @@ Task<Status> remove_objects(ObjectStore& object_store, DatabaseId id) {
 }
 
 Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, DatabasePlan& former,
-                              DatabaseId id, std::optional<DatabasePlan>& successor) {
-  SuccessorPlanner planner(scheduler, object_store, former);
+                              const PublishedFailures& failures, DatabaseId id,
+                              std::optional<DatabasePlan>& successor) {
+  SuccessorPlanner planner(scheduler, object_store, former, failures);
   Result<DatabasePlan> plan = co_await planner.plan_successor(id);
   if (!plan && is_damage(plan.error())) {
     former.warning = "it cannot be recovered from the archive: " + plan.error().message;
@@ -310,10 +288,12 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
       lost_indexes.push_back(index);
     }
   }
+  PublishedFailures failures;
+  CO_RETURN_IF_ERROR(co_await failures.load_families(scheduler, object_store, plans, lost_indexes));
   std::vector<std::optional<DatabasePlan>> successors(lost_indexes.size());
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       scheduler, successors.size(), kConcurrentDatabaseCount, [&](size_t index) {
-        return replace_database(scheduler, object_store, plans[lost_indexes[index]],
+        return replace_database(scheduler, object_store, plans[lost_indexes[index]], failures,
                                 DatabaseId{first_id + lost_indexes[index]}, successors[index]);
       }));
   for (std::optional<DatabasePlan>& successor : successors) {

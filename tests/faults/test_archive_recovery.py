@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 
 import pytest
 
@@ -139,6 +140,78 @@ def test_finding_survives(create_database, source, location):
     for _ in range(2):
         database.set_database_id(recover_from_archive(cluster)["db"]["id"])
         assert database.read_page_state(altered_lsn) == "quarantined"
+
+
+def save_directories(cluster, directories, output_directory):
+    """Returns a function that kills all nodes, and reverts the directories."""
+
+    def restore_directories():
+        cluster.kill_all_nodes()
+        for index, directory in enumerate(directories):
+            shutil.rmtree(directory)
+            shutil.copytree(output_directory / str(index), directory)
+
+    names = [node.name for node in cluster.list_nodes()]
+    cluster.pause_node(*names)
+    for index, directory in enumerate(directories):
+        shutil.copytree(directory, output_directory / str(index))
+    cluster.resume_node(*names)
+    return restore_directories
+
+
+def test_finding_of_a_relative_survives(create_database, source, tmp_path):
+    def read_page(name):
+        options = [f"--relation={database.relation}", "--block=0"]
+        return cluster.run("page", "get", name, *options, check=False)
+
+    database = create_database(holds_verifier=True)
+    cluster = database.cluster
+    cluster.deactivate_hook(VERIFIER_HOOK)
+    database.append_wal()
+    cluster.run("database", "branch", "earlier", "--from=db")
+    altered_lsn = database.append_altered_record()
+    child_id = cluster.run_json("database", "branch", "child", "--from=db")["id"]
+    child_directories = [
+        cluster.directory / f"objects/{prefix}databases/{child_id}" for prefix in ("", "metadata/")
+    ]
+    restore_child = save_directories(cluster, child_directories, tmp_path)
+    source.run_sql(EMIT_MESSAGES)
+    database.append_wal()
+    wait_until(lambda: get_archive_lsn(cluster, "db") > parse_lsn(altered_lsn), "it is archived")
+    database.read_page_state(database.append_evidence())
+    database.wait_for_quarantine(altered_lsn)
+    wait_for_stored_failure(cluster, "*")
+    cluster.activate_hook(VERIFIER_HOOK)
+    restore_child()  # As if it had published nothing since.
+    recover_from_archive(cluster)
+    assert b"evidence=" in read_page("child").stderr
+    assert read_page("earlier").returncode == 0
+
+
+def test_objects_from_before_a_revert_of_all_disks_are_not_adopted(start_cluster, tmp_path):
+    def append_history(wal, chunk_count, page_count):
+        with open_client(cluster) as client:
+            writer = client.open_database("db").open_writer()
+            for _ in range(chunk_count):
+                writer.append(wal.make_chunk(page_count))
+
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.run("database", "create", "db", "--shards=1")
+    archive_directory = cluster.directory / "objects/databases/1/log"
+    # A later backup of the metadata would reveal the revert, but need not exist.
+    directories = [cluster.directory / name for name in ("data", "objects/metadata")]
+    revert_cluster = save_directories(cluster, directories, tmp_path)
+    append_history(WalGenerator(2), chunk_count=48, page_count=100)
+    wait_until(lambda: len(list(archive_directory.glob("*/0*"))) >= 2, "the log is archived")
+    revert_cluster()
+    abandoned_paths = set(archive_directory.glob("*/0*"))
+
+    cluster.start()
+    append_history(WalGenerator(3), chunk_count=12, page_count=200)
+    wait_until(lambda: set(archive_directory.glob("*/0*")) - abandoned_paths, "it is archived")
+    erase_all_disks(cluster)
+    result = cluster.run("metadata", "recover", "--from-archive", check=False)
+    assert result.returncode == 1 and b"different histories" in result.stderr, result
 
 
 def test_interrupted_recovery_is_repeated_on_nodes_with_other_names(start_cluster):
