@@ -110,15 +110,14 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
       co_await run_offloaded(context_.runtime, std::bind_front(take_startup_files, startup_path)));
   files.push_back({std::string(postgres::kControlFilePath), control_file_});
   if (saved_files_ != nullptr) {
-    constexpr std::string_view kSlotSetting = "wal_level = 'logical'\n";
-    for (auto [path, content] : saved_files_->get_files()) {
-      if (path == kAutomaticSettingsPath) {
-        saved_files_->include_settings();
-        // PostgreSQL does not start without it, and it can have been an option of the predecessor.
-        if (saved_files_->has_slots() && content.find(kSlotSetting) == std::string::npos)
-          content += kSlotSetting;
-      }
-      files.push_back({path, Buffer::copy_from(to_bytes(content))});
+    CO_ASSIGN_OR_RETURN(const auto control, postgres::parse_control_file(control_file_));
+    const auto settings = std::ranges::find(files, kAutomaticSettingsPath, &StartupFile::path);
+    CHECK(settings != files.end() && settings->content);
+    settings->content = Buffer::copy_from(
+        to_bytes(saved_files_->load_settings(to_text(*settings->content), control.parameters)));
+    for (const auto& [path, content] : saved_files_->get_files()) {
+      if (path != kAutomaticSettingsPath)
+        files.push_back({path, Buffer::copy_from(to_bytes(content))});
     }
   }
   for (const auto& [path, content] : files) {

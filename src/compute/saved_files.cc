@@ -32,7 +32,7 @@ std::vector<std::string> list_paths(FileTree& tree, std::string_view directory_p
   return paths;
 }
 
-Task<Result<Files>> collect_files(FileTree& tree, bool includes_settings) {
+Task<Result<Files>> collect_slot_files(FileTree& tree) {
   Files files;
   for (const std::string& path : list_paths(tree, kSlotDirectory)) {
     if (path.ends_with(".tmp")) continue;  // The slot is being created or dropped.
@@ -51,8 +51,6 @@ Task<Result<Files>> collect_files(FileTree& tree, bool includes_settings) {
   }
   for (const std::string& path : list_paths(tree, kMappingDirectory))
     CO_RETURN_IF_ERROR(co_await append_file(tree, path, files));
-  if (includes_settings)
-    CO_RETURN_IF_ERROR(co_await append_file(tree, std::string(kAutomaticSettingsPath), files));
   co_return files;
 }
 
@@ -110,10 +108,26 @@ bool SavedFiles::has_slots() const {
 
 Lsn SavedFiles::get_restart_lsn() const { return find_restart_lsn(saved_.files); }
 
+std::string SavedFiles::load_settings(std::string_view restored_content,
+                                      const postgres::ServerParameters& parameters) {
+  std::optional<std::string_view> saved_content;
+  for (const auto& [path, content] : saved_.files) {
+    if (path == kAutomaticSettingsPath) saved_content = content;
+  }
+  includes_settings_ = saved_content.has_value();
+  return settings_.make_initial_content(restored_content, saved_content, parameters, has_slots());
+}
+
 Task<Status> SavedFiles::save_changes(FileTree& tree) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
   ComputeFiles next{.version = saved_.version + 1};
-  CO_ASSIGN_OR_RETURN(next.files, co_await collect_files(tree, includes_settings_));
+  CO_ASSIGN_OR_RETURN(next.files, co_await collect_slot_files(tree));
+  if (includes_settings_) {
+    CO_ASSIGN_OR_RETURN(
+        const bool exists,
+        co_await append_file(tree, std::string(kAutomaticSettingsPath), next.files));
+    if (exists) next.files.back().content = settings_.make_saved_content(next.files.back().content);
+  }
   if (next.files == saved_.files) co_return {};
   if (const Lsn lsn = get_segment_start(find_restart_lsn(next.files));
       lsn == get_first_needed_lsn()) {

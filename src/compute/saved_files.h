@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/database.h"
+#include "compute/automatic_settings.h"
 #include "compute/file_tree.h"
 #include "compute/local_file.h"
 #include "protocol/compute_messages.h"
@@ -32,6 +33,9 @@ class SavedFiles {
   // Returns the start of its segment, whose header a decoder reads, or kMaxLsn.
   [[nodiscard]] Lsn get_first_needed_lsn() const { return get_segment_start(get_restart_lsn()); }
 
+  // Returns the postgresql.auto.conf with which the server starts, given that of the restore.
+  std::string load_settings(std::string_view restored_content,
+                            const postgres::ServerParameters& parameters);
   // Until this call, postgresql.auto.conf is that of the restore, and is not saved.
   void include_settings() { includes_settings_ = true; }
   // Succeeds when the log has the files of tree. No call may follow a failure.
@@ -47,6 +51,7 @@ class SavedFiles {
   const uint64_t writer_epoch_;
   const uint32_t segment_size_;
   ComputeFiles saved_;
+  AutomaticSettings settings_;
   bool includes_settings_ = false;
   Semaphore mutex_;
 };

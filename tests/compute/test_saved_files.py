@@ -5,8 +5,6 @@ import signal
 import psycopg2.extras
 import pytest
 
-from tests.support.open_bugs import check_promise, open_bug
-
 CREATE_SLOT = "select pg_create_logical_replication_slot('{}', 'test_decoding', {})"
 
 
@@ -99,21 +97,33 @@ def test_invalidated_slot_does_not_prevent_a_start(create_database, start_comput
     assert start_compute().run_sql("select slot_name from pg_replication_slots") == [("s",)]
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "set work_mem = '9MB'",
-        pytest.param(
-            "alter system set work_mem = '9MB'",
-            marks=open_bug("bug-alter-system-ends-inherited-settings"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("statement", ["set work_mem = '9MB'", "alter system set work_mem = '9MB'"])
 def test_successor_inherits_logged_settings(create_database, start_compute, statement):
     create_database()
     start_compute(track_commit_timestamp="on").run_sql(statement)
-    [(value,)] = start_compute().run_sql("show track_commit_timestamp")
-    check_promise(value == "on", f"track_commit_timestamp={value}")
+    assert start_compute().run_sql("show track_commit_timestamp") == [("on",)]
+
+
+def test_alter_system_overrides_only_the_logged_settings_that_it_changes(
+    create_database, start_compute
+):
+    def get_settings(compute):
+        names = ["track_commit_timestamp", "max_connections", "max_prepared_transactions"]
+        return [compute.run_sql(f"show {name}")[0][0] for name in names]
+
+    create_database()
+    start_compute(track_commit_timestamp="on", max_prepared_transactions=1).run_sql("checkpoint")
+    start_compute().run_sql(
+        "alter system reset track_commit_timestamp", "alter system set max_connections = 37"
+    )
+    compute = start_compute(max_prepared_transactions=2, max_connections=50)
+    assert get_settings(compute) == ["off", "50", "2"]
+    for name in ("first", "second"):
+        compute.run_sql("begin", f"create table {name}()", f"prepare transaction '{name}'")
+    compute.run_sql("alter system set work_mem = '9MB'")
+    compute = start_compute()
+    assert get_settings(compute) == ["off", "37", "2"]
+    assert compute.run_sql("select count(*) from pg_prepared_xacts") == [(2,)]
 
 
 def test_settings_and_mappings_at_their_limits_survive_a_kill(create_database, start_compute):

@@ -4,7 +4,6 @@
 #include <cstdlib>
 
 #include "base/blocking_file.h"
-#include "postgres/state/detached_configuration.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -86,6 +85,14 @@ Status append_automatic_settings(const DataDirectoryWriter& writer, std::string_
 }
 
 }  // namespace
+
+SettingValues list_logged_settings(const ServerParameters& parameters) {
+  SettingValues values;
+  for (const Parameter& parameter : list_parameters(parameters)) {
+    values.emplace(parameter.name, parameter.value);
+  }
+  return values;
+}
 
 Status write_restored_settings(const DataDirectoryWriter& writer,
                                const RequiredSettings& required) {

@@ -3,6 +3,7 @@
 
 #include "postgres/control_file.h"
 #include "postgres/data_directory.h"
+#include "postgres/state/detached_configuration.h"
 
 namespace pagestore::postgres {
 
@@ -14,6 +15,9 @@ struct RequiredSettings {
   bool has_tablespaces = false;
   bool replaces_source = false;  // See RestorePoint.
 };
+
+// Returns the settings that pg_control and the WAL record, with their values in parameters.
+[[nodiscard]] SettingValues list_logged_settings(const ServerParameters& parameters);
 
 // Completes the configuration files that have been copied from the base backup: creates the missing
 // ones, and calls detach_configuration. Adds to postgresql.auto.conf the required settings that the
