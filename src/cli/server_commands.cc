@@ -66,8 +66,9 @@ class ServerCommand final : public Command {
     require_text(arguments, options_.data_directory);
     arguments.add_required_option("--etcd", "HOST:PORT,...", options_.etcd_endpoints,
                                   "Client endpoints of the etcd members");
-    arguments.add_required_option("--object-store", "LOCATION", options_.object_store_location,
-                                  "/PATH, ./PATH, or http(s)://HOST:PORT/BUCKET[/PREFIX] for S3");
+    arguments.add_required_option(
+        "--object-store", "LOCATION", options_.object_store_location,
+        "/PATH, ./PATH, s3://BUCKET[/PREFIX] or http(s)://HOST/BUCKET[/PREFIX]");
     require_text(arguments, options_.object_store_location);
     arguments.add_option("--listen", "HOST:PORT", options_.listen_address,
                          "Worker i uses PORT + i, and /metrics the next (default 127.0.0.1:0)");

@@ -46,6 +46,30 @@ std::string get_prefix_end(std::string prefix) {
   return prefix;
 }
 
+bool has_error_text(const HttpResponse& response, std::string_view text) {
+  return response.status_code != 200 && to_text(response.body).find(text) != std::string_view::npos;
+}
+
+Failure decode_error(const HttpResponse& response) {
+  if (has_error_text(response, "CommonName of client")) {
+    return make_error(ErrorCode::kUnavailable,
+                      "with authentication, etcd refuses a client certificate that has a common "
+                      "name; run `credentials issue` again, or replace etcd-client.crt");
+  }
+  const json document = json::parse(response.body.begin(), response.body.end());
+  const std::string message = document.value("message", "no message");
+  if (is_token_refused(response)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{}; etcd requires PAGESTORE_ETCD_USER and PAGESTORE_ETCD_PASSWORD_FILE",
+                      message);
+  }
+  const bool is_full = has_error_text(response, "database space exceeded");
+  const bool is_permanent = document.value("code", 0) == kGrpcInvalidArgument;
+  return make_error(
+      is_permanent ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}{}", message,
+      is_full ? "; etcd's quota is full, so run etcdctl compact, defrag and alarm disarm" : "");
+}
+
 }  // namespace
 
 std::string encode_get(const std::string& key) {
@@ -91,15 +115,8 @@ std::string encode_batch(const std::vector<std::string>& operations, bool is_wri
 
 Result<std::vector<OperationReply>> decode_batch(const HttpResponse& response,
                                                  size_t operation_count, bool is_write) try {
+  if (response.status_code != 200) return decode_error(response);
   const json document = json::parse(response.body.begin(), response.body.end());
-  if (response.status_code != 200) {
-    const std::string message = document.value("message", "no message");
-    const bool is_full = message.find("database space exceeded") != std::string::npos;
-    const bool is_permanent = document.value("code", 0) == kGrpcInvalidArgument;
-    return make_error(
-        is_permanent ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}{}", message,
-        is_full ? "; etcd's quota is full, so run etcdctl compact, defrag and alarm disarm" : "");
-  }
   std::vector<OperationReply> replies(operation_count);
   for (size_t index = 0; index < operation_count; ++index) {
     const json& operation =
@@ -114,6 +131,29 @@ Result<std::vector<OperationReply>> decode_batch(const HttpResponse& response,
 } catch (const json::exception& error) {
   return make_error(ErrorCode::kUnavailable, "http_status={} without a reply of etcd's v3 API: {}",
                     response.status_code, error.what());
+}
+
+std::string encode_login(const std::string& user_name, const std::string& password) {
+  return json{{"name", user_name}, {"password", password}}.dump(-1, ' ', false,
+                                                                json::error_handler_t::replace);
+}
+
+Result<std::string> decode_login(const HttpResponse& response) try {
+  if (has_error_text(response, "authentication is not enabled")) return "";
+  if (response.status_code != 200) return decode_error(response);
+  return json::parse(response.body.begin(), response.body.end()).at("token").get<std::string>();
+} catch (const json::exception&) {
+  // The exception's message can quote the token.
+  return make_error(ErrorCode::kUnavailable, "http_status={} without a reply of etcd's v3 API",
+                    response.status_code);
+}
+
+// The gRPC codes of these errors are not specific. etcd 3.4 and 3.5 word the last one differently.
+bool is_token_refused(const HttpResponse& response) {
+  return has_error_text(response, "invalid auth token") ||
+         has_error_text(response, "user name is empty") ||
+         has_error_text(response, "revision in header is old") ||
+         has_error_text(response, "revision of auth store is old");
 }
 
 }  // namespace pagestore::etcd

@@ -25,4 +25,11 @@ struct OperationReply {
 Result<std::vector<OperationReply>> decode_batch(const HttpResponse& response,
                                                  size_t operation_count, bool is_write);
 
+// The request and the reply of /v3/auth/authenticate. The token is empty if etcd's authentication
+// is disabled. A wrong user or password is kInvalidArgument.
+[[nodiscard]] std::string encode_login(const std::string& user_name, const std::string& password);
+Result<std::string> decode_login(const HttpResponse& response);
+// Returns true if etcd has not executed the request because its token is missing or outdated.
+[[nodiscard]] bool is_token_refused(const HttpResponse& response);
+
 }  // namespace pagestore::etcd

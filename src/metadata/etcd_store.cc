@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/metrics.h"
+#include "metadata/etcd_login.h"
 #include "metadata/etcd_messages.h"
 #include "runtime/synchronization.h"
 
@@ -24,6 +25,7 @@ constexpr size_t kMaxNestedOperationCount = 128 - kMaxBatchCount;
 constexpr size_t kMaxNestedBytes = 8 * kKiB;
 // One slow reply, such as a page of a long listing, does not delay the other reads.
 constexpr size_t kReadSenderCount = 2;
+constexpr int kMaxTokenAttemptCount = 3;
 
 struct Operation {
   std::string text;
@@ -63,11 +65,12 @@ class Batch {
 class EtcdStore final : public MetadataStore {
  public:
   EtcdStore(Runtime& runtime, std::unique_ptr<HttpClient> http, std::vector<std::string> urls,
-            CredentialsPtr credentials)
+            CredentialsPtr credentials, std::shared_ptr<EtcdLogin> login)
       : runtime_(runtime),
         http_(std::move(http)),
         urls_(std::move(urls)),
-        credentials_(std::move(credentials)) {}
+        credentials_(std::move(credentials)),
+        login_(std::move(login)) {}
 
   Task<Result<std::optional<KeyValue>>> get(std::string key) override {
     CO_ASSIGN_OR_RETURN(OperationReply reply, co_await enqueue(reads_, etcd::encode_get(key)));
@@ -170,17 +173,37 @@ class EtcdStore final : public MetadataStore {
     ++queue.free_sender_count;
   }
 
+  Task<Result<HttpResponse>> send_transaction(std::string url, std::string body) {
+    HttpRequest request{.method = "POST",
+                        .url = url + "/v3/kv/txn",
+                        .headers = {"Content-Type: application/json"},
+                        .body = Buffer::copy_from(to_bytes(body)),
+                        .timeout = urls_.size() == 1 ? kSingleEndpointTimeout : kFailoverTimeout,
+                        .tls = get_tls_files()};
+    if (!login_) co_return co_await http_->send(std::move(request));
+    for (int attempt = 1;; ++attempt) {
+      CO_ASSIGN_OR_RETURN(const std::string token,
+                          co_await login_->get_token(runtime_, *http_, url, request));
+      HttpRequest authorized_request = request;
+      if (!token.empty()) authorized_request.headers.push_back("Authorization: " + token);
+      Result<HttpResponse> response = co_await http_->send(std::move(authorized_request));
+      const bool is_refused = response && etcd::is_token_refused(*response);
+      // A token names a log index, for which an etcd that has been restored waits without a reply.
+      if (is_refused || (!response && response.error().code == ErrorCode::kTimeout)) {
+        login_->discard_token(token);
+      }
+      // The first transmission of a repetition may have committed.
+      if (!is_refused || response->is_repetition || attempt == kMaxTokenAttemptCount)
+        co_return response;
+    }
+  }
+
   Task<Result<std::vector<OperationReply>>> send_batch(const std::vector<std::string>& texts,
                                                        bool is_write) {
     const size_t url_index = url_index_;
     request_counter_.Increment();
-    Result<HttpResponse> response = co_await http_->send(
-        {.method = "POST",
-         .url = urls_[url_index] + "/v3/kv/txn",
-         .headers = {"Content-Type: application/json"},
-         .body = Buffer::copy_from(to_bytes(etcd::encode_batch(texts, is_write))),
-         .timeout = urls_.size() == 1 ? kSingleEndpointTimeout : kFailoverTimeout,
-         .tls = get_tls_files()});
+    Result<HttpResponse> response =
+        co_await send_transaction(urls_[url_index], etcd::encode_batch(texts, is_write));
     const auto decode_replies = [response, count = texts.size(), is_write] {
       return response ? etcd::decode_batch(*response, count, is_write) : Failure(response.error());
     };
@@ -204,7 +227,8 @@ class EtcdStore final : public MetadataStore {
   Runtime& runtime_;
   std::unique_ptr<HttpClient> http_;
   std::vector<std::string> urls_;
-  const CredentialsPtr credentials_;  // Null for plaintext.
+  const CredentialsPtr credentials_;        // Null for plaintext.
+  const std::shared_ptr<EtcdLogin> login_;  // Null without a user.
   TimePoint next_reload_time_;
   size_t url_index_ = 0;
   Counter& request_counter_ = get_counter("etcd_requests_total", "HTTP requests to etcd");
@@ -226,8 +250,10 @@ Result<std::unique_ptr<MetadataStore>> open_etcd_store(SystemRuntime& runtime,
       endpoint.insert(0, credentials ? "https://" : "http://");
     if (endpoint.ends_with('/')) endpoint.pop_back();
   }
+  ASSIGN_OR_RETURN(auto login, EtcdLogin::open_from_environment(endpoints));
   ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> http, HttpClient::create(runtime));
-  return std::make_unique<EtcdStore>(runtime, std::move(http), std::move(endpoints), credentials);
+  return std::make_unique<EtcdStore>(runtime, std::move(http), std::move(endpoints), credentials,
+                                     std::move(login));
 }
 
 }  // namespace pagestore

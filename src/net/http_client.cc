@@ -132,9 +132,10 @@ Result<std::unique_ptr<HttpClient>> HttpClient::create(Scheduler& scheduler) {
 
 Status check_url_has_no_secret(std::string_view url) {
   if (url.find('@') == std::string_view::npos) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "a URL must not contain a user or a password; S3 keys belong in "
-                    "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "a URL must not contain a user or a password; S3 keys belong in "
+      "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and the user of etcd in PAGESTORE_ETCD_USER");
 }
 
 Status check_http_url(const std::string& url) {

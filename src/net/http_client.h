@@ -1,6 +1,7 @@
 // An asynchronous HTTP client on libcurl.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -48,6 +49,7 @@ struct HttpResponse {
   // libcurl sends a request again if a reused connection closes before any byte of the response.
   // The server may then have executed both.
   bool is_repetition = false;
+  std::map<std::string, std::string> headers;  // By lower-case name.
 };
 
 // Belongs to one event loop, which it never blocks: transfers run on one thread that all clients

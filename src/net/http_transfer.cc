@@ -1,5 +1,6 @@
 #include "net/http_transfer.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -51,6 +52,15 @@ bool is_connection_closing(CURL* handle) {
   curl_easy_getinfo(handle, CURLINFO_HTTP_VERSION, &version);
   return version == CURL_HTTP_VERSION_1_0 ? !absl::EqualsIgnoreCase(option, "keep-alive")
                                           : absl::EqualsIgnoreCase(option, "close");
+}
+
+std::map<std::string, std::string> read_headers(CURL* handle) {
+  std::map<std::string, std::string> headers;
+  curl_header* header = nullptr;
+  while ((header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr) {
+    headers[absl::AsciiStrToLower(header->name)] = header->value;
+  }
+  return headers;
 }
 
 }  // namespace
@@ -193,7 +203,8 @@ void HttpTransfer::finish(CURLcode code) {
     long status_code = 0;
     curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status_code);
     return on_response_(HttpResponse{static_cast<int>(status_code), std::move(response_body_),
-                                     is_connection_closing(handle_.get()), send_count_ > 1});
+                                     is_connection_closing(handle_.get()), send_count_ > 1,
+                                     read_headers(handle_.get())});
   }
   if (has_refused_connect_) {
     return on_response_(make_error(ErrorCode::kConflict, "{} {}: the connection has been closed",

@@ -117,7 +117,7 @@ Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
 void warn_about_plaintext(const NodeOptions& options) {
   if (options.credentials == nullptr) return log_warning("running_without_tls_and_tokens");
   std::vector<std::string> urls = options.etcd_endpoints;
-  urls.push_back(options.object_store_location);
+  urls.push_back(resolve_store_url(options.object_store_location).value_or(""));
   for (const std::string& url : urls) {
     if (url.starts_with("http://")) log_warning("service_without_tls", {{"url", url}});
   }

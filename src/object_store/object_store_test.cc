@@ -23,6 +23,7 @@ namespace {
 using testing::HasSubstr;
 
 const AwsSigning kSigning{"test-key", "test-secret", "us-east-1", "s3"};
+const S3Credentials kCredentials{kSigning.access_key_id, kSigning.secret_access_key};
 
 // A MinIO process on a loopback port, with the bucket "pages".
 class MinioServer {
@@ -103,8 +104,8 @@ class ObjectStoreTest : public testing::TestWithParam<std::string> {
   }
 
   std::unique_ptr<ObjectStore> open_s3(const std::string& url, Duration retry_duration,
-                                       const AwsSigning& signing = kSigning) {
-    return open_s3_store(*system_, {url, signing, retry_duration}).value();
+                                       const S3Credentials& credentials = kCredentials) {
+    return open_s3_store(*system_, {url, {credentials}, retry_duration}).value();
   }
 
   template <typename T>
@@ -282,9 +283,9 @@ TEST_P(S3StoreTest, CallFailsAfterRetryDurationAndSurvivesShorterOutage) {
 }
 
 TEST_P(S3StoreTest, WrongSecretAndMissingBucketAreNamed) {
-  AwsSigning signing = kSigning;
-  signing.secret_access_key = "other-secret";
-  EXPECT_THAT(to_string(run(open_s3(minio_->get_bucket_url(), 60s, signing)->get("a")).error()),
+  S3Credentials credentials = kCredentials;
+  credentials.secret_access_key = "other-secret";
+  EXPECT_THAT(to_string(run(open_s3(minio_->get_bucket_url(), 60s, credentials)->get("a")).error()),
               HasSubstr("SignatureDoesNotMatch"));
   const Error error = run(open_s3(minio_->get_bucket_url() + "2", 60s)->get("a")).error();
   EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
@@ -313,7 +314,7 @@ TEST(ThrottledStoreTest, ThrottlingCodesAreRetriedAndCounted) {
                       }).value();
   const auto runtime = SystemRuntime::create().value();
   const std::string url = fmt::format("http://127.0.0.1:{}/pages", server->get_port());
-  const auto store = open_s3_store(*runtime, {url, kSigning, 60s}).value();
+  const auto store = open_s3_store(*runtime, {url, {kCredentials}, 60s}).value();
   const Counter& counter = get_counter("object_store_throttled_requests_total", "");
   const double first_count = counter.Value();
   const TimePoint start_time = runtime->get_time();
@@ -336,7 +337,8 @@ TEST(HttpsStoreTest, NewConnectionsDoNotReadTheSystemCaFileAgain) {
   const auto listener =
       runtime->get_network().listen("127.0.0.1:0", [&](auto) { ++connection_count; }).value();
   const auto store =
-      open_s3_store(*runtime, {"https://" + listener->get_address() + "/pages", kSigning, 1ms})
+      open_s3_store(*runtime,
+                    {"https://" + listener->get_address() + "/pages", {kCredentials}, 1ms})
           .value();
   const auto count_bytes_of_connections = [&](size_t end_count) {
     const uint64_t first_byte_count = count_read_bytes();

@@ -23,8 +23,7 @@ class ReceiptTest : public testing::Test {
                 respond(handle_request(std::move(request)));
               }).value();
     const std::string url = fmt::format("http://127.0.0.1:{}/pages", server_->get_port());
-    store_ = open_s3_store(*runtime_, {url, {"key", "secret", "us-east-1", "s3"}, retry_duration})
-                 .value();
+    store_ = open_s3_store(*runtime_, {url, {{"key", "secret"}}, retry_duration}).value();
     store_->require_identity("identity");
   }
 

@@ -8,8 +8,10 @@
 #include <pugixml.hpp>
 
 #include "base/error_reason.h"
+#include "base/log.h"
 #include "base/metrics.h"
 #include "object_store/request_pacer.h"
+#include "object_store/s3_credential_cache.h"
 #include "object_store/verified_connection_pool.h"
 #include "runtime/retry.h"
 #include "runtime/synchronization.h"
@@ -41,6 +43,11 @@ constexpr const char* kListingReceiptInfix = "--";
 // An older receipt is from an interrupted listing. If that is still running, it repeats its page.
 constexpr absl::Duration kMaxListingReceiptAge = absl::Seconds(30);
 constexpr const char* kCopySourceHeader = "x-amz-copy-source: ";
+// Only responses from a bucket that has or had versioning contain it.
+constexpr const char* kVersionHeader = "x-amz-version-id";
+// Repetitions of a request can store several versions of one object.
+constexpr int kMaxPurgedVersionCount = 4;
+constexpr Duration kRefusedPurgeInterval = 1h;
 // Of a read or a listing whose negative result may have come from a foreign server.
 constexpr int kConfirmationAttemptCount = 4;
 
@@ -75,6 +82,16 @@ Duration get_timeout(size_t byte_count) {
   return byte_count <= kMaxSmallRequestBytes ? kSmallRequestTimeout : kLargeRequestTimeout;
 }
 
+std::string get_header(const HttpResponse& response, const char* name) {
+  const auto header = response.headers.find(name);
+  return header == response.headers.end() ? "" : header->second;
+}
+
+bool is_permanent_refusal(const Result<HttpResponse>& response) {
+  return !response && response.error().code == ErrorCode::kInvalidArgument &&
+         is_s3_refusal(response.error());
+}
+
 bool is_broken_transfer(const Result<HttpResponse>& response) {
   return !response && response.error().code == ErrorCode::kUnavailable;
 }
@@ -88,7 +105,7 @@ bool may_report_unreadable_object(const Result<HttpResponse>& response) {
 // CopyObject sends status 200 before it copies, and reports a later error in the body.
 bool is_error_response(const HttpRequest& request, const HttpResponse& response) {
   if (response.status_code >= kMultipleChoices) return response.status_code != kRangeNotSatisfiable;
-  return request.headers.front().starts_with(kCopySourceHeader) &&
+  return !request.headers.empty() && request.headers.front().starts_with(kCopySourceHeader) &&
          to_text(response.body).find("<CopyObjectResult") == std::string_view::npos;
 }
 
@@ -112,7 +129,7 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
   const std::string_view s3_code = document.child("Error").child_value("Code");
   const int status = response.status_code;
   ErrorCode code = ErrorCode::kInvalidArgument;
-  if (status == kNotFound && s3_code == "NoSuchKey") {
+  if (status == kNotFound && (s3_code == "NoSuchKey" || request.method == "HEAD")) {
     code = ErrorCode::kNotFound;
   } else if (status == kTooManyRequests || is_throttling_code(s3_code)) {
     code = ErrorCode::kOverloaded;
@@ -196,7 +213,8 @@ class S3Store final : public ObjectStore {
   Task<Status> put(std::string name, Buffer content) override {
     if (content.empty() && !identity_url_.empty()) {
       CO_RETURN_IF_ERROR(validate_object_name(name));
-      co_return co_await copy_identity(std::move(name));
+      CO_RETURN_IF_ERROR(co_await copy_identity(std::move(name)));
+      co_return {};
     }
     uint32_t crc = 0;
     if (content.size() <= kChecksumStepBytes) {
@@ -281,22 +299,29 @@ class S3Store final : public ObjectStore {
     return bucket_url_ + "/" + encode_path(key_prefix_ + name);
   }
 
-  void add_credentials(HttpRequest& request) const {
+  [[nodiscard]] HttpRequest add_credentials(HttpRequest request) const {
+    const S3Credentials& credentials = credential_cache_.get_credentials();
     request.tls.ca_file = options_.ca_file;
-    request.signing = options_.signing;
+    request.signing = {credentials.access_key_id, credentials.secret_access_key, options_.region,
+                       "s3"};
     request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
+    if (!credentials.session_token.empty()) {
+      request.headers.push_back("x-amz-security-token: " + credentials.session_token);
+    }
+    return request;
   }
 
   Task<Result<HttpResponse>> fetch_identity(std::shared_ptr<HttpConnection> connection) {
-    HttpRequest request{
-        .url = identity_url_, .timeout = kSmallRequestTimeout, .connection = std::move(connection)};
-    add_credentials(request);
+    const HttpRequest request = add_credentials({.url = identity_url_,
+                                                 .timeout = kSmallRequestTimeout,
+                                                 .connection = std::move(connection)});
     CO_ASSIGN_OR_RETURN(HttpResponse response, co_await client_->send(request));
     if (response.status_code >= kMultipleChoices) co_return make_response_error(request, response);
     co_return response;
   }
 
   Task<Result<HttpResponse>> send_attempt(HttpRequest request) {
+    request = add_credentials(std::move(request));
     if (identity_url_.empty()) co_return co_await client_->send(std::move(request));
     Result<HttpResponse> response = co_await connections_.send_request(request);
     if (!response && response.error().code == ErrorCode::kNotFound &&
@@ -345,11 +370,54 @@ class S3Store final : public ObjectStore {
     co_return std::move(listing.objects);
   }
 
-  Task<Status> remove_key(std::string name) {
+  Task<Status> send_delete(std::string url) {
     Result<HttpResponse> response = co_await send_with_retries(
-        {.method = "DELETE", .url = make_object_url(name), .timeout = kSmallRequestTimeout});
+        {.method = "DELETE", .url = std::move(url), .timeout = kSmallRequestTimeout});
     if (response || response.error().code == ErrorCode::kNotFound) co_return Status();
     co_return Failure(std::move(response.error()));
+  }
+
+  Task<Status> remove_version(const std::string& name, const std::string& version_id) {
+    return send_delete(make_object_url(name) + "?versionId=" + percent_encode(version_id));
+  }
+
+  // Removes the newest versions of an object for as long as they are empty. Returns true if the
+  // object no longer exists.
+  Task<Result<bool>> purge_empty_versions(std::string name) {
+    for (int count = 0; count < kMaxPurgedVersionCount; ++count) {
+      const Result<HttpResponse> response = co_await send_with_retries(
+          {.method = "HEAD", .url = make_object_url(name), .timeout = kSmallRequestTimeout});
+      if (!response && response.error().code == ErrorCode::kNotFound) co_return true;
+      CO_RETURN_IF_ERROR(response);
+      const std::string version_id = get_header(*response, kVersionHeader);
+      if (version_id.empty() || get_header(*response, "content-length") != "0") break;
+      CO_RETURN_IF_ERROR(co_await remove_version(name, version_id));
+    }
+    co_return false;
+  }
+
+  // In a versioned bucket, a DELETE keeps the object and adds a delete marker, both of which every
+  // later listing of the prefix must skip. So empty objects, which come and go with each upload,
+  // are removed by version. An object with data keeps its version. receipt_version_id saves the
+  // lookup; the next listing removes a further version of that receipt.
+  Task<Status> remove_key(std::string name, std::string receipt_version_id = "") {
+    Result<bool> is_purged = false;
+    if (is_versioned_ && runtime_.get_time() >= min_purge_time_) {
+      if (receipt_version_id.empty()) {
+        is_purged = co_await purge_empty_versions(name);
+      } else {
+        is_purged =
+            (co_await remove_version(name, receipt_version_id)).transform([] { return true; });
+      }
+      if (is_purged.value_or(false)) co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await send_delete(make_object_url(name)));
+    // A policy or an object lock can forbid the removal of versions.
+    if (!is_purged && is_s3_refusal(is_purged.error()) && runtime_.get_time() >= min_purge_time_) {
+      min_purge_time_ = runtime_.get_time() + kRefusedPurgeInterval;
+      log_warning("s3_version_removal_refused", {{"error", is_purged.error().message}});
+    }
+    co_return {};
   }
 
   // An HTTP load balancer can send each request of a connection to another server. Only a server
@@ -363,19 +431,19 @@ class S3Store final : public ObjectStore {
             .timeout = kSmallRequestTimeout};
   }
 
-  // Creates an empty object, which needs no receipt.
-  Task<Status> copy_identity(std::string name) {
+  // Creates an empty object, which needs no receipt. Returns its version ID, if it has one.
+  Task<Result<std::string>> copy_identity(std::string name) {
     const Result<HttpResponse> copy = co_await send_with_retries(make_receipt_request(name));
     if (!copy)
       co_return Failure(Error{ErrorCode::kUnavailable, copy.error().message, copy.error().reason});
-    co_return {};
+    co_return get_header(*copy, kVersionHeader);
   }
 
   Task<Status> confirm_upload(std::string name) {
     const std::string receipt_name = make_receipt_name(name, runtime_.get_random());
-    CO_RETURN_IF_ERROR(co_await copy_identity(receipt_name));
+    CO_ASSIGN_OR_RETURN(const std::string version_id, co_await copy_identity(receipt_name));
     const Result<std::vector<ObjectInfo>> objects = co_await list_keys(name);
-    std::ignore = co_await remove_key(receipt_name);
+    std::ignore = co_await remove_key(receipt_name, version_id);
     CO_RETURN_IF_ERROR(objects);
     if (has_object(*objects, name) && has_object(*objects, receipt_name)) co_return Status();
     co_return make_error(ErrorCode::kUnavailable, "object={} is not listed by a server that has {}",
@@ -398,7 +466,7 @@ class S3Store final : public ObjectStore {
                              "cannot confirm a listing: {}", copy.error().message);
       }
       Result<ListingPage> page = co_await list_once();
-      std::ignore = co_await remove_key(receipt_name);
+      std::ignore = co_await remove_key(receipt_name, get_header(*copy, kVersionHeader));
       CO_RETURN_IF_ERROR(page);
       if (page->needs_token()) co_return page;
       if (!has_object(page->objects, receipt_name)) continue;
@@ -477,18 +545,16 @@ class S3Store final : public ObjectStore {
 
   // Returns true if the transfer of range breaks although the server returns the identity object.
   Task<bool> is_unreadable(std::string url, ByteRange range) {
-    HttpRequest request{
+    const HttpRequest request{
         .url = std::move(url),
         .headers = {fmt::format("Range: bytes={}-{}", range.first_offset, range.last_offset)},
         .timeout = kSmallRequestTimeout};
-    add_credentials(request);
     if (!is_broken_transfer(co_await send_attempt(request))) co_return false;
     if (!identity_url_.empty()) co_return (co_await fetch_identity(nullptr)).has_value();
     // A recovery reads the cluster's backup before it knows the identity.
     HttpRequest listing{
         .url = bucket_url_ + "?list-type=2&max-keys=1&prefix=" + percent_encode(key_prefix_),
         .timeout = kSmallRequestTimeout};
-    add_credentials(listing);
     const Result<HttpResponse> response = co_await send_attempt(std::move(listing));
     co_return response.has_value() && response->status_code < kMultipleChoices;
   }
@@ -517,18 +583,26 @@ class S3Store final : public ObjectStore {
   Task<Result<HttpResponse>> send_with_retries(HttpRequest request,
                                                std::optional<ByteRange> read_range = {}) {
     const bool is_ranged = !request.headers.empty() && request.headers[0].starts_with("Range:");
-    add_credentials(request);
     const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
     const Semaphore::Permit permit =
         co_await (is_ranged ? range_permits_ : request_permits_).acquire();
     // S3 limits reads and writes separately.
-    RequestPacer& pacer = request.method == "GET" ? read_pacer_ : write_pacer_;
+    RequestPacer& pacer =
+        request.method == "GET" || request.method == "HEAD" ? read_pacer_ : write_pacer_;
     Retrier retrier(runtime_, {20ms, 1s, deadline});
     Result<HttpResponse> response = make_error(
         ErrorCode::kTimeout, "{} {}: too many concurrent requests", request.method, request.url);
     int broken_transfer_count = 0;
     bool has_probed = false;
+    bool has_replaced_credentials = false;
     while (co_await pacer.wait_for_slot(deadline)) {
+      // A failure of the source must not count as a broken transfer.
+      if (const Status status = co_await credential_cache_.ensure_valid_credentials(); !status) {
+        response = Failure(status.error());
+        if (co_await retrier.wait_for_retry(status.error().code)) continue;
+        break;
+      }
+      const S3Credentials credentials = credential_cache_.get_credentials();
       const TimePoint send_time = runtime_.get_time();
       response = co_await send_attempt(request);
       if (read_range && !identity_url_.empty() && is_broken_transfer(response) &&
@@ -542,8 +616,14 @@ class S3Store final : public ObjectStore {
       if (response && is_error_response(request, *response)) {
         response = make_response_error(request, *response);
       }
+      // Servers differ in their codes for expired and revoked credentials.
+      if (is_permanent_refusal(response) && !std::exchange(has_replaced_credentials, true) &&
+          co_await credential_cache_.replace_refused_credentials(credentials)) {
+        continue;
+      }
       if (response) {
         pacer.record_success();
+        is_versioned_ |= response->headers.contains(kVersionHeader);
       } else if (response.error().code == ErrorCode::kOverloaded) {
         throttled_count.Increment();
         pacer.record_throttling(send_time);
@@ -566,11 +646,14 @@ class S3Store final : public ObjectStore {
   const S3Options options_;
   const std::string bucket_url_;
   const std::string key_prefix_;  // Empty, or ends in '/'.
+  S3CredentialCache credential_cache_{runtime_, *client_, options_.credentials};
   Semaphore range_permits_;
   Semaphore request_permits_;
   RequestPacer read_pacer_{runtime_};
   RequestPacer write_pacer_{runtime_};
   std::string identity_url_;  // Empty if any server is accepted.
+  bool is_versioned_ = false;
+  TimePoint min_purge_time_;
   VerifiedConnectionPool connections_{*client_, std::bind_front(&S3Store::fetch_identity, this)};
 };
 
@@ -593,7 +676,8 @@ Result<S3Url> parse_s3_url(const std::string& location) {
       bucket_index <= host_index + 1 || bucket_end_index == std::string::npos ||
       !validate_object_name(url.substr(bucket_index, bucket_end_index - bucket_index))) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "an object store URL must be http(s)://HOST[:PORT]/BUCKET[/PREFIX]: url={}",
+                      "an object store URL must be s3://BUCKET[/PREFIX] or "
+                      "http(s)://HOST[:PORT]/BUCKET[/PREFIX]: url={}",
                       location);
   }
   // A server or libcurl drops these components, after which no listed key has the prefix.

@@ -1,16 +1,17 @@
 #pragma once
 
-#include "net/http_client.h"
 #include "object_store/object_store.h"
+#include "object_store/s3_credential_source.h"
 
 namespace pagestore {
 
 struct S3Options {
   std::string url;  // http(s)://HOST[:PORT]/BUCKET[/PREFIX]. The bucket exists.
-  AwsSigning signing;
+  S3CredentialOptions credentials;
   // No attempt starts later than this after the call.
   Duration retry_duration = 10s;
   std::string ca_file;  // Empty selects the system's authorities.
+  std::string region = "us-east-1";
 };
 
 // Both return kInvalidArgument for a malformed URL, and do not contact the server.

@@ -23,12 +23,14 @@ uint64_t generate_serial_number() {
   return load<uint64_t>(bytes.data()) >> 1;
 }
 
-// Signs with the new key if issuer is nullptr.
+// Signs with the new key if issuer is nullptr. A node's name is its organizational unit, because
+// the JSON gateway of an etcd with authentication refuses a client that has a common name.
 Result<CertifiedKey> create_certificate(const CertifiedKey* issuer, const std::string& name,
                                         const Extensions& extensions,
                                         std::chrono::seconds lifetime) {
   CertifiedKey result{OpenSslPtr<X509>(X509_new()),
                       Key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), OpenSslDeleter())};
+  const int name_field = issuer == nullptr ? NID_commonName : NID_organizationalUnitName;
   if (issuer == nullptr) issuer = &result;
   X509* certificate = result.certificate.get();
   bool is_valid =
@@ -36,7 +38,7 @@ Result<CertifiedKey> create_certificate(const CertifiedKey* issuer, const std::s
       ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_serial_number()) == 1 &&
       X509_gmtime_adj(X509_getm_notBefore(certificate), -kClockSkewSeconds) != nullptr &&
       X509_gmtime_adj(X509_getm_notAfter(certificate), lifetime.count()) != nullptr &&
-      X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
+      X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), name_field, MBSTRING_UTF8,
                                  to_bytes(name).data(), static_cast<int>(name.size()), -1,
                                  0) == 1 &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) == 1 &&

@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/blocking_file.h"
+#include "base/environment.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "security/tls_context.h"
@@ -19,11 +20,6 @@ constexpr size_t kMaxFileBytes = kMiB;
 constexpr const char* kEtcdCaFileName = "etcd-ca.crt";
 constexpr const char* kEtcdCertificateFileName = "etcd-client.crt";
 constexpr const char* kEtcdKeyFileName = "etcd-client.key";
-
-std::string get_variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
 
 template <typename T>
 Result<T> add_path_to_error(Result<T> result, const std::string& path) {
@@ -142,10 +138,10 @@ Result<std::string> read_credential_file(const std::string& path) {
 }
 
 ClientCredentialSources ClientCredentialSources::read_environment() {
-  ClientCredentialSources sources{get_variable("PAGESTORE_CA_FILE"),
-                                  get_variable("PAGESTORE_TOKEN_FILE"),
-                                  get_variable("PAGESTORE_TOKEN")};
-  sources.add_defaults(locate_files(get_variable("PAGESTORE_CREDENTIALS")));
+  ClientCredentialSources sources{get_environment_variable("PAGESTORE_CA_FILE"),
+                                  get_environment_variable("PAGESTORE_TOKEN_FILE"),
+                                  get_environment_variable("PAGESTORE_TOKEN")};
+  sources.add_defaults(locate_files(get_environment_variable("PAGESTORE_CREDENTIALS")));
   return sources;
 }
 

@@ -1,6 +1,7 @@
 """HTTP proxies that damage or delay requests."""
 
 import contextlib
+import email.message
 import http.client
 import http.server
 import threading
@@ -21,6 +22,10 @@ class HttpProxy(http.server.ThreadingHTTPServer):
         self.target_address = target_address
         self.address = f"127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def refuse_request(self, _headers: email.message.Message) -> tuple[int, bytes] | None:
+        """Returns the response to a request that must not be forwarded."""
+        return None
 
     def forward_request(self, _path: str, body: bytes, send: Sender) -> tuple[int, bytes]:
         return send(body)
@@ -75,7 +80,10 @@ class _RequestHandler(http.server.BaseHTTPRequestHandler):
 
     def _forward_request(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        status, content = self.server.forward_request(self.path, body, self._send_to_target)
+        refusal = self.server.refuse_request(self.headers)
+        status, content = refusal or self.server.forward_request(
+            self.path, body, self._send_to_target
+        )
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
         self.end_headers()

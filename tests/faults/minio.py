@@ -4,7 +4,9 @@ import glob
 import signal
 import socket
 import subprocess
+import urllib.parse
 from pathlib import Path
+from xml.etree.ElementTree import Element, fromstring
 
 import pytest
 
@@ -29,8 +31,8 @@ class MinioServer:
         self._reservation = socket.socket()
         self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._reservation.bind(("127.0.0.1", 0))
-        self._address = f"127.0.0.1:{self._reservation.getsockname()[1]}"
-        self._url = f"{'https' if ca_file else 'http'}://{self._address}"
+        self.address = f"127.0.0.1:{self._reservation.getsockname()[1]}"
+        self._url = f"{'https' if ca_file else 'http'}://{self.address}"
         self.bucket_url = f"{self._url}/pages"
         self.bucket_directory = directory / "data/pages"
         self.bucket_directory.mkdir(parents=True)
@@ -50,7 +52,7 @@ class MinioServer:
             "MINIO_CALLHOME_ENABLE": "off",
             "HOME": str(self._directory),
         }
-        options = [f"--address={self._address}", f"--certs-dir={self._directory}/certificates"]
+        options = [f"--address={self.address}", f"--certs-dir={self._directory}/certificates"]
         command = [str(PROGRAM), "server", "--quiet", *options, str(self._directory / "data")]
         return subprocess.Popen(command, env=environment)
 
@@ -63,6 +65,24 @@ class MinioServer:
             return True
 
         wait_until(is_ready, "MinIO is ready")
+
+    def send_request(self, path: str, *curl_options: str, service: str = "s3") -> Element:
+        """Sends a signed request of the root user, and returns the XML of the response."""
+        command = ["curl", "--silent", "--fail-with-body", "--noproxy", "*"]
+        command += ["--aws-sigv4", f"aws:amz:us-east-1:{service}"]
+        command += ["--user", ":".join(CREDENTIALS.values()), *curl_options, self._url + path]
+        result = subprocess.run(command, capture_output=True, timeout=60)
+        assert result.returncode == 0, result.stdout
+        return fromstring(result.stdout or "<Empty/>")
+
+    def assume_role(self, policy: str = "") -> dict[str, str]:
+        """Returns AccessKeyId, SecretAccessKey, SessionToken and Expiration."""
+        form = {"Action": "AssumeRole", "Version": "2011-06-15"}
+        body = urllib.parse.urlencode(form | ({"Policy": policy} if policy else {}))
+        fields = self.send_request("/", "--data", body, service="sts").iterfind(
+            ".//{*}Credentials/*"
+        )
+        return {field.tag.partition("}")[2]: field.text or "" for field in fields}
 
     def begin_outage(self, fault: str) -> None:
         self._process.send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
