@@ -1,4 +1,4 @@
-# Reads stay slow after an overload, beside a branch (open)
+# Reads stay slow after an overload, beside a branch
 
 At 4067d703, `simulate_cluster --first-seed 535 --seed-count 1` fails: after the overload, reading every key of the parent takes 11,196 ms. Every answer is right. The run has two shard servers that stay 16 times slower
 than normal, a branch with 18 shards, most of them with a warm replica, and one recovery of the metadata. It takes 30 CPU-seconds, where the mean seed takes 0.5.
@@ -36,4 +36,35 @@ A trace of each locked read showed both.
 | 986, 12.4 s | Waiters at scattered old LSNs took the lock in the order of arrival, so few could use the previous result. Each gathered 100 to 300 pieces | The lock is granted in sweeps of ascending LSN |
 | 951, 5.3 s with that change | A waiter whose cached base already had its LSN still read a block of the layer around that LSN, for 5 to 40 ms under the lock | An empty range of LSNs reads no layer |
 
-Both changes shift the traces, so their own gains are not measured, and the bug stays listed.
+Both changes shift the traces, so their own gains are not measured.
+
+## The remaining cause was the simulator's step size
+
+At 892c3b64, 11 of about 11,000 new seeds failed this check, which is 2% of those with an overload. Release 0.2.1 had failed one seed of 100,000.
+
+To compare changes without shifting a trace, each was switched on only when the overload began, in eight failing seeds. Most rows ran each seed twice, the second time 7 ms later.
+
+| Change | Failed runs |
+|---|---|
+| None | 10 of 16 |
+| A: every read makes its own first attempt, even if the key is locked | 5 of 16 |
+| B: no permit of `ChainBudget` | 7 of 16 |
+| C: each step is twice as large as the one before | 6 of 16 |
+| D: the lock is granted to the newest waiter | 6 of 16 |
+| Every second grant goes to the highest LSN | 5 of 16 |
+| Every grant goes to the highest LSN | 6 of 16 |
+| A and B | 2 of 8 |
+| A, B and D | 5 of 16 |
+| A, B, and every second grant to the newest waiter | 5 of 16 |
+| B, and a waiter proceeds without the lock after 250 ms | 6 of 16; with A, 3 of 16 |
+| A, B and C | 1 of 8; with D, 0 of 8 |
+| The first attempt takes 1,024 pieces, as it does by default | 1 of 16 |
+
+The guess had been a queueing defect, and no order of the queue helps. The servers lacked capacity. The simulator draws `chain_step_piece_count` from 8 to 128, where the default is 512, so that short chains cover the code of steps.
+Each step is one round of device reads, and that duration is not scaled: one read of 105 pieces made 104 block reads in 1.8 s. Commit 2fc59be2 then tied the first attempt's limit to that option, for the model test, and thereby sent
+most simulated misses through the steps. It changed nothing under the defaults.
+
+With only the first attempt restored, 299 of 300 overloads passed. In the other, a chain of over 1,024 pieces was still being gathered after 4.1 s, where the first attempt had taken 173 ms for 1,024. That probably explains the seed of 0.2.1 too.
+
+**This is a change of the test, and no change of the product.** Seeds with an overload use the defaults for both counts, and the other 18 of 19 keep the small ones. The load, the slowdown and the limit of 5 s are unchanged. The seed now
+decides whether a run has an overload (1 in 19, where a draw gave 1 in 20), since the options are fixed before it starts. The queues of the lock and of the permits still have no admission control.

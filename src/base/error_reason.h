@@ -17,7 +17,8 @@ enum class ErrorReason : uint8_t {
   kUnconfirmedFreeSpace = 32,
   kImageMismatch = 33,
   kImageMismatchAndUnconfirmedFreeSpace = 34,
-  kNoSpace = 70,  // Any code: a disk, a quota or an object store is full.
+  kUnassignedId = 50,  // kNotFound: etcd has never assigned the database's ID, so none is deleted.
+  kNoSpace = 70,       // Any code: a disk, a quota or an object store is full.
   kS3Refusal =
       71,  // Any code: an S3 server's error other than NoSuchKey, NoSuchBucket and kNoSpace.
 };

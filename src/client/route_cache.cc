@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error_reason.h"
 #include "protocol/route_copy_messages.h"
 
 namespace pagestore {
@@ -121,7 +122,8 @@ void RouteCache::apply_fetched_route(Result<DatabaseRoute> route) {
   if (route && route->database_id == route_.database_id) {
     update_route(std::move(*route));
   } else if (route ? route->database_id > route_.database_id
-                   : route.error().code == ErrorCode::kNotFound) {
+                   : route.error().code == ErrorCode::kNotFound &&
+                         route.error().reason != ErrorReason::kUnassignedId) {
     is_deleted_ = true;
   }
 }

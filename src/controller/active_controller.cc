@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error_reason.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "controller/reachability.h"
@@ -239,7 +240,10 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
   }
   const DatabaseRecord* database = catalog_.find_database(request.name, request.database_id);
   if (database == nullptr) {
-    co_return make_missing_database_error(request.name);
+    Error error = make_missing_database_error(request.name).value();
+    // This node can serve before it has detected a rollback of etcd.
+    if (!term_.has_allocated(request.database_id)) error.reason = ErrorReason::kUnassignedId;
+    co_return Failure(std::move(error));
   }
   // A client that waits for a failover asks for the route, which moves its repair to the front.
   record_activity(*database);

@@ -1,4 +1,5 @@
 // Active and standby controllers, and the creation and deletion of databases.
+#include "base/error_reason.h"
 #include "controller/testing/cluster_fixture.h"
 #include "tests/hooks/hooks.h"
 
@@ -107,6 +108,20 @@ TEST_F(TermTest, CreateRefusesBadInputAndDuplicateName) {
   EXPECT_EQ(create({0, "a", 0}), ErrorCode::kInvalidArgument);
   EXPECT_EQ(create({0, "a", 1, 0}), ErrorCode::kInvalidArgument);
   EXPECT_EQ(create({0, "../a/ b", 1}), std::nullopt);
+}
+
+// A client can know such an ID from before a rollback of etcd.
+TEST_F(TermTest, UnassignedIdIsNotReportedAsDeleted) {
+  create_database(1);
+  const DatabaseId id = get_database_id();
+  const auto get_reason = [&](DatabaseId database_id) {
+    const auto route = call_controller(GetRouteRequest{kName, database_id});
+    EXPECT_EQ(get_error_code(route), ErrorCode::kNotFound);
+    return route ? ErrorReason::kNone : route.error().reason;
+  };
+  EXPECT_EQ(get_reason(DatabaseId{static_cast<uint64_t>(id) + 1}), ErrorReason::kUnassignedId);
+  EXPECT_SUCCESS(call_controller(DeleteDatabaseRequest{id}));
+  EXPECT_EQ(get_reason(id), ErrorReason::kNone);
 }
 
 TEST_F(TermTest, ShardsOfOneDatabaseGetDistinctWorkers) {

@@ -67,6 +67,7 @@ StorageOptions make_random_options(uint64_t seed, FaultLevel level, bool has_def
                           .max_open_file_count = random.draw_between(1, 40),
                           .compares_answers = !has_defect};  // A difference aborts.
   options.chain_step_piece_count = random.draw_between(1, 12);
+  options.first_attempt_piece_count = 2 * options.chain_step_piece_count;
   options.newest_cache.read_cost_bytes = random.draw_below(3) * 256;
   return options;
 }

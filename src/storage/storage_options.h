@@ -84,6 +84,8 @@ struct StorageOptions {
   size_t image_delta_count = 256;
   // The same for an FSM page or size. See journal/fsm-entries.md.
   size_t dependent_image_piece_count = 1024;
+  // A miss with more pieces takes the key's lock and a permit, and gathers them in steps.
+  size_t first_attempt_piece_count = 1024;
   size_t chain_step_piece_count = 512;       // That a long read gathers in one step. At least 1.
   Duration dependent_image_interval = 40ms;  // Between two rounds of such images in one shard.
 

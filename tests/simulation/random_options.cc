@@ -53,6 +53,7 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.image_delta_count = draw_scaled(random, 8, 128);
   options.dependent_image_piece_count = draw_scaled(random, 16, 256);
   options.chain_step_piece_count = options.dependent_image_piece_count / 2;
+  options.first_attempt_piece_count = 2 * options.chain_step_piece_count;
   options.fsm_index_bytes = options.page_cache_bytes / 16;
   options.compaction_fanout = random.draw_between(2, 5);
   // A quarter of the seeds flush a slow log lazily, as the default does.

@@ -100,7 +100,15 @@ class SimulationRun {
         log_(simulator_, log_level),
         random_(simulator_.get_random_source()),
         server_options_(draw_server_options(random_)),
-        creates_branches_(seed % 5 == 0) {
+        creates_branches_(seed % 5 == 0),
+        has_overload_(seed % 19 == 2) {
+    // Each step of a chain is a round of device reads, so lower counts multiply a read's duration.
+    // See journal/bugs/bug-slow-reads-after-overload-with-branch.md.
+    if (has_overload_) {
+      StorageOptions& storage = server_options_.shard.storage;
+      storage.first_attempt_piece_count = StorageOptions().first_attempt_piece_count;
+      storage.chain_step_piece_count = StorageOptions().chain_step_piece_count;
+    }
     simulator_.get_object_store_state().shares_file_system = seed % 4 == 0;
     add_servers("controller", NodeRole::kController, 2, 1);
     add_servers("log", NodeRole::kLogServer, random_.draw_between(3, 4),
@@ -122,7 +130,7 @@ class SimulationRun {
     }
     if (status) status = run_round(random_.draw_boolean(0.25));
     if (status) status = restart_corrupted_log_server();
-    if (status && random_.draw_boolean(0.05)) status = run_overload();
+    if (status && has_overload_) status = run_overload();
     if (status) status = run_final_phase();
     std::ranges::move(deleted_workloads_, std::back_inserter(workloads_));
     for (const auto& workload : workloads_) {
@@ -349,8 +357,9 @@ class SimulationRun {
   Simulator simulator_;
   SimulationLog log_;
   RandomSource& random_;
-  const ServerOptions server_options_;
+  ServerOptions server_options_;
   const bool creates_branches_;
+  const bool has_overload_;
   SimulatedNode& operator_host_ = simulator_.add_node("operator");
   std::list<SimulatedServer> owned_servers_;
   std::vector<SimulatedServer*> servers_;

@@ -583,8 +583,7 @@ Task<Status> VersionReader::gather_versions(const LayerSet& layers, bool is_long
   read.chain = start_chain(layers, read.key, read.lsn, read.cached);
   if (is_long) return complete_chain_in_steps(layers, read.key, read.lsn, read.chain);
   if (read.chain.accepts_source) {
-    read.chain.max_piece_count =
-        std::min(kStepPieceCount, 2 * context_.options.chain_step_piece_count);
+    read.chain.max_piece_count = context_.options.first_attempt_piece_count;
   }
   return complete_chain(layers, read.key, read.lsn, read.chain, nullptr, /*is_metered=*/true);
 }

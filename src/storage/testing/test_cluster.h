@@ -35,6 +35,7 @@ inline StorageOptions make_tiny_options() {
           .merge_step_bytes = 4 * kKiB,
           .image_delta_count = 8,
           .dependent_image_piece_count = 16,
+          .first_attempt_piece_count = 24,
           .chain_step_piece_count = 12,
           .compaction_fanout = 3,
           .max_layer_count = 6,

@@ -1,0 +1,14 @@
+# A client takes a rollback of etcd for the deletion of its database
+
+Found by simulator seed 1003685 at 892c3b64, the only failure of its kind in about 11,000 seeds.
+
+etcd was restored from a snapshot that was older than a branch. A controller restarted with an empty disk and served for 190 ms, until its comparison with the backup stopped it. In that time it answered `not found` for
+the branch. The client's `RouteCache` takes that answer as final, so its handle reported "has been deleted" for good, even after `metadata recover` had restored the branch. No data was lost.
+
+| Option | Outcome |
+|---|---|
+| Serve only after the comparison with the backup | Rejected: no controller could start in an outage of the object store |
+| Answer `unavailable` for an ID that etcd has never assigned | Rejected: `open_database` with a wrong ID must fail at once with `not found` |
+| Add the reason `kUnassignedId` to that answer, which an open handle ignores | Chosen |
+
+The window remains if that controller creates a database before it stops, because the new ID can exceed the lost one. The test is `TermTest.UnassignedIdIsNotReportedAsDeleted`.
