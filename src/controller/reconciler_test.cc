@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "controller/testing/load_fixture.h"
 
 namespace pagestore {
@@ -45,14 +43,14 @@ TEST_F(SlowDiskTest, LeaderStaysIfAllDisksAreSlow) {
   EXPECT_EQ(append_for(3min), 0);
 }
 
-// journal/bugs/bug-slow-disks-rotate-leaders.md
 TEST_F(SlowDiskTest, LeaderStaysIfAllDisksAreSlowerThanThePeerTimeout) {
   for (const char* name : {"l1", "l2", "l3"}) set_disk_latency(name, 300ms, 1500ms);
   const uint64_t epoch = read_database().log.epoch;
-  for (int count = 0; count < 200 && read_database().log.epoch == epoch; ++count) {
-    if (!simulator_.run_task(writer_->append(compute_.generate_nonempty_append(kKiB).chunk))) break;
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_TRUE(
+        simulator_.run_task(writer_->append(compute_.generate_nonempty_append(kKiB).chunk)));
+    ASSERT_EQ(read_database().log.epoch, epoch);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_database().log.epoch, epoch), "epoch");
 }
 
 TEST_F(SlowDiskTest, LeaderStaysIfOneFollowerIsSlowToo) {

@@ -19,6 +19,8 @@ constexpr size_t kMinBatchesPerWindow = 4;
 constexpr Duration kMaxTimeoutInterval = 5s;
 // An event loop that has had a backlog for this long counts as saturated.
 constexpr Duration kMinSaturationDuration = 100ms;
+// A request is followed by a probe after this fraction of its timeout.
+constexpr int kProbeDelayDivisor = 4;
 
 template <typename Reply>
 Status check_reply_count(const Result<std::vector<Reply>>& replies, size_t expected_count) {
@@ -26,6 +28,26 @@ Status check_reply_count(const Result<std::vector<Reply>>& replies, size_t expec
   if (replies->size() == expected_count) return {};
   return make_error(ErrorCode::kCorruption, "reply_count={} expected={}", replies->size(),
                     expected_count);
+}
+
+using ReplicationResult = Result<ReplicateRequest::Response>;
+
+Task<> forward_reply(Future<ReplicationResult> reply, Promise<ReplicationResult> outcome) {
+  outcome.set_value(co_await reply);
+}
+
+// Fails outcome once a period of timeout has passed without a reply to a probe. A probe travels
+// behind the request and needs no disk, so its reply shows that only the peer's sync is late.
+Task<> fail_when_silent(Scheduler& scheduler, RpcChannelPtr channel, Duration timeout,
+                        Promise<ReplicationResult> outcome) {
+  while (true) {
+    co_await sleep_for(scheduler, timeout / kProbeDelayDivisor);
+    const auto probe = channel->call(ProbeRequest{}, timeout);
+    co_await sleep_for(scheduler, timeout - timeout / kProbeDelayDivisor);
+    if (!probe.is_ready() || !co_await probe) break;
+  }
+  outcome.set_value(make_error(ErrorCode::kTimeout, "no reply to entries or a probe: timeout_ms={}",
+                               timeout / 1ms));
 }
 
 }  // namespace
@@ -184,9 +206,14 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
   replicated_bytes.Increment(static_cast<double>(batch.byte_count));
   const TimePoint send_time = environment_.runtime.get_time();
   const uint64_t received_frame_count = channel->get_received_frame_count();
-  auto future = channel->call(std::exchange(batch.request, {}),
-                              environment_.get_peer_timeout(unanswered_bytes_));
-  const Result<ReplicateRequest::Response> replies = co_await future;
+  const Duration timeout = environment_.get_peer_timeout(unanswered_bytes_);
+  const Promise<ReplicationResult> outcome(environment_.runtime);
+  TaskGroup waits;
+  waits.spawn(forward_reply(channel->call(std::exchange(batch.request, {}),
+                                          timeout + environment_.options.disk_stall_timeout),
+                            outcome));
+  waits.spawn(fail_when_silent(environment_.runtime, channel, timeout, outcome));
+  const ReplicationResult replies = co_await outcome.get_future();
   unanswered_bytes_ -= batch.byte_count;
   --unanswered_request_count_;
 
