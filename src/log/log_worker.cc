@@ -12,6 +12,7 @@
 #include "log/journal_lag_meter.h"
 #include "log/log_scrub.h"
 #include "log/replica_table.h"
+#include "log/space_refusal_tracker.h"
 #include "log/tail_archiver.h"
 #include "log/traffic_counters.h"
 #include "log/writer_connections.h"
@@ -186,11 +187,12 @@ class LogWorkerImpl final : public LogWorker {
   }
 
   Task<Result<PingRequest::Response>> handle(PingRequest request) {
-    const Duration lag =
-        lag_meter_.measure_lag(environment_.journal, environment_.runtime.get_time());
+    const TimePoint now = environment_.runtime.get_time();
+    const Duration lag = lag_meter_.measure_lag(environment_.journal, now);
+    const bool is_healthy = environment_.journal.is_healthy() && !space_refusals_.is_refusing(now);
     co_return PingRequest::Response{.node_name = environment_.context.node.name,
                                     .incarnation = environment_.context.node.incarnation,
-                                    .is_healthy = environment_.journal.is_healthy(),
+                                    .is_healthy = is_healthy,
                                     .logs = table_.collect_activities(),
                                     .recovering_log_count = request.counts_recovering_logs
                                                                 ? table_.count_recovering_replicas()
@@ -377,7 +379,13 @@ class LogWorkerImpl final : public LogWorker {
     for (const ReplicateRequest::Item& item : request.items) {
       replicas.push_back(table_.find_member_replica(item.database_id));
     }
-    co_return co_await accept_items(environment_, std::move(replicas), std::move(request.items));
+    auto replies =
+        co_await accept_items(environment_, std::move(replicas), std::move(request.items));
+    if (!replies && environment_.journal.is_disk_full()) {
+      space_refusals_.record_refusal(environment_.runtime.get_time(),
+                                     environment_.journal.is_healthy());
+    }
+    co_return replies;
   }
 
   Task<Result<EmptyResponse>> handle(RequestHandshakeRequest request) {
@@ -414,6 +422,7 @@ class LogWorkerImpl final : public LogWorker {
   WriterConnections writer_connections_;
   FollowerOrder follower_order_;
   JournalLagMeter lag_meter_;
+  SpaceRefusalTracker space_refusals_;
   HedgedLogReader hedged_reader_;
   bool is_loaded_ = false;
   Signal load_signal_;

@@ -11,7 +11,7 @@ from tests.support.log_servers import (
     move_data_directory,
     wait_for_log_servers,
 )
-from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
+from tests.support.open_bugs import wait_for_promise
 from tests.support.wal_generator import WalGenerator, count_wrong_pages
 
 
@@ -90,14 +90,24 @@ def test_journal_is_recycled_once_uploads_succeed(disks, start_cluster, create_c
 
 def test_journal_is_recycled_after_an_entry_above_its_reserve(disks, start_cluster, create_client):
     setup = SmallDiskCluster(disks, start_cluster, create_client)
+    setup.cluster.run("node", "undrain", "log-2")
+    setup.cluster.run("database", "create", "other", "--shards=1")
+    setup.cluster.run("node", "drain", "log-2")
+    other_writer = create_client(setup.cluster, 60).open_database("other").open_writer()
     setup.fill_disk()
     setup.writer.append(setup.wal.make_chunk(128 * 56))
     wait_until(setup.has_follower_reported_full_disk, "log-2 reports its disk")
+    written_mib = setup.read_written_mib()
+    other_writer.append(WalGenerator().make_chunk(128 * 2))
     setup.archive_path.unlink()
-    wait_for_promise(setup.is_follower_up, "log-2 recycles its archived segments", 12)
+    # A full journal stores no entry of any log until it has released its archived segments.
+    wait_for_promise(
+        lambda: setup.read_written_mib() >= written_mib + 2, "log-2 recycles its segments", 12
+    )
     assert setup.cluster.read_metrics("log-2")["pagestore_log_journal_failures_total"] == 0
     (setup.mount_point / "other-data").unlink()
-    wait_until(setup.has_follower_caught_up, "log-2 has stored the entry")
+    wait_until(lambda: setup.read_written_mib() >= written_mib + 58, "log-2 has stored the entry")
+    wait_until(setup.is_follower_up, "log-2 is healthy")
 
 
 def test_follower_stores_a_refused_entry_after_recycling(disks, start_cluster, create_client):
@@ -111,7 +121,6 @@ def test_follower_stores_a_refused_entry_after_recycling(disks, start_cluster, c
     setup.check_pages()
 
 
-@open_bug("bug-election-fills-journal-disk", is_race=True)
 def test_follower_without_space_for_an_entry_stays_unhealthy(disks, start_cluster, create_client):
     setup = SmallDiskCluster(disks, start_cluster, create_client)
     setup.fill_disk()
@@ -120,5 +129,5 @@ def test_follower_without_space_for_an_entry_stays_unhealthy(disks, start_cluste
     setup.archive_path.unlink()
     deadline = time.monotonic() + 12
     while time.monotonic() < deadline:
-        check_promise(not setup.is_follower_up(), "log-2 is up, but cannot store the entry")
+        assert not setup.is_follower_up(), "log-2 is up, but cannot store the entry"
         time.sleep(0.2)
