@@ -10,6 +10,8 @@ namespace {
 
 // A server that has been up for less may still be recovering its logs.
 constexpr Duration kSettledUptime = 3s;
+// Until a shard server has reported a sample of the replicas that it opened at its start.
+constexpr Duration kFirstActivityDelay = 2s;
 
 const ServerRecord& get_server(const TermContext& context, const WorkerId& worker) {
   return context.catalog.find_server(worker.node_name)->record;
@@ -254,8 +256,12 @@ bool has_only_starting_successors(const TermContext& context, DatabaseId databas
                                   const ShardRecord& shard) {
   bool has_starting_successor = false;
   for (const WorkerId& replica : shard.replicas | std::views::drop(1)) {
-    if (!context.monitor.is_up(replica.node_name)) continue;
-    if (!is_starting(context, database_id, shard.shard_id, replica)) return false;
+    // A suspected server may be restarting, and a new process reports its replicas with a delay.
+    if (context.monitor.get_health(replica.node_name) >= ServerHealth::kFailed) continue;
+    if (context.monitor.get_uptime(replica.node_name) >= kFirstActivityDelay &&
+        !is_starting(context, database_id, shard.shard_id, replica)) {
+      return false;
+    }
     has_starting_successor = true;
   }
   return has_starting_successor;

@@ -24,7 +24,7 @@ enum class LeaderRotation : uint8_t { kNever, kRecent, kEarlier };
 // Appoints the next member that is up, if a majority is up.
 void rotate_log_leader(const TermContext& context, DatabaseRecord& database);
 
-// Returns true if secondaries of shard are up, and none of them has caught up since its start.
+// Returns true if shard has secondaries that have not failed, and none is known to have caught up.
 [[nodiscard]] bool has_only_starting_successors(const TermContext& context, DatabaseId database_id,
                                                 const ShardRecord& shard);
 

@@ -18,7 +18,9 @@ namespace {
 constexpr Duration kSubscribeTimeout = 2s;
 // For a reply that is queued behind a large frame. SourceSelector ends the wait if that stalls.
 constexpr Duration kQueuedSubscribeTimeout = 60s;
-constexpr Duration kPrimaryFlushTimeout = 3s;
+// A new secondary waits this long for its primary's flush, and then replays the log meanwhile.
+constexpr Duration kPrimaryFlushWait = 3s;
+constexpr Duration kPrimaryFlushTimeout = 60s;
 constexpr Duration kPollInterval = 5ms;
 // A replica that needs more than this to become live again is behind because of a fault. Its
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
@@ -131,6 +133,7 @@ void ShardReplica::on_rewind() {
 void ShardReplica::stop() {
   is_stopped_ = true;
   stream_task_.cancel_all();
+  skip_task_.cancel_all();
   context_.spool.release_shard(get_spool_key());
   read_lease_.stop_renewals();
   warmer_.stop();
@@ -256,7 +259,12 @@ Task<> ShardReplica::follow_log() {
     wake_readers();
   }
   has_replayed_spool_ = true;
-  if (!is_primary_ && !std::exchange(has_asked_primary_, true)) co_await skip_to_primary();
+  if (!is_primary_ && !std::exchange(has_asked_primary_, true)) {
+    skip_task_.spawn(skip_to_primary());
+    if (skip_task_.get_task_count() > 0) {
+      co_await stream_signal_.wait_until(runtime.get_time() + kPrimaryFlushWait);
+    }
+  }
   while (!has_reached_end()) {
     stream_epoch_ = database_->get_route().log.epoch;
     if (must_pause_stream()) {
@@ -357,14 +365,21 @@ Task<> ShardReplica::skip_to_primary() {
   Result<ManifestPointer> pointer = co_await context_.worker.endpoint.call(
       placement->replicas.front().address, FlushShardRequest{database_->get_id(), shard_id_},
       kPrimaryFlushTimeout);
-  if (pointer) skip_to_pointer(std::move(*pointer));
+  const bool has_skipped =
+      pointer && is_starting_secondary() && skip_to_pointer(std::move(*pointer));
+  if (has_skipped) restart_stream();
+  stream_signal_.notify_all();
 }
 
 // A primary that has not noticed a recovery of the metadata has a pointer of a lower term, which
 // can be ahead of etcd's. Adopting etcd's later would lose the pieces between the two.
-void ShardReplica::skip_to_pointer(ManifestPointer pointer) {
-  if (pointer.writer_term < store_->get_pointer().writer_term) return;
-  if (pointer.position.index > store_->get_position().index) open_store(std::move(pointer));
+bool ShardReplica::skip_to_pointer(ManifestPointer pointer) {
+  if (pointer.writer_term < store_->get_pointer().writer_term ||
+      pointer.position.index <= store_->get_position().index) {
+    return false;
+  }
+  open_store(std::move(pointer));
+  return true;
 }
 
 // Returns when the stream has ended.

@@ -180,7 +180,8 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   void spool_frame(const StreamFrame& frame, const StreamFrame::Batch* batch);
   [[nodiscard]] TailSpool::Key get_spool_key() const { return {database_->get_id(), shard_id_}; }
   Task<> skip_to_primary();
-  void skip_to_pointer(ManifestPointer pointer);
+  // Returns false if the store stays as it is.
+  bool skip_to_pointer(ManifestPointer pointer);
   Task<> subscribe();
   Task<> request_stream(SubscribeRequest request);
   Task<> leave_outranked_source();
@@ -240,6 +241,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   std::unique_ptr<LargeBatch> large_batch_;  // follow_log ingests it while the stream is closed.
   ReadLease read_lease_{context_.worker, context_.lease_renewer, *database_, *this};
   TaskGroup stream_task_;
+  TaskGroup skip_task_;
   TaskGroup ingest_task_;
   CacheWarmer warmer_{context_.worker, *database_, shard_id_,
                       [this] { return get_warmer_state(); }};

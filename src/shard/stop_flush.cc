@@ -1,6 +1,7 @@
 #include "shard/stop_flush.h"
 
 #include "base/log.h"
+#include "router/log_watches.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -16,6 +17,7 @@ constexpr size_t kMaxConcurrentFlushCount = 64;
 // If no flush succeeds for this long, etcd, the object store or the disk has probably failed.
 constexpr Duration kProgressTimeout = 5s;
 constexpr Duration kMaxSecondPassDuration = 3s;
+constexpr TailLimits kShortTailLimits;
 
 struct Tail {
   uint64_t cost_bytes = 0;
@@ -27,7 +29,7 @@ struct FlushProgress {
   TimePoint last_flush_time;
 };
 
-// Returns the tails of the open shards that have no other replica, in descending order of cost.
+// Returns the long tails of the open shards without another replica, in descending order of cost.
 std::vector<Tail> list_tails(const ShardReplicaTable& replicas, const TailSpool& spool) {
   std::vector<Tail> tails;
   for (const auto& [key, replica] : replicas.get_open_replicas()) {
@@ -36,8 +38,13 @@ std::vector<Tail> list_tails(const ShardReplicaTable& replicas, const TailSpool&
     if (placement == nullptr || placement->replicas.size() > 1) continue;
     const LogPosition start = replica->get_store()->get_pointer().position;
     const LogPosition end = replica->get_store()->get_position();
-    const uint64_t cost_bytes =
-        compute_replay_cost(start, end) + (start.lsn == Lsn{} ? replica->get_ingested_bytes() : 0);
+    const uint64_t first_bytes = start.lsn == Lsn{} ? replica->get_ingested_bytes() : 0;
+    // The next process attaches such a shard closed, and replays its tail only for a request.
+    if (end.index - start.index <= kShortTailLimits.max_entry_count &&
+        (start.lsn == Lsn{} ? first_bytes : end.lsn - start.lsn) <= kShortTailLimits.max_bytes) {
+      continue;
+    }
+    const uint64_t cost_bytes = compute_replay_cost(start, end) + first_bytes;
     const LogPosition spool_end = spool.get_written_end(key, start);
     const bool is_spooled =
         spool_end != start && (spool_end.index >= end.index ||

@@ -1,0 +1,117 @@
+// The work that the restart of a shard server causes. Times are virtual.
+#include "controller/testing/cluster_fixture.h"
+#include "tests/hooks/hooks.h"
+
+namespace pagestore {
+namespace {
+
+class RestartTest : public ClusterFixture {
+ protected:
+  RestartTest() {
+    options_.log = {};
+    options_.shard = {};
+    options_.controller.warm_replica_reads_per_second = 20;
+  }
+
+  // Returns the names of the primary's server and the secondary's.
+  std::vector<std::string> create_warm_replica() {
+    start_cluster();
+    create_database(1);
+    wait_until([&] {
+      verify_pages();
+      return list_replica_names(1).size() == 2;
+    });
+    simulator_.run_for(5s);
+    return list_replica_names(1);
+  }
+
+  void append_bytes(size_t byte_count) {
+    for (const Lsn end_lsn = get_end_lsn() + byte_count; get_end_lsn() < end_lsn;) append_log();
+  }
+
+  ShardStatus get_replica_status(size_t replica_index) {
+    const DatabaseRoute route = call_controller(GetRouteRequest{kName}).value();
+    return simulator_
+        .run_task(endpoint_->call(route.shards.at(0).replicas.at(replica_index).address,
+                                  GetShardStatusRequest{get_database_id(), ShardId{1}}, 5s))
+        .value();
+  }
+
+  Task<bool> request_hand_over(std::string name) {
+    const ChangeServerRequest request{name, ServerAction::kHandOver};
+    while (get_error_code(co_await endpoint_->call("c1:1", request, 5s)) == ErrorCode::kTimeout) {
+    }
+    co_return true;
+  }
+};
+
+TEST_F(RestartTest, SecondaryAbandonsItsReplayWhenSlowFlushOfPrimaryEnds) {
+  options_.stream.max_queued_bytes = kMiB;
+  options_.stream.catch_up_step_bytes = 8 * kKiB;
+  simulator_.get_network().get_faults().socket_buffer_bytes = 64 * kKiB;
+  const std::vector<std::string> names = create_warm_replica();
+  append_bytes(8 * kMiB);
+  simulator_.run_for(100ms);
+  std::optional<ScopedTestHook> hold("hold.storage.flush");
+  kill_node(names[1]);
+  get_server(names[1]).start();
+  // The replay of the tail would take about 20 s.
+  simulator_.get_network().get_faults().host_bytes_per_second = 400e3;
+  simulator_.run_for(4s);
+  ASSERT_FALSE(get_replica_status(1).is_caught_up);
+  hold.reset();
+  wait_until([&] { return get_replica_status(1).is_caught_up; }, 5s);
+  EXPECT_EQ(get_replica_status(1).manifest.position.lsn, get_end_lsn());
+
+  simulator_.get_network().get_faults().host_bytes_per_second = 0;
+  kill_node(names[0]);
+  verify_pages();
+}
+
+TEST_F(RestartTest, StopOfPrimaryWaitsForRestartOfSecondary) {
+  const std::vector<std::string> names = create_warm_replica();
+  append_bytes(64 * kKiB);
+  kill_node(names[1]);
+  simulator_.run_for(500ms);
+  auto stop = start_task(node_.get_runtime(), tasks_, request_hand_over(names[0]));
+  simulator_.run_for(500ms);
+  std::optional<ScopedTestHook> hold("hold.shard.replay.1");
+  get_server(names[1]).start();
+  simulator_.run_for(3s);
+  EXPECT_FALSE(stop.is_ready());
+  EXPECT_EQ(list_replica_names(1), names);
+  hold.reset();
+  wait_until([&] { return stop.is_ready(); }, 2s);
+  EXPECT_EQ(list_replica_names(1).front(), names[1]);
+  EXPECT_TRUE(get_replica_status(0).is_caught_up);
+}
+
+TEST_F(RestartTest, PlannedStopFlushesNoTailThatClosedShardMayHave) {
+  start_cluster(3, 1);
+  std::vector<std::unique_ptr<Database>> databases;
+  for (int index = 0; index < 40; ++index) {
+    const auto& database = databases.emplace_back(
+        simulator_.run_task(client_.create_database({0, fmt::format("idle{}", index), 1})).value());
+    const auto writer = simulator_.run_task(database->open_writer()).value();
+    generator::Compute compute{{.page_count = 8}};
+    for (int count = 0; count < 20; ++count) {
+      EXPECT_SUCCESS(
+          simulator_.run_task(writer->append(compute.generate_nonempty_append(kKiB).chunk)));
+    }
+    const PageKey key = make_page_key(compute.list_forks().front(), 0);
+    EXPECT_SUCCESS(simulator_.run_task(database->get_page(key, compute.get_cursor().end_lsn)));
+  }
+  simulator_.run_task(get_server("s1").prepare_for_stop(18s));
+  for (const std::unique_ptr<Database>& database : databases) {
+    const DatabaseRoute& route = database->get_route();
+    const GetShardStatusRequest request{route.database_id, ShardId{1}};
+    const ShardStatus status =
+        simulator_.run_task(endpoint_->call(route.shards[0].replicas[0].address, request, 1s))
+            .value();
+    EXPECT_GE(status.position.index, 20);
+    EXPECT_EQ(status.manifest.position.index, 0);
+  }
+}
+
+}  // namespace
+}  // namespace pagestore
