@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "storage/fsm/dependent_reader.h"
 #include "storage/newest/newest_source.h"
+#include "storage/verification/evidence.h"
 #include "storage/verification/evidence_scanner.h"
 #include "storage/verification/recheck.h"
 #include "storage/verification/verifier.h"
@@ -253,7 +254,13 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
          !is_repaired()) {
     if (!co_await changed.wait_until(repair_deadline)) break;
   }
-  co_return !is_unchanged();
+  if (!is_unchanged()) co_return true;
+  // kCorruption is final for a client, so it requires an attempt that has found no source.
+  if (error.code == ErrorCode::kCorruption && !is_verification_failure(error) &&
+      versions.is_primary() && damage.has_damage() && !damage.is_repair_impossible()) {
+    co_return make_error(ErrorCode::kUnavailable, "a repair has not finished: {}", error.message);
+  }
+  co_return false;
 }
 
 Task<bool> StoreState::wait_for_reingestion(uint64_t index, TimePoint deadline) {

@@ -321,6 +321,26 @@ TEST_F(RepairRetryTest, RepairFollowsLongOutageWithinSeconds) {
   expect_repair("stored_layer:log");
 }
 
+TEST_F(RepairRetryTest, ReadThatOutlastsItsWaitForRepairHasTransientError) {
+  flip_bit(write_layer(), 2000);
+  restart(primary);
+  cluster.first_log_index = 1;
+  ServiceFaults& faults = cluster.simulator.get_object_store_state().faults;
+  const ServiceFaults original_faults = faults;
+  faults.min_latency = faults.max_latency = 2 * cluster.options.repair_wait;
+  size_t failure_count = 0;
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    const Result<ValuePtr> value = try_read(primary, make_key(block), get_last_lsn());
+    if (value) continue;
+    ++failure_count;
+    EXPECT_EQ(value.error().code, ErrorCode::kUnavailable) << value.error().message;
+  }
+  EXPECT_GT(failure_count, 0);
+  faults = original_faults;
+  run_for(1min);
+  expect_repair("stored_layer:log");
+}
+
 TEST_F(RepairRetryTest, UnrepairableLayerIsRetriedRarelyAndDelaysNoOtherRepair) {
   const std::string old_name = write_layer();
   cluster.first_log_index = cluster.log.get_position().index + 1;
