@@ -26,6 +26,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Scaling out on separate machines](scale-out.md)
 - [The system runtime](system-runtime.md)
 - [What the allocator's extent hooks gain](extent-hooks.md)
+- [Figures of earlier code](earlier-figures.md)
 
 ## The log
 
@@ -150,6 +151,8 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Formats that can gain a field, and errors with a reason](versioned-codec.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Data of a later release](later-formats.md)
+- [Temporary S3 credentials, versioned buckets and etcd users](cloud-access.md)
+- [The layout of the manual](manual-layout.md)
 
 ## Testing
 

@@ -330,7 +330,6 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [One `SlowDown` limits an idle worker until its next failover](bug-rate-limit-never-expires.md)
 - [Slow calls make a fleet collapse](bug-route-polling-overloads-controller.md)
 - [Reads stay slow after an overload, beside a branch](bug-slow-reads-after-overload-with-branch.md)
-- [A client takes a rollback of etcd for the deletion of its database](bug-rollback-reported-as-deletion.md)
 - [FSM reads do not recover after an overload or a failover](bug-slow-recovery-after-overload.md)
 - [Small records that each create a state page exceeded a shard server's memory budget](bug-state-records-exhaust-memory.md)
 - [An outage of the object store stops small appends while the journal has space](bug-unarchived-entries-exhaust-log-memory.md)
@@ -496,6 +495,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A replaced follower returned after a partition, and fenced its successor](bug-replaced-follower-returns.md)
 - [A size or a fork list could answer another connection's request](bug-reply-of-another-request.md)
 - [A log stayed stopped after its original disks had returned](bug-returned-disks-stay-lost.md)
+- [A client takes a rollback of etcd for the deletion of its database](bug-rollback-reported-as-deletion.md)
 - [A shard that waits for its publications lags for seconds without slowing the writer](bug-slow-publications-prolong-lag.md)
 - [Redo accepted a state change with a page image](bug-state-change-with-image.md)
 - [Commands exited 0 when their result could not be written](bug-unwritten-result-exits-zero.md)
