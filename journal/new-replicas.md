@@ -52,6 +52,10 @@ A cursor waits for one behind it unless that has six times its lag. Those that d
 The price is that a hot shard waits for a cold sibling, whose manifest is older. One thread routed 350 to 400 MB/s. With
 four parts of each step on separate threads it was 740 MB/s. A router cannot skip entries, so each further part starts cold.
 
+A primary also used to wait for secondaries. In simulator seed 895 at 7fbc5ff7, six primaries that were catching up stood still for 2,079 ms, until the cursor of a migration's target had reached them, and reads timed out.
+Each further migration could repeat that. A subscription now says whether it is a secondary's, and a progress report, which only a primary sends, ends that state. The price is at most one further pass for the secondaries.
+The gain on real processes was not measured alone.
+
 The delay of 2 s before a failover only adds to the log that has to be replayed. The shards of a log with 4 MB/s or more
 therefore move at the suspicion. They move as a migration, so a false suspicion does not remove the only replica that works.
 

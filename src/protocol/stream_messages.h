@@ -31,6 +31,7 @@ struct SubscribeRequest {
   bool continues_parent = false;
   // The recipient is the leader, and the shard could use a follower for a long catch-up.
   bool accepts_referral = false;
+  bool is_secondary = false;  // No primary's catch-up waits for this one.
 };
 
 struct Unsubscribe {

@@ -65,6 +65,10 @@ void CatchUpCursors::Cursor::remove_ended_subscribers() {
   });
 }
 
+bool CatchUpCursors::Cursor::has_primary() const {
+  return !std::ranges::all_of(subscribers, &Subscriber::is_secondary);
+}
+
 CatchUpCursors::CatchUpCursors(const StreamContext& context, CatchUpObserver& observer)
     : context_(context),
       observer_(observer),
@@ -158,9 +162,10 @@ bool CatchUpCursors::has_cursor_to_await(const Cursor& cursor, Lsn commit_lsn) c
   const uint64_t lag_bytes = commit_lsn - cursor.position.lsn;
   if (!cursor.can_merge() || lag_bytes <= context_.options.catch_up_step_bytes) return false;
   const TimePoint now = context_.scheduler.get_time();
+  const bool has_primary = cursor.has_primary();
   return std::ranges::any_of(cursors_, [&](const Cursor& other) {
     return other.position.index < cursor.position.index && !other.is_exclusive() &&
-           !other.subscribers.empty() &&
+           !other.subscribers.empty() && (!has_primary || other.has_primary()) &&
            now - other.congestion_time.value_or(now) < kMaxAwaitedCongestion &&
            commit_lsn - other.position.lsn < kMaxLagRatio * lag_bytes;
   });

@@ -37,7 +37,8 @@ class CatchUpObserver {
 //
 // Subscribers at one position share a cursor. A cursor waits for one behind it, which then absorbs
 // it, so the shards of a failed server cost one pass. It does not wait if its own pass is short in
-// comparison, or if it has used up its wait budget. See journal/new-replicas.md.
+// comparison, or if it has used up its wait budget, and a primary waits for no secondary. See
+// journal/new-replicas.md.
 class CatchUpCursors {
  public:
   // A cursor does not wait for one with this many times its lag. Such cursors together add at most
@@ -72,6 +73,7 @@ class CatchUpCursors {
     [[nodiscard]] bool can_merge() const {
       return !is_exclusive() && !is_routing && !congestion_time;
     }
+    [[nodiscard]] bool has_primary() const;
     void remove_ended_subscribers();
   };
   using CursorIterator = std::list<Cursor>::iterator;

@@ -43,10 +43,12 @@ void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChanne
       std::exchange(previous->unconfirmed_position, std::nullopt) == request.position) {
     return;
   }
-  const auto subscriber = std::make_shared<Subscriber>(Subscriber{.shard_id = request.shard_id,
-                                                                  .range = request.range,
-                                                                  .channel = channel,
-                                                                  .position = request.position});
+  const auto subscriber =
+      std::make_shared<Subscriber>(Subscriber{.shard_id = request.shard_id,
+                                              .range = request.range,
+                                              .channel = channel,
+                                              .is_secondary = request.is_secondary,
+                                              .position = request.position});
   if (previous) set_mode(*previous, Mode::kEnded);
   subscribers_.push_back(subscriber);
   catch_up_cursors_.add_subscriber(subscriber);
@@ -62,6 +64,9 @@ void DatabaseStreams::unsubscribe(const RpcChannel& channel, ShardId shard_id, b
 void DatabaseStreams::apply_progress(const RpcChannel& channel, const StreamProgress& report) {
   const LogStatus* status = context_.source.find_status(context_.database_id);
   if (status == nullptr) return;
+  if (const SubscriberPtr subscriber = find_subscriber(channel, report.shard_id)) {
+    subscriber->is_secondary = false;
+  }
   appended_end_.lsn = std::max(appended_end_.lsn, status->commit_position.lsn);
   const TimePoint now = context_.scheduler.get_time();
   if (const auto previous = std::exchange(rate_sample_, std::pair(now, appended_end_.lsn));
@@ -120,6 +125,7 @@ void DatabaseStreams::finish_stream(Subscriber& subscriber, const ShardMap& map)
         std::make_shared<Subscriber>(Subscriber{.shard_id = child_id,
                                                 .range = map.find_shard(child_id)->range,
                                                 .channel = subscriber.channel,
+                                                .is_secondary = subscriber.is_secondary,
                                                 .position = subscriber.position,
                                                 .unconfirmed_position = subscriber.position}));
     if (was_live) {

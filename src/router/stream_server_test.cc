@@ -94,12 +94,14 @@ class StreamServerTest : public testing::Test {
   }
 
   Future<Result<SubscribeRequest::Response>> subscribe(uint32_t shard_number, uint64_t index,
-                                                       bool continues_parent = false) {
+                                                       bool continues_parent = false,
+                                                       bool is_secondary = false) {
     const ShardId shard_id{shard_number};
     if (!continues_parent) streams[shard_id] = {.position = get_position(index)};
     return channel->call(
         SubscribeRequest{kDatabaseId, shard_id, log.status.map.find_shard(shard_id)->range,
-                         kStripeSizePages, get_position(index), continues_parent},
+                         kStripeSizePages, get_position(index), continues_parent,
+                         /*accepts_referral=*/false, is_secondary},
         1s);
   }
 
@@ -303,6 +305,15 @@ TEST_F(StreamServerTest, ShortCatchUpDoesNotWaitForLongOne) {
   std::ignore = subscribe(2, 180);
   ASSERT_TRUE(simulator.run_until([&] { return streams[ShardId{2}].position.index == 200; }));
   EXPECT_LT(streams[ShardId{1}].position.index, 100);
+}
+
+TEST_F(StreamServerTest, PrimaryDoesNotWaitForSecondary) {
+  commit_wal(200);
+  std::ignore = subscribe(1, 0, /*continues_parent=*/false, /*is_secondary=*/true);
+  std::ignore = subscribe(2, 120);
+  ASSERT_TRUE(simulator.run_until([&] { return streams[ShardId{2}].position.index == 200; }));
+  EXPECT_LT(streams[ShardId{1}].position.index, 150);
+  expect_stream(1, 0, 200);
 }
 
 TEST_F(StreamServerTest, CongestedChannelDelaysSharedCursorOnlyForWaitBudget) {

@@ -16,6 +16,7 @@ struct Subscriber {
   ShardId shard_id = ShardId::kNone;
   HashRange range;
   RpcChannelPtr channel;
+  bool is_secondary = false;  // At its subscription, and until it reports progress.
   Mode mode = Mode::kCatchingUp;
   LogPosition position;  // Of the last frame sent; not maintained while live.
   // Where the stream of a child has started, until the child confirms or ends it.
