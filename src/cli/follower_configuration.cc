@@ -50,6 +50,15 @@ FollowedDatabase read_database(TableReader& reader, const GlobalOptions& options
 
 }  // namespace
 
+bool FollowedDatabase::operator==(const FollowedDatabase& other) const {
+  const auto get_settings = [](const FollowedDatabase& database) {
+    const auto& [name, database_id, source, options] = database;
+    return std::tie(name, database_id, source.conninfo, source.slot_name,
+                    options.controller_addresses, options.ca_file, options.token_file);
+  };
+  return get_settings(*this) == get_settings(other);
+}
+
 Result<FollowerConfiguration> load_follower_configuration(const std::string& path,
                                                           const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const toml::table document, load_toml_file(path));

@@ -12,6 +12,8 @@ struct FollowedDatabase {
   DatabaseId database_id = DatabaseId::kNone;  // As for Client::open_database.
   wal_source::WalReceiver::Options source;
   GlobalOptions options;  // The cluster, and this database's credentials.
+
+  [[nodiscard]] bool operator==(const FollowedDatabase& other) const;
 };
 
 struct FollowerConfiguration {

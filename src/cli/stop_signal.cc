@@ -7,6 +7,7 @@ namespace pagestore {
 namespace {
 
 std::atomic<bool> has_received_signal = false;
+std::atomic<bool> has_reload_request = false;
 
 }  // namespace
 
@@ -18,5 +19,14 @@ void install_stop_handlers() {
 }
 
 bool is_stop_requested() { return has_received_signal; }
+
+void install_reload_handler() {
+  struct sigaction action{};
+  action.sa_handler = [](int /*signal_number*/) { has_reload_request = true; };
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGHUP, &action, nullptr);
+}
+
+bool take_reload_request() { return has_reload_request.exchange(false); }
 
 }  // namespace pagestore

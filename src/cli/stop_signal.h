@@ -9,4 +9,10 @@ void install_stop_handlers();
 // Returns true once a signal has arrived.
 [[nodiscard]] bool is_stop_requested();
 
+// SIGHUP then no longer ends the process.
+void install_reload_handler();
+
+// Returns true if SIGHUP has arrived since the previous call.
+[[nodiscard]] bool take_reload_request();
+
 }  // namespace pagestore

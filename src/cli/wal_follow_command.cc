@@ -47,6 +47,7 @@ class WalFollowCommand : public ClientCommand {
     SystemRuntime& runtime = context.system_runtime;
     runtime.set_busy_poll_duration(kBusyPollDuration);
     install_stop_handlers();
+    install_reload_handler();  // There is nothing to reload.
     ProgressReporter reporter("Following", ProgressReporter::Unit::kBytes);
     WalFollower follower(runtime, context.client, database_name_,
                          DatabaseId{database_id_.value_or(0)}, source_,
@@ -54,7 +55,9 @@ class WalFollowCommand : public ClientCommand {
                            if (progress.appended_bytes != 0)
                              reporter.add_completed(progress.appended_bytes);
                          });
-    CO_RETURN_IF_ERROR(co_await follower.follow_source(startup_timeout_seconds_ * 1s));
+    const Status status = co_await follower.follow_source(startup_timeout_seconds_ * 1s);
+    log_retained_slot(database_name_, source_);
+    CO_RETURN_IF_ERROR(status);
     const Lsn end_lsn = follower.get_acknowledged_lsn();
     context.options.print_result({{"end_lsn", to_string(end_lsn)}},
                                  fmt::format("Stopped; acknowledged up to {}", end_lsn));

@@ -30,11 +30,6 @@ Task<Result<Chunks>> read_chunks(SystemRuntime& runtime, std::shared_ptr<WalRece
       runtime, [receiver = std::move(receiver)] { return receiver->read_chunks(0ms); });
 }
 
-Status check_stop_request() {
-  if (!is_stop_requested()) return {};
-  return make_error(ErrorCode::kUnavailable, "the check of the source was interrupted by a signal");
-}
-
 Task<> store_result(Task<Status> task, std::optional<Status>& result, Signal& completed) {
   result = co_await task;
   completed.notify_all();
@@ -52,10 +47,25 @@ Task<> run_on_new_thread(SystemRuntime& runtime, std::function<void()> function)
 
 }  // namespace
 
-Task<Status> WalFollower::follow_source(Duration startup_timeout) {
+void log_retained_slot(const std::string& database_name, const WalReceiver::Options& source) {
+  if (source.slot_name.empty()) return;
+  log_warning("slot_retained",
+              {{"database", database_name},
+               {"slot", source.slot_name},
+               {"effect", "while the slot exists, the source keeps all WAL that the log lacks"},
+               {"remedy", fmt::format("follow again, or SELECT pg_drop_replication_slot('{}')",
+                                      source.slot_name)}});
+}
+
+bool WalFollower::should_stop() const {
+  return is_stop_requested() || stop_token_.stop_requested();
+}
+
+Task<Status> WalFollower::follow_source(Duration startup_timeout, std::stop_token stop_token) {
+  stop_token_ = std::move(stop_token);
   startup_deadline_ = runtime_.get_time() + startup_timeout;
   Backoff backoff(runtime_, 10ms, 500ms);
-  while (!is_stop_requested()) {
+  while (!should_stop()) {
     const Lsn previous_lsn = acknowledged_lsn_;
     const Status status = co_await follow_once();
     report_progress(/*is_streaming=*/false);
@@ -85,10 +95,10 @@ Task<Status> WalFollower::follow_source(Duration startup_timeout) {
 // source fences nobody. Resets writer_ if it fails.
 Task<Status> WalFollower::follow_once() {
   const Status load_status = co_await run_until_stop_or_deadline(load_log_position());
-  if (is_stop_requested()) co_return {};
+  if (should_stop()) co_return {};
   CO_RETURN_IF_ERROR(load_status);
   const auto opened_receiver = co_await open_receiver();
-  if (is_stop_requested()) co_return {};
+  if (should_stop()) co_return {};
   CO_RETURN_IF_ERROR(opened_receiver);
   const std::shared_ptr<WalReceiver>& receiver = *opened_receiver;
   has_streamed_ = true;
@@ -98,7 +108,7 @@ Task<Status> WalFollower::follow_once() {
   receiver->report_flushed(acknowledged_lsn_);
   Chunks chunks;
   while (chunks.empty()) {
-    if (is_stop_requested()) co_return {};
+    if (should_stop()) co_return {};
     Result<Chunks> result = co_await receive_chunks(receiver);
     if (!result && !is_transient(result.error().code)) {
       co_await run_on_new_thread(runtime_, [&] { receiver->drop_new_slot(); });
@@ -127,7 +137,7 @@ Task<Status> WalFollower::run_until_stop_or_deadline(Task<Status> task) {
   TaskGroup tasks;
   tasks.spawn(store_result(std::move(task), result, completed));
   while (!result) {
-    if (is_stop_requested() || (!has_streamed_ && runtime_.get_time() > deadline)) {
+    if (should_stop() || (!has_streamed_ && runtime_.get_time() > deadline)) {
       co_return make_error(ErrorCode::kTimeout, "the cluster has not returned the end of the log");
     }
     co_await completed.wait_until(runtime_.get_time() + kReceiveTimeout);
@@ -159,6 +169,10 @@ Task<Status> WalFollower::load_log_position() {
 }
 
 Task<Result<std::shared_ptr<WalReceiver>>> WalFollower::open_receiver() {
+  const auto check_stop_request = [this]() -> Status {
+    if (!should_stop()) return {};
+    return make_error(ErrorCode::kUnavailable, "the check of the source was interrupted");
+  };
   Result<std::shared_ptr<WalReceiver>> receiver;
   co_await run_on_new_thread(runtime_, [&] {
     receiver = WalReceiver::open(source_, cursor_, pending_backup_, check_stop_request,
@@ -231,7 +245,7 @@ Task<Status> WalFollower::append_stream(std::shared_ptr<WalReceiver> receiver, C
       };
       CO_RETURN_IF_ERROR(co_await pipeline.append(make_append_content(chunk), report));
     }
-    if (is_stop_requested() || !pipeline.get_status()) co_return {};
+    if (should_stop() || !pipeline.get_status()) co_return {};
     CO_ASSIGN_OR_RETURN(chunks, co_await receive_chunks(receiver));
   }
 }

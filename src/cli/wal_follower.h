@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "cli/append_pipeline.h"
 #include "client/client.h"
 #include "net/system_runtime.h"
@@ -34,9 +36,9 @@ class WalFollower {
         on_progress_(std::move(on_progress)),
         identity_(identity.value_or(Identity{runtime.get_random(), runtime.get_time()})) {}
 
-  // Succeeds once is_stop_requested(). Retries transient failures: for startup_timeout before the
-  // first stream has started, and without a limit afterwards.
-  Task<Status> follow_source(Duration startup_timeout);
+  // Succeeds after a stop signal, or a request of stop_token. Retries transient failures: for
+  // startup_timeout before the first stream has started, and without a limit afterwards.
+  Task<Status> follow_source(Duration startup_timeout, std::stop_token stop_token = {});
 
   [[nodiscard]] Lsn get_acknowledged_lsn() const { return acknowledged_lsn_; }
   // Returns nullptr if the database has not been opened.
@@ -45,6 +47,7 @@ class WalFollower {
   [[nodiscard]] bool has_opened_writer() const { return writer_epoch_ != 0; }
 
  private:
+  [[nodiscard]] bool should_stop() const;
   Task<Status> follow_once();
   Task<Status> load_log_position();
   Task<Status> run_until_stop_or_deadline(Task<Status> task);
@@ -69,6 +72,7 @@ class WalFollower {
   const Identity identity_;
   std::optional<uint64_t> known_writer_epoch_;  // An active one that is not a successor's.
   TimePoint startup_deadline_;
+  std::stop_token stop_token_;
   std::unique_ptr<Database> database_;
   TaskGroup announcements_;
   std::unique_ptr<Writer> writer_;
@@ -83,5 +87,9 @@ class WalFollower {
   bool has_streamed_ = false;
   std::string last_warning_;
 };
+
+// Call it when the following of a database ends. It has no effect if source has no slot.
+void log_retained_slot(const std::string& database_name,
+                       const wal_source::WalReceiver::Options& source);
 
 }  // namespace pagestore

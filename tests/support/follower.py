@@ -1,7 +1,10 @@
 """A running `pagestore follower`."""
 
 import json
+import signal
+from typing import Any
 
+from tests.support.admin_api import HttpClient
 from tests.support.cluster import Cluster, fetch_url, wait_until
 
 
@@ -14,18 +17,34 @@ class FollowerService:
     ) -> None:
         """Each element of databases has the keys of one [[databases]] table."""
         addresses = seed_addresses or [node.address for node in cluster.list_nodes("controller")]
-        lines = [f"controller = {json.dumps(addresses)}", "metrics-port = 0"]
+        self._cluster_lines = [f"controller = {json.dumps(addresses)}", "metrics-port = 0"]
+        self._path = cluster.directory / "follower.toml"
+        self._write_configuration(databases)
+        self.process = cluster.start_command("follower", "--config", self._path)
+        assert self.process.stderr
+        self._port = int(self.process.stderr.readline().rpartition("metrics_port=")[2])
+        self._metrics_url = f"http://127.0.0.1:{self._port}/metrics"
+
+    def _write_configuration(self, databases: list[dict[str, str | int]]) -> None:
+        lines = list(self._cluster_lines)
         for database in databases:
             lines += [
                 "[[databases]]",
                 *(f"{key} = {json.dumps(value)}" for key, value in database.items()),
             ]
-        path = cluster.directory / "follower.toml"
-        path.write_text("\n".join(lines))
-        self.process = cluster.start_command("follower", "--config", path)
-        assert self.process.stderr
-        port = int(self.process.stderr.readline().rpartition("metrics_port=")[2])
-        self._metrics_url = f"http://127.0.0.1:{port}/metrics"
+        self._path.write_text("\n".join(lines))
+
+    def reload(self, databases: list[dict[str, str | int]]) -> None:
+        self._write_configuration(databases)
+        self.process.send_signal(signal.SIGHUP)
+
+    def fetch_path(self, path: str) -> tuple[int, str]:
+        reply = HttpClient(f"127.0.0.1:{self._port}").send("GET", path)
+        return reply.status, reply.text
+
+    def fetch_readiness(self) -> tuple[int, Any]:
+        status, text = self.fetch_path("/health/ready")
+        return status, json.loads(text)
 
     def read_metrics(self) -> dict[str, float]:
         lines = fetch_url(self._metrics_url).splitlines()
