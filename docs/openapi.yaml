@@ -230,6 +230,44 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/usage:
+    get:
+      operationId: getUsage
+      summary: Measures the sizes, and the log bytes and reads since the creation
+      x-scopes: [read, write, admin, monitor]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/limits:
+    get:
+      operationId: getLimits
+      summary: The limits of the log rate, the size and leases
+      x-scopes: [read, write, admin, monitor]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: setLimits
+      summary: Changes the given limits
+      x-scopes: [cluster-admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LimitsInput"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/databases/{database}/shards/{shard}/split:
     post:
       operationId: splitShard
@@ -287,6 +325,7 @@ paths:
         - $ref: "#/components/parameters/onlyDatabase"
         - $ref: "#/components/parameters/search"
         - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/parentId"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/activityLimit"
       responses:
@@ -364,8 +403,13 @@ components:
     order:
       name: order
       in: query
-      description: load gives one page of the databases in use, the busiest first
+      description: load gives one page of those that lack servers, and then of those in use, the busiest first
       schema: {enum: [name, load], default: name}
+    parentId:
+      name: parent_id
+      in: query
+      description: Selects the branches of this database, by name
+      schema: {type: integer, minimum: 1}
     cursor: {name: cursor, in: query, description: The last next_cursor, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     activityLimit:
@@ -489,6 +533,7 @@ components:
       properties:
         name: {type: string}
         lsn: {$ref: "#/components/schemas/Lsn", description: "Default: the end of the log"}
+        time: {type: string, description: "In place of lsn, with a UTC offset, as for restore --time"}
         retention_seconds: {type: integer, description: "Default: that of the parent"}
     NewName:
       type: object
@@ -626,6 +671,33 @@ components:
       required: [retention_seconds]
       properties:
         retention_seconds: {type: integer, minimum: 0}
+    Usage:
+      type: object
+      additionalProperties: false
+      required: [id, lsn, logical_bytes, stored_bytes, log_bytes, read_count]
+      properties:
+        id: {type: integer}
+        lsn: {$ref: "#/components/schemas/Lsn", description: "The end of the log"}
+        logical_bytes: {type: integer, description: "Of all relation forks at lsn"}
+        stored_bytes: {type: integer, description: "In the object store, without inherited files"}
+        log_bytes: {type: integer, description: "WAL and imported pages, up to lsn"}
+        read_count: {type: integer, description: "Of pages and fork sizes"}
+    Limits:
+      type: object
+      additionalProperties: false
+      required: [max_log_bytes_per_second, max_logical_bytes, max_lease_seconds, exceeds_size_limit]
+      properties:
+        max_log_bytes_per_second: {type: integer, description: "0 is no limit"}
+        max_logical_bytes: {type: integer, description: "0 is no limit"}
+        max_lease_seconds: {type: integer, description: "0 is no limit"}
+        exceeds_size_limit: {type: boolean, description: "At the last measurement"}
+    LimitsInput:
+      type: object
+      additionalProperties: false
+      properties:
+        max_log_bytes_per_second: {type: integer, minimum: 0, description: "0, or at least 1048576"}
+        max_logical_bytes: {type: integer, minimum: 0}
+        max_lease_seconds: {type: integer, minimum: 0, description: "0, or at least 60"}
     Split:
       type: object
       additionalProperties: false
@@ -652,8 +724,10 @@ components:
     DatabaseActivity:
       type: object
       additionalProperties: false
-      required: [name, id, is_log_reachable, commit_lsn, retention_lsn, log_leader, branch, shards]
+      required: [name, has_utf8_name, id, is_log_reachable, commit_lsn, retention_lsn, log_leader,
+        branch, shards]
       properties:
+        has_utf8_name: {type: boolean, description: "Otherwise name has U+FFFD for the invalid bytes"}
         is_log_reachable: {type: [boolean, "null"], description: "Null if the leader was not asked"}
         name: {type: string}
         id: {type: integer}

@@ -144,6 +144,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 ## Operation, clients and upgrades
 
 - [The HTTP port, the admin API and metrics](admin-api.md)
+- [Usage and limits of tenants](tenants.md)
 - [Live writers, restorable times, health and the follower service](operator-safety.md)
 - [Transport security](transport-security.md)
 - [Installed client libraries](client-libraries.md)

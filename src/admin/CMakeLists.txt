@@ -1,4 +1,5 @@
-add_component(admin LIBRARIES pagestore_client pagestore_http pagestore_integrity pagestore_metadata)
+add_component(admin LIBRARIES pagestore_client pagestore_http pagestore_integrity pagestore_metadata
+                              pagestore_storage)
 
 # Each file becomes a C++ string literal, which embedded_files.cc includes.
 foreach(path page/index.html page/page.css page/main.js page/views.js page/elements.js

@@ -1,6 +1,7 @@
 #include "admin/activity_report.h"
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <nlohmann/json.hpp>
 
 #include "admin/controller_directory.h"
@@ -127,7 +128,7 @@ Task<Result<Json>> describe_cluster(AdminSession session, MetadataStore& store) 
 Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bool measures_idle) {
   const DatabaseRoute& route = activity.route;
   DatabaseProgress progress;
-  const bool is_measured = measures_idle || !activity.shards.empty();
+  const bool is_measured = measures_idle || activity.lacks_servers || !activity.shards.empty();
   if (is_measured) {
     progress = co_await measure_progress(session.endpoint, route);
   }
@@ -139,6 +140,7 @@ Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bo
   }
   co_return Json{
       {"name", route.name},
+      {"has_utf8_name", boost::locale::conv::utf_to_utf<char>(route.name) == route.name},
       {"id", route.database_id},
       {"is_log_reachable", is_measured ? Json(progress.log.has_value()) : Json()},
       {"commit_lsn", progress.log ? Json(to_string(progress.log->commit_position.lsn)) : Json()},

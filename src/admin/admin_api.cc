@@ -61,8 +61,14 @@ Task<Status> authorize_call(const ApiRoute& route, const Identity& identity, Api
       check_scope(identity, route.scopes, is_own_database ? identity.database_id : 0));
   if (!name) co_return {};
   CO_ASSIGN_OR_RETURN(call.database, co_await call.session.client.open_database(*name));
-  co_return check_scope(identity, route.scopes,
-                        static_cast<uint64_t>(call.database->get_route().database_id));
+  const auto database_id = static_cast<uint64_t>(call.database->get_route().database_id);
+  if (identity.database_id != 0 && identity.database_id != database_id) {
+    co_return make_error(
+        ErrorCode::kPermissionDenied,
+        "the token is for an earlier database of the name {:?}, with ID {}; issue a new one", *name,
+        identity.database_id);
+  }
+  co_return check_scope(identity, route.scopes, database_id);
 }
 
 }  // namespace

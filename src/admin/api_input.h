@@ -21,6 +21,9 @@ class ApiInput {
                     uint64_t maximum = std::numeric_limits<T>::max()) {
     if (const auto number = take_integer(key, minimum, maximum)) value = static_cast<T>(*number);
   }
+  void read_optional_integer(const std::string& key, std::optional<uint64_t>& value) {
+    value = take_integer(key, 0, UINT64_MAX);
+  }
   // parse_text converts a string to a Result.
   template <typename T, typename Parser>
   void read_parsed(const std::string& key, T& value, Parser parse_text) {

@@ -8,6 +8,7 @@
 #include "admin/retention_description.h"
 #include "admin/scrub_description.h"
 #include "admin/server_operations.h"
+#include "admin/usage_description.h"
 #include "base/parse_number.h"
 
 namespace pagestore {
@@ -97,17 +98,17 @@ Task<Result<Json>> handle_create_database(ApiCall& call) {
 }
 
 Task<Result<Json>> handle_create_branch(ApiCall& call) {
-  CreateBranchRequest request{.parent_id = call.database->get_route().database_id};
+  CreateBranchRequest request;
+  HistoryTarget target;
   call.input.require("name");
   call.input.read_text("name", request.name);
-  call.input.read_parsed("lsn", request.lsn, parse_lsn);
-  constexpr uint64_t kAbsent = UINT64_MAX;
-  uint64_t retention_seconds = kAbsent;
-  call.input.read_integer("retention_seconds", retention_seconds, 0, kAbsent - 1);
-  if (retention_seconds != kAbsent) request.retention_seconds = retention_seconds;
+  call.input.read_parsed("lsn", target.lsn, parse_lsn);
+  call.input.read_parsed("time", target.time, postgres::parse_timestamp);
+  call.input.read_optional_integer("retention_seconds", request.retention_seconds);
   CO_RETURN_IF_ERROR(call.input.finish());
-  CO_ASSIGN_OR_RETURN(const auto branch, co_await call.session.client.create_branch(request));
-  co_return co_await describe_database(*branch);
+  if (target.lsn && target.time)
+    co_return make_error(ErrorCode::kInvalidArgument, "lsn and time exclude each other");
+  co_return co_await create_branch(call.session, *call.database, target, request);
 }
 
 Task<Result<Json>> handle_rename_database(ApiCall& call) {
@@ -168,6 +169,24 @@ Task<Result<Json>> handle_retention(ApiCall& call) {
   co_return describe_retention(listing);
 }
 
+Task<Result<Json>> handle_get_usage(ApiCall& call) {
+  CO_RETURN_IF_ERROR(call.input.finish());
+  co_return co_await describe_usage(call.session, call.database->get_route().database_id);
+}
+
+template <typename Request>
+Task<Result<Json>> handle_limits(ApiCall& call) {
+  Request request{call.database->get_route().database_id};
+  if constexpr (std::same_as<Request, SetLimitsRequest>) {
+    call.input.read_optional_integer("max_log_bytes_per_second", request.max_log_bytes_per_second);
+    call.input.read_optional_integer("max_logical_bytes", request.max_logical_bytes);
+    call.input.read_optional_integer("max_lease_seconds", request.max_lease_seconds);
+  }
+  CO_RETURN_IF_ERROR(call.input.finish());
+  CO_ASSIGN_OR_RETURN(const auto status, co_await call.session.client.call_controller(request));
+  co_return describe_limits(status);
+}
+
 Task<Result<Json>> handle_split_shard(ApiCall& call) {
   SplitShardRequest request{.name = call.database->get_route().name,
                             .database_id = call.database->get_route().database_id};
@@ -205,6 +224,7 @@ Result<bool> parse_load_order(const std::string& order) {
 Task<Result<Json>> handle_list_activity(ApiCall& call) {
   ListDatabaseActivityRequest request{read_listing(call.input, 25, 100)};
   call.input.read_parsed("order", request.sorts_by_load, parse_load_order);
+  call.input.read_integer("parent_id", request.parent_id, 1, UINT64_MAX);
   CO_RETURN_IF_ERROR(call.input.finish());
   if (call.database) request.database_id = call.database->get_route().database_id;
   CO_ASSIGN_OR_RETURN(auto activities, co_await call.session.client.call_controller(request));
@@ -264,6 +284,9 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"DELETE", "/v1/databases/{database}/leases", kAdmin, handle_retention<ReleaseLeaseRequest>},
     {"GET", "/v1/databases/{database}/retention", kAnyScope, handle_retention<GetRetentionRequest>},
     {"POST", "/v1/databases/{database}/retention", kAdmin, handle_retention<SetRetentionRequest>},
+    {"GET", "/v1/databases/{database}/usage", kAnyScope, handle_get_usage},
+    {"GET", "/v1/databases/{database}/limits", kAnyScope, handle_limits<GetLimitsRequest>},
+    {"POST", "/v1/databases/{database}/limits", kClusterAdmin, handle_limits<SetLimitsRequest>},
     {"POST", "/v1/databases/{database}/shards/{shard}/split", kAdmin, handle_split_shard},
     {"POST", "/v1/databases/{database}/shards/{shard}/merge", kAdmin, handle_merge_shards},
     {"POST", "/v1/databases/{database}/shards/{shard}/migrate", kClusterAdmin,

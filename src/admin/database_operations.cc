@@ -247,6 +247,18 @@ Task<Result<Json>> delete_database(AdminSession session, Database& database, boo
   co_return Json{{"name", route.name}, {"id", route.database_id}};
 }
 
+Task<Result<Json>> create_branch(AdminSession session, Database& parent, HistoryTarget target,
+                                 CreateBranchRequest request) {
+  request.parent_id = parent.get_route().database_id;
+  request.lsn = target.lsn;
+  if (target.time) {
+    CO_ASSIGN_OR_RETURN(const auto point, co_await resolve_restore_point(session, parent, target));
+    request.lsn = point.lsn;
+  }
+  CO_ASSIGN_OR_RETURN(const auto branch, co_await session.client.create_branch(request));
+  co_return co_await describe_database(*branch);
+}
+
 Task<Result<Json>> lease_lsn(AdminSession session, LeaseLsnRequest request) {
   CO_RETURN_IF_ERROR(co_await session.client.call_controller(request));
   co_return Json{{"lsn", to_string(request.lsn)}, {"duration_seconds", request.duration_seconds}};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admin/admin_session.h"
+#include "admin/snapshot/restore_point.h"
 #include "protocol/admin_messages.h"
 #include "protocol/merge_messages.h"
 
@@ -26,6 +27,9 @@ Task<Json> describe_replicas(AdminSession session, DatabaseRoute route);
 // Unless is_forced, returns kConflict if the database has a live writer, and fails if its log does
 // not answer.
 Task<Result<Json>> delete_database(AdminSession session, Database& database, bool is_forced);
+// Sets request.parent_id and request.lsn.
+Task<Result<Json>> create_branch(AdminSession session, Database& parent, HistoryTarget target,
+                                 CreateBranchRequest request);
 Task<Result<Json>> lease_lsn(AdminSession session, LeaseLsnRequest request);
 
 // These return when the operation has finished.

@@ -1,5 +1,7 @@
 #include "cli/arguments.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -10,7 +12,7 @@ namespace {
 template <typename Enumeration>
 Status parse_choice(std::string_view text, std::initializer_list<std::string_view> names,
                     Enumeration& value) {
-  const auto* name = std::ranges::find(names, text);
+  const auto* name = std::ranges::find(names, absl::AsciiStrToLower(std::string(text)));
   if (name == names.end()) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not one of {}", text,
                       fmt::join(names, ", "));
@@ -38,7 +40,7 @@ Status parse_argument(std::string_view text, Lsn& value) {
 }
 
 Status parse_argument(std::string_view text, Fork& value) {
-  ASSIGN_OR_RETURN(value, parse_fork(text));
+  ASSIGN_OR_RETURN(value, parse_fork(absl::AsciiStrToLower(std::string(text))));
   return {};
 }
 
@@ -56,6 +58,7 @@ Status parse_argument(std::string_view text, LogFormat& value) {
 }
 
 Status parse_argument(std::string_view text, LogLevel& value) {
+  if (absl::AsciiStrToLower(std::string(text)) == "warn") text = "warning";
   return parse_choice(text, {"debug", "info", "warning", "error"}, value);
 }
 
@@ -87,6 +90,7 @@ void ArgumentList::add_duration(std::string name, std::chrono::nanoseconds& valu
   description += fmt::format(" (default {})", Seconds(value).count());
   arguments_.push_back(
       {std::move(name), "SECONDS", std::move(description), false, parse, ValueType::kNumber});
+  accept_time_units();
 }
 
 void ArgumentList::add_flag(std::string name, bool& value, std::string description) {
@@ -118,6 +122,20 @@ void ArgumentList::add_check(std::function<Status()> check) {
   argument.parse = [parse = argument.parse, check = std::move(check)](std::string_view text) {
     const Status status = parse(text);
     return status ? check() : status;
+  };
+}
+
+void ArgumentList::accept_time_units() {
+  static constexpr std::array<std::pair<std::string_view, uint64_t>, 5> kUnits{
+      {{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 24 * 3600}}};
+  Argument& argument = arguments_.back();
+  argument.parse = [parse = argument.parse](std::string_view text) {
+    for (const auto& [unit, seconds] : kUnits) {
+      uint32_t count = 0;
+      if (text.ends_with(unit) && parse_argument(text.substr(0, text.size() - unit.size()), count))
+        return parse(std::to_string(count * seconds));
+    }
+    return parse(text);
   };
 }
 

@@ -98,6 +98,8 @@ class ArgumentList {
   void add_check(std::function<Status()> check);
   void require_minimum(double minimum);
   void require_range(double minimum, double maximum);
+  // A number of seconds may also be an integer with the unit s, m, min, h or d.
+  void accept_time_units();
   void exclude_from_config_file() { arguments_.back().is_configurable = false; }
 
   // Adds the arguments of other.

@@ -1,10 +1,10 @@
 // audit: a complete pass of the auditor over the retained log.
 #include <nlohmann/json.hpp>
 
+#include "admin/snapshot/retention_retry.h"
 #include "audit/window_audit.h"
 #include "cli/database_command.h"
 #include "cli/progress.h"
-#include "cli/retention_retry.h"
 
 namespace pagestore {
 namespace {

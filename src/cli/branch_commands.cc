@@ -17,6 +17,7 @@ class BranchCommand final : public ClientCommand {
     target_.declare_options(arguments);
     arguments.add_option("--retention", "SECONDS", request_.retention_seconds,
                          "How long old page versions stay readable (default: as in PARENT)");
+    arguments.accept_time_units();
   }
 
   Status check_usage(const GlobalOptions& options) override {
@@ -27,17 +28,11 @@ class BranchCommand final : public ClientCommand {
  private:
   Task<Status> run_with_client(ClientContext& context) override {
     CO_ASSIGN_OR_RETURN(const auto parent, co_await context.client.open_database(parent_name_));
-    request_.parent_id = parent->get_route().database_id;
-    request_.lsn = target_.get_lsn();
-    if (target_.has_time()) {
-      CO_ASSIGN_OR_RETURN(const auto point, co_await target_.resolve_point(context, *parent));
-      request_.lsn = point.lsn;
-    }
-    CO_ASSIGN_OR_RETURN(const auto branch, co_await context.client.create_branch(request_));
-    CO_ASSIGN_OR_RETURN(const Json document, co_await describe_database(*branch));
+    CO_ASSIGN_OR_RETURN(const Json document,
+                        co_await create_branch(context, *parent, target_.get_target(), request_));
     context.options.print_result(
         document, fmt::format("created database {} as a branch of {} at LSN {}", request_.name,
-                              parent_name_, branch->get_route().branch_lsn));
+                              parent_name_, document["branch"]["lsn"].get<std::string>()));
     co_return {};
   }
 

@@ -1,16 +1,33 @@
 #include "cli/client_command.h"
 
+#include "base/environment.h"
 #include "net/system_runtime.h"
 #include "node/local_cluster.h"
 #include "security/local_registry.h"
 
 namespace pagestore {
+namespace {
+
+// Returns none if the options name a local cluster.
+Result<std::vector<Address>> find_controller_addresses(const GlobalOptions& options) {
+  std::vector<Address> addresses = options.controller_addresses;
+  const std::string variable = get_environment_variable("PAGESTORE_CONTROLLER");
+  if (addresses.empty() && options.cluster_directory.empty() && !variable.empty()) {
+    if (const Status status = parse_argument(variable, addresses); !status)
+      return wrap_error(status.error(), "PAGESTORE_CONTROLLER: {}", status.error().message);
+  }
+  return addresses;
+}
+
+}  // namespace
 
 Result<ClientOptions> make_client_options(const GlobalOptions& options) {
-  if (!options.controller_addresses.empty()) return ClientOptions{options.controller_addresses};
+  ASSIGN_OR_RETURN(const auto addresses, find_controller_addresses(options));
+  if (!addresses.empty()) return ClientOptions{addresses};
   if (options.cluster_directory.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--cluster DIR, PAGESTORE_CLUSTER or --controller HOST:PORT is required");
+                      "--cluster DIR, PAGESTORE_CLUSTER or --controller HOST:PORT is required, or "
+                      "PAGESTORE_CONTROLLER");
   }
   ASSIGN_OR_RETURN(const LocalClusterStatus status,
                    LocalCluster(options.cluster_directory).get_status());
@@ -25,7 +42,8 @@ Result<ClientOptions> make_client_options(const GlobalOptions& options) {
 ClientCredentialSources find_credential_sources(const GlobalOptions& options) {
   ClientCredentialSources sources{options.ca_file, options.token_file};
   sources.add_defaults(ClientCredentialSources::locate_files(options.credentials_directory));
-  sources = find_client_credentials(options.controller_addresses, std::move(sources));
+  sources = find_client_credentials(
+      find_controller_addresses(options).value_or(std::vector<Address>()), std::move(sources));
   if (!options.controller_addresses.empty() || options.cluster_directory.empty()) return sources;
   if (const auto status = LocalCluster(options.cluster_directory).get_status()) {
     sources.add_defaults(ClientCredentialSources::locate_files(status->authority_directory));
@@ -45,7 +63,8 @@ Result<CredentialsPtr> load_node_credentials(const GlobalOptions& options,
 
 Status ClientCommand::check_usage(const GlobalOptions& options) {
   if (!options.controller_addresses.empty() || !options.cluster_directory.empty()) return {};
-  return Failure(make_client_options(options).error());
+  RETURN_IF_ERROR(make_client_options(options));
+  return {};
 }
 
 Status ClientCommand::run(const GlobalOptions& options) {

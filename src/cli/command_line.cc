@@ -12,6 +12,7 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/print_text.h"
+#include "security/credentials.h"
 #include "wal_source/replication_connection.h"
 
 namespace pagestore {
@@ -65,8 +66,9 @@ ArgumentList declare_global_arguments(GlobalOptions& options) {
   arguments.add_option("--cluster", "DIR", options.cluster_directory,
                        "Directory of a local cluster (default $PAGESTORE_CLUSTER)");
   arguments.exclude_from_config_file();
-  arguments.add_option("--controller", "HOST:PORT,...", options.controller_addresses,
-                       "Controllers of any cluster");
+  arguments.add_option(
+      "--controller", "HOST:PORT,...", options.controller_addresses,
+      "Controllers of any cluster (default $PAGESTORE_CONTROLLER, without a local cluster)");
   arguments.exclude_from_config_file();
   arguments.add_option(
       "--credentials", "DIR", options.credentials_directory,
@@ -143,6 +145,14 @@ class CommandLine {
       refuse_empty_values(std::span(arguments, argument_count));
       root_.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {
+      const std::vector<std::string> words = root_.remaining(/*recurse=*/true);
+      if (error.get_exit_code() != 0 && !words.empty() &&
+          std::ranges::none_of(commands_,
+                               [](const auto& entry) { return entry.parser->parsed(); })) {
+        print_text(stderr, "{:?} is not a command\nRun with --help for more information.\n",
+                   words.front());
+        return kUsageStatus;
+      }
       return root_.exit(error) == 0 ? 0 : kUsageStatus;
     }
     hide_passwords(std::span(arguments, argument_count));
@@ -151,6 +161,10 @@ class CommandLine {
     Command& command = *selected.command;
     Status usage = command.accepts_config_file() ? load_configuration(selected) : Status();
     if (usage) usage = command.check_usage(options_);
+    if (usage && only_checks_config_ && !options_.credentials_directory.empty()) {
+      usage =
+          Credentials::load_node(options_.credentials_directory).map([](const auto& /*value*/) {});
+    }
     if (!usage) {
       print_text(stderr, "{}\nRun with --help for more information.\n", usage.error().message);
       return kUsageStatus;

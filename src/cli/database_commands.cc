@@ -14,6 +14,7 @@
 #include "cli/stop_signal.h"
 #include "cli/text_table.h"
 #include "net/cluster_binding.h"
+#include "wal_source/wal_receiver.h"
 
 namespace pagestore {
 namespace {
@@ -82,6 +83,7 @@ class CreateCommand final : public ClientCommand {
                          "Consecutive pages that stay on one shard");
     arguments.add_option("--retention", "SECONDS", request_.retention_seconds,
                          "How long old page versions stay readable");
+    arguments.accept_time_units();
     arguments.add_option("--from-base-backup", "DIR", backup_directory_,
                          "Import a pg_basebackup in plain or tar format");
     arguments.add_flag("--assume-complete", assumes_complete_,
@@ -147,7 +149,10 @@ class CreateCommand final : public ClientCommand {
   [[nodiscard]] std::string describe_next_step(const std::optional<OpenedBackup>& backup) const {
     const std::string name = quote_shell_word(request_.name);
     if (!backup) {
-      return fmt::format("Next: pagestore wal follow {} --source CONNINFO\n", name);
+      return fmt::format(
+          "The source's replication slot {} keeps its WAL until that is followed.\n"
+          "Next: pagestore wal follow {} --source CONNINFO\n",
+          wal_source::make_slot_name(request_.name), name);
     }
     if (backup->has_wal) {
       const auto wal_directory = std::filesystem::path(*backup_directory_) / "pg_wal";
@@ -219,7 +224,11 @@ class DeleteCommand final : public DatabaseCommand {
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     CO_ASSIGN_OR_RETURN(const Json document,
                         co_await delete_database(context, database, is_forced_));
-    context.options.print_result(document, fmt::format("deleted database {}", get_database_name()));
+    context.options.print_result(
+        document,
+        fmt::format("deleted database {}\nIf it has followed a server, drop the replication slot "
+                    "there, by default {}.",
+                    get_database_name(), wal_source::make_slot_name(get_database_name())));
     co_return {};
   }
 
@@ -233,6 +242,7 @@ class LeaseCommand final : public ClientCommand {
     arguments.add_required_option("--lsn", "LSN", request_.lsn, "The LSN that stays readable");
     arguments.add_required_option("--duration", "SECONDS", request_.duration_seconds,
                                   "At most 30 days; repeat the command to extend the lease");
+    arguments.accept_time_units();
   }
 
  private:

@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
+#include "admin/snapshot/log_end.h"
 #include "cli/database_command.h"
 #include "cli/fork_export.h"
-#include "cli/log_end.h"
 #include "cli/restore_state.h"
 #include "postgres/state/restored_directory.h"
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/progress.h"
 #include "postgres/page_checksum.h"
 
 namespace pagestore {
@@ -61,8 +62,8 @@ Task<Status> export_forks(SnapshotReader& reader, const DataDirectoryWriter& wri
   CO_RETURN_IF_ERROR(
       co_await reader.run_blocking_work([&] { return create_forks(writer, forks); }));
   ProgressReporter progress("Writing", ProgressReporter::Unit::kPages, count_pages(forks));
-  CO_RETURN_IF_ERROR(
-      co_await reader.read_pages(forks, std::bind_front(write_batch, writer, checksums), progress));
+  CO_RETURN_IF_ERROR(co_await reader.read_pages(
+      forks, std::bind_front(write_batch, writer, checksums), std::ref(progress)));
   for (const auto& [fork_id, block_count] : forks) {
     if (fork_id.fork != Fork::kInit) continue;
     CO_RETURN_IF_ERROR(writer.copy_init_fork(fork_id.relation, block_count));

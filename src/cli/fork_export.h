@@ -1,7 +1,7 @@
 // Copies relation forks from the store into a data directory.
 #pragma once
 
-#include "cli/snapshot_reader.h"
+#include "admin/snapshot/snapshot_reader.h"
 #include "postgres/data_directory.h"
 
 namespace pagestore {

@@ -148,7 +148,15 @@ class MountCommand : public DatabaseCommand {
     co_await wait_for_stop(context, reader, *overlay, *mounted_overlay);
     co_await page_reader.cancel_reads();
     mounted_overlay = nullptr;
+    if (std::error_code error; exists(directory.get_data_path() / "postmaster.pid", error)) {
+      log_warning("unmounted_under_server",
+                  {{"effect", "PostgreSQL has not shut down, and recovers at its next start"}});
+    }
     co_await reader.stop_lease_renewal();
+    log_info("lease_retained",
+             {{"lsn", description->lsn},
+              {"holder", make_lease_holder(directory)},
+              {"remedy", "`database release-lease`, if the overlay is discarded"}});
     const fuse::FileOwnerScope scope(owner_);
     co_return overlay->sync_all_files();
   }

@@ -21,6 +21,7 @@ class ProgressReporter {
   void set_total_count(uint64_t total_count) { total_count_ = total_count; }
   // Reads the clock once, so it can be called for each page.
   void add_completed(uint64_t count);
+  void operator()(uint64_t count) { add_completed(count); }
 
  private:
   using Clock = std::chrono::steady_clock;

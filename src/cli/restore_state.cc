@@ -101,20 +101,6 @@ Task<Result<std::vector<SlruSegment>>> restore_first_segments(SnapshotReader& re
 
 }  // namespace
 
-Task<Result<ControlState>> read_control_state(SnapshotReader& reader) {
-  CO_ASSIGN_OR_RETURN(const auto pages, co_await reader.get_pages({&postgres::kControlKey, 1}));
-  const auto state = postgres::decode_control_state(pages.front().bytes);
-  if (state.format_version == ControlState::kFormatVersion) co_return state;
-  if (state.format_version == 0) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "the database was not created from a base backup, so it has no catalogs "
-                         "or control state to restore; see database create --from-base-backup");
-  }
-  co_return make_error(ErrorCode::kUnsupportedFormat,
-                       "the control page has format_version={}, expected {}", state.format_version,
-                       ControlState::kFormatVersion);
-}
-
 Task<Result<uint64_t>> read_first_unfinished_id(SnapshotReader& reader, const ControlState& state,
                                                 std::span<const ForkListing> state_forks) {
   CO_ASSIGN_OR_RETURN(const auto advanced, co_await advance_past_ended_transactions(reader, state));

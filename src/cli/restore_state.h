@@ -1,14 +1,11 @@
 // Copies the state outside relation files from the store into a data directory.
 #pragma once
 
-#include "cli/snapshot_reader.h"
+#include "admin/snapshot/restore_point.h"
 #include "postgres/data_directory.h"
 #include "postgres/state/slru_segments.h"
 
 namespace pagestore {
-
-// Returns kInvalidArgument if the database was not created from a base backup.
-Task<Result<postgres::ControlState>> read_control_state(SnapshotReader& reader);
 
 // Returns a 64-bit ID from which on no transaction has ended or is prepared. It is at most
 // get_unused_transaction_id(state).

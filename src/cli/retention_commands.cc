@@ -27,6 +27,7 @@ class RetentionCommand final : public DatabaseCommand {
     if constexpr (std::same_as<Request, SetRetentionRequest>) {
       arguments.add_required_option("--retention", "SECONDS", request_.retention_seconds,
                                     "How long old page versions stay readable");
+      arguments.accept_time_units();
     } else if constexpr (std::same_as<Request, ReleaseLeaseRequest>) {
       arguments.add_required_option("--lsn", "LSN", request_.lsn, "The LSN of the lease");
       arguments.add_option(

@@ -1,10 +1,11 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "admin/snapshot/retention_retry.h"
+#include "admin/snapshot/snapshot_reader.h"
 #include "cli/database_command.h"
 #include "cli/log_replay.h"
-#include "cli/retention_retry.h"
-#include "cli/snapshot_reader.h"
+#include "cli/progress.h"
 
 namespace pagestore {
 namespace {
@@ -177,7 +178,7 @@ class VerifyCommand : public DatabaseCommand {
     ProgressReporter progress("Comparing", ProgressReporter::Unit::kPages, count_pages(forks));
     CO_RETURN_IF_ERROR(co_await reader.read_pages(
         forks, std::bind_front(compare_pages, std::cref(replayer), std::ref(differences_)),
-        progress));
+        std::ref(progress)));
     co_return end_relation;
   }
 
@@ -208,7 +209,7 @@ class VerifyCommand : public DatabaseCommand {
         batch.push_back(rest.front());
         page_count += rest.front().block_count;
       }
-      CO_RETURN_IF_ERROR(co_await reader.read_pages(batch, import_batch, progress));
+      CO_RETURN_IF_ERROR(co_await reader.read_pages(batch, import_batch, std::ref(progress)));
     }
     co_return {};
   }

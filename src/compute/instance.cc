@@ -68,6 +68,7 @@ Task<Status> Instance::start_and_supervise(std::vector<std::string> command) {
   CO_RETURN_IF_ERROR(co_await mount_directory(std::move(files), log_end->major_version));
   CO_ASSIGN_OR_RETURN(const auto settings, co_await role_->prepare_server());
   for (const std::string& setting : settings) command.insert(command.end(), {"-c", setting});
+  update_size_limit_settings();
   for (int attempt_count = 1; status_ && !context_.host.should_stop(); ++attempt_count) {
     CO_ASSIGN_OR_RETURN(process_,
                         GuardedProcess::start(command, context_.options.owner, get_deadline()));
@@ -123,6 +124,7 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
                                 {"writer_epoch", history_.writer_epoch},
                                 {"pid", process_->get_server_id()}});
     }
+    if (is_ready_ && update_size_limit_settings()) process_->send_signal(SIGHUP);
     get_metrics().is_ready.Set(is_ready_ && !is_stopping ? 1 : 0);
     if (is_ready_ && !std::exchange(history_.has_served, true)) {
       context_.host.report_ready(start_lsn, context_.options.http_port);
@@ -130,6 +132,20 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
     if (!status_) break;
   }
   co_return status_;
+}
+
+bool Instance::update_size_limit_settings() {
+  const bool is_exceeded = role_->exceeds_size_limit();
+  if (!directory_->get_size_limit_settings().set_exceeded(is_exceeded)) return false;
+  if (is_exceeded) {
+    log_warning("size_limit_exceeded",
+                {{"effect",
+                  "transactions are read-only; delete data after SET "
+                  "default_transaction_read_only = off, or raise the limit"}});
+  } else {
+    log_info("size_limit_met");
+  }
+  return true;
 }
 
 void Instance::record_failure(const Error& error) {

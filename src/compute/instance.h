@@ -32,6 +32,8 @@ class Instance {
   [[nodiscard]] TimePoint get_deadline() const {
     return role_->get_confirmation_time() + context_.options.store_timeout;
   }
+  // Returns true after a change.
+  bool update_size_limit_settings();
   void record_failure(const Error& error);
 
   const ComputeContext& context_;

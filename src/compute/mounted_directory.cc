@@ -44,6 +44,17 @@ Result<std::vector<StartupFile>> take_startup_files(const fs::path& directory) {
                     error.message());
 }
 
+// The files of a compute's base backup already have the directive and its file.
+void include_size_limit_settings(std::vector<StartupFile>& files) {
+  std::erase_if(files, [](const auto& file) { return file.path == SizeLimitSettings::kPath; });
+  const auto file = std::ranges::find(files, "postgresql.conf", &StartupFile::path);
+  if (file == files.end() || !file->content) return;
+  const std::string directive = fmt::format("include_if_exists '{}'\n", SizeLimitSettings::kPath);
+  if (const std::string text(to_text(*file->content)); !text.ends_with(directive)) {
+    file->content = Buffer::copy_from(to_bytes(text + "\n" + directive));
+  }
+}
+
 }  // namespace
 
 MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFiles& files,
@@ -109,6 +120,8 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
       auto files,
       co_await run_offloaded(context_.runtime, std::bind_front(take_startup_files, startup_path)));
   files.push_back({std::string(postgres::kControlFilePath), control_file_});
+  include_size_limit_settings(files);
+  tree_.add_file(SizeLimitSettings::kPath, size_limit_settings_);
   if (saved_files_ != nullptr) {
     CO_ASSIGN_OR_RETURN(const auto control, postgres::parse_control_file(control_file_));
     const auto settings = std::ranges::find(files, kAutomaticSettingsPath, &StartupFile::path);

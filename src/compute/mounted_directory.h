@@ -4,6 +4,7 @@
 #include "compute/cache_directory.h"
 #include "compute/data_directory.h"
 #include "compute/local_file.h"
+#include "compute/size_limit_settings.h"
 
 namespace pagestore::compute {
 
@@ -23,6 +24,7 @@ class MountedDirectory {
                            std::vector<DeferredFile> deferred_files);
 
   void set_postmaster_id(pid_t process_id) { directory_.set_postmaster_id(process_id); }
+  [[nodiscard]] SizeLimitSettings& get_size_limit_settings() { return *size_limit_settings_; }
   // Returns true if postmaster.pid states that the server accepts connections.
   Task<bool> is_server_ready();
   Task<std::optional<uint16_t>> find_server_port();
@@ -58,6 +60,8 @@ class MountedDirectory {
   RelationCatalog catalog_;
   DataDirectory directory_;
   std::vector<std::shared_ptr<LocalFile>> unloaded_files_;
+  const std::shared_ptr<SizeLimitSettings> size_limit_settings_ =
+      std::make_shared<SizeLimitSettings>();
   std::unique_ptr<fuse::Session> session_;
   TaskGroup tasks_;
 };

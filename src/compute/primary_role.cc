@@ -75,6 +75,8 @@ class PrimaryRole final : public Role {
     return std::max(lease_->get_confirmation_time(), appender_->get_confirmation_time());
   }
 
+  [[nodiscard]] bool exceeds_size_limit() const override { return lease_->exceeds_size_limit(); }
+
   Task<Status> check_server(MountedDirectory& directory) override {
     if (port_marker_.is_open()) co_return {};
     if (const std::optional<uint16_t> port = co_await directory.find_server_port()) {

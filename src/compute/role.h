@@ -21,6 +21,7 @@ class Role {
 
   // Returns when the last request was sent whose answer allows the server to run.
   [[nodiscard]] virtual TimePoint get_confirmation_time() const = 0;
+  [[nodiscard]] virtual bool exceeds_size_limit() const { return false; }
   // Is called every few milliseconds. A failure replaces the server.
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
 };

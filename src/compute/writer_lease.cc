@@ -59,6 +59,7 @@ Task<> WriterLease::announce_periodically() {
                   fmt::format("writer_epoch={} has been replaced by another writer", epoch_)});
     } else if (response) {
       confirmation_time_ = send_time;
+      exceeds_size_limit_ = response->exceeds_size_limit;
     }
     if (response && !response->has_predecessor) {
       has_predecessor_ = false;

@@ -21,6 +21,7 @@ class WriterLease {
 
   // Returns the last time at which the log is known to have had no later writer.
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
+  [[nodiscard]] bool exceeds_size_limit() const { return exceeds_size_limit_; }
   // Returns when no earlier compute announces itself any more, or at deadline.
   Task<> wait_for_predecessor(TimePoint deadline);
 
@@ -33,6 +34,7 @@ class WriterLease {
   TimePoint confirmation_time_;
   const std::function<void(const Error&)> on_fenced_;
   bool has_predecessor_ = true;
+  bool exceeds_size_limit_ = false;
   Signal predecessor_stopped_;
   TaskGroup tasks_;
 };

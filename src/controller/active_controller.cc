@@ -167,6 +167,7 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
   partitions_.on_database_change(current);
   retention_.on_database_change(previous, current);
   reporter_.on_database_change(previous, current);
+  usage_.on_database_change(previous, current);
 }
 
 void ActiveController::on_server_change(const ServerRecord* previous, const ServerRecord& current) {
@@ -208,6 +209,7 @@ const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& w
 void ActiveController::on_ping_response(const WorkerId& worker,
                                         const PingRequest::Response& response) {
   publisher_.resume_worker(worker);
+  usage_.record_reads(worker, response);
   for (const LogActivity& activity : response.logs) {
     const DatabaseRecord* database = find_reported_database(worker, activity.database_id);
     if (database == nullptr) continue;
@@ -219,6 +221,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
     if (repairs_.is_log_busy(database->id)) busy_leaders_.watch_leader(worker, database->id);
     retention_.record_activity(*database, activity.commit_lsn);
     log_balancer_.record_commit_lsn(database->id, activity.commit_lsn);
+    usage_.record_commit_lsn(*database, activity.commit_lsn);
   }
   for (const ShardActivity& activity : response.shards) {
     const DatabaseRecord* database = find_reported_database(worker, activity.database_id);
@@ -348,6 +351,21 @@ Task<Result<RetentionStatus>> ActiveController::handle_request(SetRetentionReque
 Task<Result<RetentionStatus>> ActiveController::handle_request(ReleaseLeaseRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   co_return co_await retention_.release_lease(request);
+}
+
+Task<Result<DatabaseUsage>> ActiveController::handle_request(GetUsageRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await usage_.get_usage(request);
+}
+
+Task<Result<LimitStatus>> ActiveController::handle_request(GetLimitsRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return usage_.get_limits(request.database_id);
+}
+
+Task<Result<LimitStatus>> ActiveController::handle_request(SetLimitsRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await usage_.set_limits(request);
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(ChangeServerRequest request) {

@@ -20,6 +20,7 @@
 #include "controller/shard_migrator.h"
 #include "controller/split_coordinator.h"
 #include "controller/status_reporter.h"
+#include "controller/usage_manager.h"
 #include "controller/version_activation.h"
 #include "controller/warm_replica_policy.h"
 #include "controller/worker_mover.h"
@@ -57,6 +58,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<MergeShardsRequest::Response>> handle_request(MergeShardsRequest request);
   Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request);
   Task<Result<EmptyResponse>> handle_request(LeaseLsnRequest request);
+  Task<Result<DatabaseUsage>> handle_request(GetUsageRequest request);
+  Task<Result<LimitStatus>> handle_request(GetLimitsRequest request);
+  Task<Result<LimitStatus>> handle_request(SetLimitsRequest request);
   Task<Result<RetentionStatus>> handle_request(GetRetentionRequest request);
   Task<Result<RetentionStatus>> handle_request(SetRetentionRequest request);
   Task<Result<RetentionStatus>> handle_request(ReleaseLeaseRequest request);
@@ -148,6 +152,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   WorkerMover worker_mover_{context_};
   MapPruner map_pruner_{context_, backups_};
   StatusReporter reporter_{context_};
+  UsageManager usage_{context_, backups_};
   TaskGroup tasks_;
 };
 

@@ -150,7 +150,8 @@ Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies&
                  .retention = {request.retention_seconds.value_or(parent.retention.window_seconds),
                                parent.retention.lsn, parent.retention.lsn},
                  .validation = parent.validation,
-                 .branch = std::optional(std::move(branch))};
+                 .branch = std::optional(std::move(branch)),
+                 .limits = parent.limits};
   plan.record.validation->minimal_wal_lsn = {};  // It is above the branch point.
   co_return plan;
 }

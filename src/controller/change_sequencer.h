@@ -59,6 +59,8 @@ class ChangeSequencer {
     return fmt::format("shard/{}/{}", request.database_id, request.shard_id);
   } else if constexpr (requires { request.holder; }) {
     return fmt::format("lease/{}/{}/{}", request.database_id, request.lsn, request.holder);
+  } else if constexpr (requires { request.max_logical_bytes; }) {
+    return fmt::format("limits/{}", request.database_id);
   } else {
     return fmt::format("retention/{}", request.database_id);
   }

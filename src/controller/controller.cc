@@ -38,6 +38,7 @@ class ElectedController final : public Controller {
     forward_requests<OrderedRequest<CreateDatabaseRequest>, OrderedRequest<ChangeServerRequest>,
                      OrderedRequest<SetRetentionRequest>, OrderedRequest<ReleaseLeaseRequest>>();
     forward_requests<OrderedRequest<LeaseLsnRequest>, OrderedRequest<MigrateShardRequest>>();
+    forward_requests<GetUsageRequest, GetLimitsRequest, OrderedRequest<SetLimitsRequest>>();
     forward_requests<GetVersionsRequest, ActivateVersionRequest>();
     forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
     forward_requests<CreateBranchRequest, OrderedRequest<CreateBranchRequest>,

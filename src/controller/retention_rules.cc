@@ -51,6 +51,23 @@ Status check_lease_limits(const DatabaseRecord& database, const LeaseRecord& new
       lsns.size(), kMaxLeasedLsnCount, lease_count, kMaxLeaseCount);
 }
 
+// A holder may renew a lease that precedes the limit, because a mount's overlay is useless without.
+Status check_lease_duration(const DatabaseRecord& database, const LeaseRecord& new_lease) {
+  const uint64_t limit = database.limits->max_lease_seconds;
+  const auto is_renewed = [&](const LeaseRecord& lease) {
+    return !lease.holder.empty() && lease.holder == new_lease.holder &&
+           lease.lsn == new_lease.lsn &&
+           lease.max_duration_seconds >= new_lease.max_duration_seconds;
+  };
+  if (limit == 0 || new_lease.max_duration_seconds <= limit ||
+      std::ranges::any_of(database.leases, is_renewed)) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "duration_seconds={} exceeds max_lease_seconds={}, the limit of database {:?}",
+                    new_lease.max_duration_seconds, limit, database.name);
+}
+
 // Either the sample's clock was ahead, or the present one is behind. Such a sample is kept for the
 // second case. It delays no later sample, for which a whole window passes on the present clock.
 bool is_future_sample(const RetentionRecord& retention, const TimedLsn& sample, uint64_t now_ms) {
@@ -133,6 +150,7 @@ Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms, L
                       database.retention.lsn);
   }
   remove_expired_leases(database, now_ms, expiry);
+  RETURN_IF_ERROR(check_lease_duration(database, lease));
   for (LeaseRecord& existing : database.leases) {
     if (existing.lsn != lease.lsn || existing.holder != lease.holder) continue;
     existing.expiry_unix_time_ms =

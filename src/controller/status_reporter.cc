@@ -4,6 +4,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 #include <locale>
+#include <ranges>
 
 #include "base/metrics.h"
 #include "controller/server_registry.h"
@@ -158,18 +159,33 @@ Result<std::vector<DatabaseActivity>> StatusReporter::list_database_activity(
   listing.max_count = std::min(listing.max_count, kMaxActivityDatabaseCount);
   std::vector<DatabaseId> ids{request.database_id};
   if (request.database_id == DatabaseId::kNone) {
-    ids = request.sorts_by_load ? select_by_load(listing, activities) : select_by_name(listing);
+    ids = request.sorts_by_load && request.parent_id == DatabaseId::kNone
+              ? select_by_load(listing, activities)
+              : select_by_name(listing, request.parent_id);
   }
   std::vector<DatabaseActivity> databases;
   for (const DatabaseId id : ids) {
     DatabaseActivity& database = databases.emplace_back();
     ASSIGN_OR_RETURN(database.route, context_.catalog.get_route(id));
+    database.lacks_servers = lacks_servers(*context_.catalog.find_database(id));
     for (auto entry = activities.lower_bound({id, ShardId::kNone});
          entry != activities.end() && entry->first.first == id; ++entry) {
       database.shards.push_back(entry->second);
     }
   }
   return databases;
+}
+
+bool StatusReporter::lacks_servers(const DatabaseRecord& database) const {
+  const auto is_up = [this](const WorkerId& worker) {
+    return context_.monitor.is_up(worker.node_name);
+  };
+  const auto& members = database.log.members;
+  return 2 * std::ranges::count_if(members, is_up, &LogMemberRecord::worker) <=
+             std::ssize(members) ||
+         std::ranges::any_of(database.shards, [&](const ShardRecord& shard) {
+           return std::ranges::none_of(shard.replicas, is_up);
+         });
 }
 
 uint64_t StatusReporter::count_shards() const {
@@ -208,13 +224,18 @@ StatusReporter::ShardActivities StatusReporter::collect_shard_activities() const
   return activities;
 }
 
-std::vector<DatabaseId> StatusReporter::select_by_name(const ListDatabasesRequest& request) const {
+std::vector<DatabaseId> StatusReporter::select_by_name(const ListDatabasesRequest& request,
+                                                       DatabaseId parent_id) const {
   const size_t max_count = std::min(request.max_count, kMaxListedDatabaseCount);
   const Catalog::NameIndex& names = context_.catalog.get_name_index();
   const std::wstring search_text = convert_to_lower_case(request.search_text);
   std::vector<DatabaseId> ids;
   for (auto entry = names.upper_bound(request.after_name);
        entry != names.end() && ids.size() < max_count; ++entry) {
+    if (parent_id != DatabaseId::kNone) {
+      const auto& branch = *context_.catalog.find_database(entry->second)->branch;
+      if (!branch || branch->ancestors.back().database_id != parent_id) continue;
+    }
     if (contains_text(entry->first, search_text)) ids.push_back(entry->second);
   }
   return ids;
@@ -229,6 +250,18 @@ std::vector<DatabaseId> StatusReporter::select_by_load(const ListDatabasesReques
         context_.options.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
   }
   std::ranges::sort(loads, std::greater());
+  std::set<DatabaseId> unavailable_ids;
+  for (const auto& [name, server] : context_.catalog.get_servers()) {
+    if (context_.monitor.is_up(name)) continue;
+    for (const DatabaseId id : server.database_ids) {
+      if (unavailable_ids.size() == request.max_count) break;
+      const DatabaseRecord* database = context_.catalog.find_database(id);
+      if (database != nullptr && lacks_servers(*database)) unavailable_ids.insert(id);
+    }
+  }
+  std::erase_if(loads, [&](const auto& load) { return unavailable_ids.contains(load.second); });
+  for (const DatabaseId id : unavailable_ids | std::views::reverse)
+    loads.emplace(loads.begin(), 0, id);
   const std::wstring search_text = convert_to_lower_case(request.search_text);
   std::vector<DatabaseId> ids;
   for (const auto& [load, id] : loads) {

@@ -30,7 +30,9 @@ class StatusReporter {
   [[nodiscard]] uint64_t count_shards() const;
   [[nodiscard]] std::vector<WorkerId> list_shard_workers() const;
   [[nodiscard]] ShardActivities collect_shard_activities() const;
-  [[nodiscard]] std::vector<DatabaseId> select_by_name(const ListDatabasesRequest& request) const;
+  [[nodiscard]] std::vector<DatabaseId> select_by_name(
+      const ListDatabasesRequest& request, DatabaseId parent_id = DatabaseId::kNone) const;
+  [[nodiscard]] bool lacks_servers(const DatabaseRecord& database) const;
   [[nodiscard]] std::vector<DatabaseId> select_by_load(const ListDatabasesRequest& request,
                                                        const ShardActivities& activities) const;
 

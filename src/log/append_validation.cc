@@ -130,6 +130,7 @@ Status apply_content(LogTail& tail, const WalChunk& chunk) {
     return make_error(ErrorCode::kInvalidWal, "the chunk at lsn={} has no record", chunk.start_lsn);
   }
   tail.cursor = decoder.get_cursor();
+  *tail.appended_bytes += chunk.bytes.size();
   return {};
 }
 
@@ -167,6 +168,7 @@ Status apply_content(LogTail& tail, const ImportChunk& chunk) {
                         "run at first_key={} of byte_count={} is not a range of whole pages",
                         run.first_key, run.pages.size());
     }
+    *tail.appended_bytes += run.pages.size();
     if (run.first_key == postgres::kControlKey) {
       const auto backup = load<postgres::ControlState>(run.pages.data()).imported_backup;
       if (backup.start_lsn != Lsn{}) tail.pending_backup = backup;

@@ -9,6 +9,7 @@
 #include "log/backlog_archiver.h"
 #include "log/election.h"
 #include "log/follower_stream.h"
+#include "log/rate_limiter.h"
 #include "protocol/branch_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/node_messages.h"
@@ -133,6 +134,9 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Status> confirm_tail();
   Task<Status> wait_for_capacity(TimePoint deadline);
   Task<Status> wait_for_consumers(TimePoint deadline);
+  [[nodiscard]] uint64_t get_rate_limit() const;
+  Status check_rate_limit();
+  Task<> wait_for_rate_limit(uint64_t end_offset);
   Task<Result<LogPosition>> propose_append(WaitingAppend append);
   // Returns the first waiting append, and those that can be proposed with it.
   [[nodiscard]] std::vector<WaitingAppend*> collect_batch() const;
@@ -178,6 +182,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   std::list<WaitingAppend*> waiting_appends_;   // Those that hold or await proposal_mutex_.
   TimePoint throttle_time_ = TimePoint::min();  // When an append has last waited for a consumer.
   ArchivePacer archive_pacer_;
+  LogRateLimiter rate_limiter_;
   std::shared_ptr<StagedChunk> staged_chunk_;
   int bulk_revocation_count_ = 0;  // Since the last completed chunk.
   Timer staging_timer_{environment_.runtime};

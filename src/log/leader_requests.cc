@@ -18,11 +18,16 @@ Counter& throttled_seconds =
     get_counter("log_throttled_seconds_total", "Time for which appends waited for shards.");
 Counter& archive_wait_seconds =
     get_counter("log_archive_wait_seconds_total", "Time for which appends waited for the archive.");
+Counter& rate_limited_appends = get_counter(
+    "log_rate_limited_appends_total", "Appends whose acknowledgement waited for a rate limit.");
 Counter& appended_bytes =
     get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
 
 constexpr Duration kPollInterval = 2ms;
 constexpr Duration kPacingDuration = 1s;
+// Twice what a writer sends without an acknowledgement.
+constexpr size_t kMaxUnreleasedBytes = 32 * kMiB;
+constexpr Duration kMaxRateLimitSleep = 100ms;  // The limit can change meanwhile.
 constexpr size_t kMaxUrgentBytes = 4 * kMiB;
 constexpr size_t kAppendOverheadBytes = 2 * kKiB;  // Coroutine frames.
 
@@ -97,6 +102,36 @@ Task<Status> Leader::wait_for_consumers(TimePoint deadline) {
   co_return {};
 }
 
+uint64_t Leader::get_rate_limit() const {
+  const DatabaseRoute* route = replica_->find_route();
+  return route != nullptr ? route->max_log_bytes_per_second : 0;
+}
+
+Status Leader::check_rate_limit() {
+  const uint64_t byte_count = rate_limiter_.count_unreleased_bytes(
+      rate_limiter_.get_end_offset(), get_rate_limit(), environment_.runtime.get_time());
+  if (byte_count <= kMaxUnreleasedBytes) return {};
+  const DatabaseRoute& route = *replica_->find_route();
+  return make_error(ErrorCode::kOverloaded,
+                    "database {:?} is byte_count={} ahead of max_log_bytes_per_second={}{}",
+                    route.name, byte_count, route.max_log_bytes_per_second,
+                    route.exceeds_size_limit ? ", the rate above its size limit" : "");
+}
+
+// Delays the acknowledgement and not the proposal, so that a limited writer holds neither
+// proposal_mutex_ nor the memory that the worker's logs share.
+Task<> Leader::wait_for_rate_limit(uint64_t end_offset) {
+  for (bool is_first_wait = true; !is_stopped_; is_first_wait = false) {
+    const uint64_t rate = get_rate_limit();
+    const uint64_t byte_count =
+        rate_limiter_.count_unreleased_bytes(end_offset, rate, environment_.runtime.get_time());
+    if (byte_count == 0) break;
+    if (is_first_wait) rate_limited_appends.Increment();
+    const Duration duration = 1ms * static_cast<int64_t>(1000 * byte_count / rate + 1);
+    co_await sleep_for(environment_.runtime, std::min(duration, kMaxRateLimitSleep));
+  }
+}
+
 Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
     std::optional<uint64_t> replaced_epoch) {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
@@ -124,7 +159,8 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
 Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
                                                      std::optional<ChunkPart> part,
                                                      CompressedAppend compressed) {
-  const DurationObserver observer(append_durations, environment_.runtime);
+  std::optional<DurationObserver<Runtime>> observer(std::in_place, append_durations,
+                                                    environment_.runtime);
   const size_t byte_count = count_content_bytes(request.entry.content);
   if (byte_count > kMaxAppendBytes) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -137,6 +173,11 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
     co_return make_error(ErrorCode::kInvalidWal, "lsn={}: the chunk is not raw WAL",
                          wal->start_lsn);
   }
+  const LogTail& tail = replica_->get_last_state().tail;
+  const bool is_limited = get_rate_limit() != 0 &&
+                          request.entry.writer_epoch == tail.writer_epoch &&
+                          request.entry.sequence > tail.sequence;
+  if (is_limited) CO_RETURN_IF_ERROR(check_rate_limit());
   // Unlike the content, this is also held during the wait for the commit.
   environment_.waiting_append_bytes += kAppendOverheadBytes;
   const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= kAppendOverheadBytes; };
@@ -146,6 +187,7 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
     if (!is_transient(position.error().code)) CO_RETURN_IF_ERROR(co_await confirm_tail());
     co_return Failure(position.error());
   }
+  const uint64_t end_offset = is_limited ? rate_limiter_.charge_bytes(byte_count) : 0;
   CO_RETURN_IF_ERROR(co_await wait_for_commit(position->index));
 
   AppendRequest::Response response{position->lsn};
@@ -153,6 +195,8 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
                                             replica_->get_committed_state().tail.position);
   const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
   if (map && map->version > request.map_version) response.map = *map;
+  observer.reset();
+  if (is_limited) co_await wait_for_rate_limit(end_offset);
   co_return response;
 }
 

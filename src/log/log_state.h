@@ -44,6 +44,7 @@ struct LogTail {
   uint64_t first_index = 1;            // Earlier entries are released.
   Since<6, LogPosition> last_finding;  // Of the last FindingEntry; otherwise all zeros.
   Since<6, Lsn> shared_lsn;            // Other databases can have the versions up to here.
+  Since<7, uint64_t> appended_bytes;   // As in LogStatus.
 };
 
 // The state after one entry. The pointers are null until an entry sets them.

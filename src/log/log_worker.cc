@@ -230,10 +230,12 @@ class LogWorkerImpl final : public LogWorker {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     CO_ASSIGN_OR_RETURN(const WalPosition position, co_await leader->get_wal_position());
     const TimePoint now = environment_.runtime.get_time();
+    const ReplicaPtr replica = table_.find_member_replica(request.database_id);
     co_return AnnounceComputeRequest::Response{
         position.active_writer_epoch,
         writer_connections_.has_other_writer(request.database_id, now),
-        writer_connections_.has_predecessor(request, now)};
+        writer_connections_.has_predecessor(request, now),
+        replica && replica->find_route()->exceeds_size_limit};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {

@@ -182,6 +182,7 @@ const LogStatus* Replica::find_status() {
   status_->cursor = state.tail.cursor;
   status_->first_index = state.tail.first_index;
   status_->import_lsn = state.tail.import_lsn;
+  status_->appended_bytes = *state.tail.appended_bytes;
   status_state_ = state;
   return status_.get();
 }

@@ -42,7 +42,7 @@ Task<> TailArchiver::run() {
     co_await sleep_for(runtime, sweep_interval);
     const Journal::Ticket ticket = journal.get_last_ticket();
     const OldestTail oldest = co_await sweep_logs(std::exchange(sweep_time, runtime.get_time()));
-    const Duration lag = sweep_time - oldest.start_time;
+    const Duration lag = std::max(sweep_time - oldest.start_time, Duration());
     lag_gauge.Set(std::chrono::duration<double>(lag).count());
     // Busy logs have another tail at each sweep, and cause no write.
     oldest_tail_file_.set_tail(lag > sweep_interval * 3 / 2 ? oldest : OldestTail{});

@@ -129,6 +129,9 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
                       .retention_target_lsn = record.retention.target_lsn,
                       .record_revision = database.revision,
                       .validation = *record.validation};
+  route.exceeds_size_limit = *record.exceeds_size_limit;
+  route.max_log_bytes_per_second =
+      route.exceeds_size_limit ? kMinLogBytesPerSecond : record.limits->max_log_bytes_per_second;
   if (const std::optional<BranchRecord>& branch = *record.branch) {
     route.parent_id = branch->ancestors.back().database_id;
     route.branch_lsn = branch->ancestors.back().lsn;

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "metadata/metadata_store.h"
 #include "protocol/branch_point.h"
+#include "protocol/database_limits.h"
 #include "protocol/manifest_pointer.h"
 #include "protocol/route.h"
 
@@ -225,6 +226,9 @@ struct DatabaseRecord {
   // The last few. Open clients and tokens state one of them together with the ID.
   Since<6, std::vector<std::string>> former_names;
   Since<7, std::optional<ArchiveEnd>> archive_end;
+  Since<7, DatabaseLimits> limits;
+  Since<7, bool> exceeds_size_limit;  // At the last measurement.
+  Since<7, uint64_t> read_count;      // The controller adds the latest reads periodically.
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;

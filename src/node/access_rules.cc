@@ -145,6 +145,8 @@ AccessRules create_rules() {
                                                                                            {kNode});
   add_rules<GetRetentionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
+  add_rules<GetUsageRequest, GetLimitsRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<OrderedRequest<SetLimitsRequest>>(rules, {kClusterAdmin});
   add_rules<MergeShardsRequest>(rules, {kAdmin});
   add_rules<CheckCandidateRequest, BuildMergedShardRequest>(rules, {kNode});
   add_rules<AnnounceWriterRequest, AnnounceFollowerRequest, AnnounceComputeRequest>(rules,

@@ -2,6 +2,8 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
+
 namespace pagestore::postgres {
 namespace {
 
@@ -21,10 +23,13 @@ std::string to_string(Timestamp timestamp) {
 }
 
 Result<Timestamp> parse_timestamp(std::string_view text) {
+  std::string normalized_text(text);
+  std::ranges::replace(normalized_text, ',', '.');  // As `date -Ins` prints the fraction.
   // A space in a format matches any amount of white space.
   for (const char* format :
-       {"%Y-%m-%d %H:%M:%E*S %Ez", "%Y-%m-%d%ET%H:%M:%E*S %Ez", "%Y-%m-%d %H:%M:%E*S UTC"}) {
-    if (absl::Time time; absl::ParseTime(format, std::string(text), &time, nullptr)) {
+       {"%Y-%m-%d %H:%M:%E*S %Ez", "%Y-%m-%d%ET%H:%M:%E*S %Ez", "%Y-%m-%d %H:%M:%E*S UTC",
+        "%Y-%m-%d %H:%M %Ez", "%Y-%m-%d%ET%H:%M %Ez", "%Y-%m-%d %H:%M UTC"}) {
+    if (absl::Time time; absl::ParseTime(format, normalized_text, &time, nullptr)) {
       return convert_time(time);
     }
   }

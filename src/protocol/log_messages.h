@@ -86,6 +86,7 @@ struct LogStatus {
   std::vector<LogMember> voters;  // At commit_position.
   uint64_t first_index = 0;       // The oldest entry that can be read.
   Lsn import_lsn;                 // Of an unfinished import; otherwise 0.
+  uint64_t appended_bytes = 0;    // Of WAL and imported pages, up to commit_position.
 };
 
 // Leader only. The status includes every append acknowledged before the request was sent.

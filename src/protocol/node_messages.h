@@ -45,6 +45,7 @@ struct ShardActivity {
   uint64_t stored_bytes = 0;  // As in ShardStatus.
   bool is_starting = false;   // A secondary that has not caught up since it was attached.
   bool has_published = false;
+  uint64_t read_count = 0;  // In the sampled interval.
 };
 
 // Answered once the worker has loaded its routes. Idle logs and shards are not listed.
@@ -65,6 +66,9 @@ struct PingRequest {
     // The log workers that this shard worker has not reached for kMinOutageDuration.
     std::vector<Address> unreachable_log_addresses;
     uint64_t journal_lag_ms = 0;  // The age of a log worker's oldest unsynced record.
+    // Identifies the sample in `shards`, which consecutive responses repeat. Ascends from 0 in each
+    // incarnation.
+    uint64_t sample_number = 0;
   };
 
   bool counts_recovering_logs = false;

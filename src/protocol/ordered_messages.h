@@ -8,6 +8,7 @@
 #include "protocol/branch_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/retention_messages.h"
+#include "protocol/usage_messages.h"
 
 namespace pagestore {
 
@@ -16,7 +17,8 @@ concept OrderedChange =
     std::same_as<Request, CreateDatabaseRequest> || std::same_as<Request, ChangeServerRequest> ||
     std::same_as<Request, SetRetentionRequest> || std::same_as<Request, ReleaseLeaseRequest> ||
     std::same_as<Request, LeaseLsnRequest> || std::same_as<Request, MigrateShardRequest> ||
-    std::same_as<Request, CreateBranchRequest> || std::same_as<Request, RenameDatabaseRequest>;
+    std::same_as<Request, CreateBranchRequest> || std::same_as<Request, RenameDatabaseRequest> ||
+    std::same_as<Request, SetLimitsRequest>;
 
 struct ChangeSequence {
   uint64_t term_id = 0;

@@ -84,6 +84,8 @@ struct DatabaseRoute {
   // Both are set in a branch. The parent may have been deleted.
   DatabaseId parent_id = DatabaseId::kNone;
   Lsn branch_lsn;
+  uint64_t max_log_bytes_per_second = 0;  // The rate to which the leader slows writers; 0 is none.
+  bool exceeds_size_limit = false;
 
   // Orders routes also across a recovery of the metadata, which raises epochs and lowers revisions.
   using Version = std::pair<uint64_t, uint64_t>;

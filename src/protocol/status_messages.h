@@ -39,6 +39,8 @@ struct DatabaseActivity {
   DatabaseRoute route;
   // Of the shards in use: the reads of all replicas, and the ingest of one.
   std::vector<ShardActivity> shards;
+  // The servers of all replicas of a shard, or of a majority of the log, are down.
+  bool lacks_servers = false;
 };
 
 constexpr uint32_t kMaxActivityDatabaseCount = 128;
@@ -48,9 +50,11 @@ struct ListDatabaseActivityRequest {
   using Response = std::vector<DatabaseActivity>;
 
   ListDatabasesRequest listing;
-  // Lists only databases in use, the busiest first, and ignores listing.after_name.
+  // Lists only databases that lack servers and then those in use, the busiest first, and ignores
+  // listing.after_name.
   bool sorts_by_load = false;
   DatabaseId database_id = DatabaseId::kNone;  // If set, the only one; the rest is ignored.
+  DatabaseId parent_id = DatabaseId::kNone;    // If set, selects its branches, by name.
 };
 
 struct QuarantineEntry {

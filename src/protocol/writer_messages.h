@@ -45,8 +45,9 @@ struct AnnounceComputeRequest {
   struct Response {
     uint64_t active_writer_epoch = 0;  // As in WalPosition.
     // These two are from the leader's memory of open connections with recent requests.
-    bool has_other_writer = false;  // One that is not a compute, such as a follower.
-    bool has_predecessor = false;   // A compute with a lower writer epoch; any for epoch 0.
+    bool has_other_writer = false;    // One that is not a compute, such as a follower.
+    bool has_predecessor = false;     // A compute with a lower writer epoch; any for epoch 0.
+    bool exceeds_size_limit = false;  // As in the leader's route.
   };
 
   DatabaseId database_id = DatabaseId::kNone;

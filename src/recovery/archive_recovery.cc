@@ -86,7 +86,8 @@ class SuccessorPlanner {
                        .map = make_branch_map(former.map),
                        .log = {.epoch = former.log.epoch},
                        .retention = {former.retention.window_seconds},
-                       .validation = former.validation}};
+                       .validation = former.validation,
+                       .limits = former.limits}};
     DatabaseRecord& record = plan.record;
     LogTail tail{.position = {.epoch = record.log.epoch}};
     Result<InheritedState> inherited = co_await load_inherited_state();

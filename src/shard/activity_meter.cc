@@ -7,8 +7,12 @@ namespace {
 constexpr size_t kReplicasPerYield = 256;
 
 // A counter restarts when its replica is opened again.
+uint64_t compute_increase(uint64_t current, uint64_t previous) {
+  return current >= previous ? current - previous : current;
+}
+
 uint64_t compute_rate(uint64_t current, uint64_t previous, Duration interval) {
-  return (current >= previous ? current - previous : current) * 1000 / (interval / 1ms);
+  return compute_increase(current, previous) * 1000 / (interval / 1ms);
 }
 
 }  // namespace
@@ -52,13 +56,15 @@ Task<> ActivityMeter::sample_replicas(const ShardReplicaTable& replicas, Duratio
            static_cast<uint32_t>(compute_rate(current.read_count, previous.read_count, interval)),
            compute_rate(current.ingested_bytes, previous.ingested_bytes, interval),
            get_reported_stored_bytes(replica, is_degraded), is_starting,
-           current.publication_count != previous.publication_count});
+           current.publication_count != previous.publication_count,
+           compute_increase(current.read_count, previous.read_count)});
     }
     if (counters_.size() % kReplicasPerYield != 0) continue;
     co_await yield_to_io(replicas.get_scheduler());
     entry = open_replicas.upper_bound(key);
   }
   activity_ = std::move(activities);
+  ++sample_number_;
 }
 
 }  // namespace pagestore

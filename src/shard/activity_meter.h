@@ -12,6 +12,8 @@ class ActivityMeter {
   // sample of many replicas is completed in the background, so replicas outlives the meter.
   const std::vector<ShardActivity>& get_activity(const ShardReplicaTable& replicas, TimePoint now,
                                                  bool is_degraded);
+  // See PingRequest::Response::sample_number.
+  [[nodiscard]] uint64_t get_sample_number() const { return sample_number_; }
 
  private:
   struct Counters {
@@ -27,6 +29,7 @@ class ActivityMeter {
   std::optional<TimePoint> sample_time_;
   std::vector<std::pair<ShardReplicaTable::ReplicaKey, Counters>> counters_;  // Ascending.
   std::vector<ShardActivity> activity_;
+  uint64_t sample_number_ = 0;
   TaskGroup sample_task_;
 };
 

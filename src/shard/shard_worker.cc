@@ -163,7 +163,8 @@ class DefaultShardWorker : public ShardWorker {
         .shards = activity_meter_.get_activity(replicas_, context_.runtime.get_time(),
                                                dependencies_.is_degraded()),
         .unreachable_log_addresses =
-            channels_.list_unreachable_addresses(PingRequest::kMinOutageDuration)};
+            channels_.list_unreachable_addresses(PingRequest::kMinOutageDuration),
+        .sample_number = activity_meter_.get_sample_number()};
   }
 
   Task<Result<DatabaseRoute>> get_route(GetRouteRequest request) {

@@ -64,6 +64,10 @@ def check_database_operations(cluster, api, name):
     assert (
         api.request("DELETE", f"{DATABASE}/leases", database=name, lsn=lease["lsn"]).status == 404
     )
+    limits = api.call("POST", f"{DATABASE}/limits", {"max_lease_seconds": 600}, database=name)
+    assert limits == api.call("GET", f"{DATABASE}/limits", database=name)
+    assert limits == cluster.run_json("database", "limits", name)
+    assert api.call("GET", f"{DATABASE}/usage", database=name)["id"] == created["id"]
     assert len(api.call("GET", f"{DATABASE}/replicas", database=name)["replicas"]) == 2
 
 

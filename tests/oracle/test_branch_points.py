@@ -8,6 +8,7 @@ from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.oracle.sources import insert_note, wait_for_result
 from tests.oracle.test_branches import read_notes
+from tests.support.admin_api import HttpClient
 from tests.support.cluster import wait_until
 from tests.support.postgres import find_record, format_lsn, parse_lsn
 from tests.support.stored_objects import run_scrub
@@ -126,3 +127,13 @@ def test_time_selects_the_history_of_the_named_branch(cluster, sources, create_d
     assert read_notes(sources, "early") == "a"
     with pytest.raises(RuntimeError, match="the log has no commit after"):
         cluster.run("database", "branch", "late", "--from=child", f"--time={times['c']}")
+
+    api, path = HttpClient.connect(cluster), "/v1/databases/{database}/branches"
+    api.call("POST", path, {"name": "by_api", "time": times["c"]}, database=parent.name)
+    assert read_notes(sources, "by_api") == "a,b,c"
+    for body, expected_text in [
+        ({"time": times["d"]}, "the log has no commit after"),
+        ({"time": times["a"], "lsn": "0/1"}, "exclude each other"),
+    ]:
+        reply = api.request("POST", path, {"name": "late"} | body, database=parent.name)
+        assert reply.status == 400 and expected_text in reply.text

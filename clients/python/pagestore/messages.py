@@ -52,3 +52,4 @@ class LogStatus:
     voters: list[LogMember]
     first_index: int
     import_lsn: int
+    appended_bytes: int

@@ -122,6 +122,8 @@ class DatabaseRoute:
     validation: Validation
     parent_id: int
     branch_lsn: int
+    max_log_bytes_per_second: int
+    exceeds_size_limit: bool
 
     @property
     def shards(self) -> list[ShardPlacement]:

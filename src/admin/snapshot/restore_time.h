@@ -1,7 +1,7 @@
 // Finds the LSN of a commit timestamp.
 #pragma once
 
-#include "cli/client_command.h"
+#include "admin/admin_session.h"
 #include "postgres/timestamp.h"
 
 namespace pagestore {
@@ -10,18 +10,18 @@ namespace pagestore {
 // commit or abort record whose timestamp is above time. Timestamps need not increase with the LSN.
 // Returns kLsnTooOld if that record ends at or below first_lsn, and kInvalidArgument if there is
 // none up to last_lsn. The caller holds a lease of first_lsn.
-Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database,
+Task<Result<Lsn>> find_lsn_of_time(AdminSession& session, Database& database,
                                    postgres::Timestamp time, Lsn first_lsn, Lsn last_lsn);
 
 // Returns the timestamp of the first commit or abort record after first_lsn, up to which there must
 // be none, or nullopt if there is none up to last_lsn. The caller holds a lease of first_lsn.
-Task<Result<std::optional<postgres::Timestamp>>> find_first_time(ClientContext& context,
+Task<Result<std::optional<postgres::Timestamp>>> find_first_time(AdminSession& session,
                                                                  Database& database, Lsn first_lsn,
                                                                  Lsn last_lsn);
 
 // Returns the highest timestamp of the commit and abort records up to lsn, or Timestamp{} if there
 // is none. The caller holds a lease at or below lsn.
-Task<Result<postgres::Timestamp>> find_latest_time(ClientContext& context, Database& database,
+Task<Result<postgres::Timestamp>> find_latest_time(AdminSession& session, Database& database,
                                                    Lsn lsn);
 
 }  // namespace pagestore

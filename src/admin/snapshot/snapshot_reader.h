@@ -3,8 +3,7 @@
 
 #include <functional>
 
-#include "cli/client_command.h"
-#include "cli/progress.h"
+#include "admin/admin_session.h"
 #include "protocol/retention_messages.h"
 
 namespace pagestore {
@@ -26,13 +25,15 @@ class SnapshotReader {
   using BatchConsumer =
       std::function<Status(std::span<const PageKey> keys, std::span<const PageData> pages)>;
 
+  using ProgressHandler = std::function<void(uint64_t page_count)>;
+
   enum class Lease : uint8_t {
     kOwn,
     kHeldByCaller,  // At or below the LSN.
     kNone,          // The caller starts again after kLsnTooOld.
   };
 
-  SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease = Lease::kOwn,
+  SnapshotReader(AdminSession& session, Database& database, Lsn lsn, Lease lease = Lease::kOwn,
                  SnapshotDurations durations = {}, std::string lease_holder = kCommandLeaseHolder);
 
   // Succeeds when the lease is durable. Returns kLsnTooOld if retention has passed the LSN.
@@ -58,13 +59,13 @@ class SnapshotReader {
   // Passes every page of forks to consume_batch, with a bounded number of batches in flight.
   // Returns when no call of consume_batch is running, also after a failure.
   Task<Status> read_pages(std::span<const ForkListing> forks, BatchConsumer consume_batch,
-                          ProgressReporter& progress);
+                          ProgressHandler on_progress);
 
   // Runs work on the thread pool, so that a slow disk does not delay the renewal of the lease.
   // work may borrow from the calling task, which must not be cancelled.
   template <typename Work>
   auto run_blocking_work(Work work) {
-    return run_offloaded(context_.runtime, std::move(work));
+    return run_offloaded(session_.runtime, std::move(work));
   }
 
  private:
@@ -77,7 +78,7 @@ class SnapshotReader {
   Task<Result<std::vector<PageData>>> fetch_batch(std::span<const PageKey> keys);
   Task<Status> read_batches(Scan& scan);
 
-  ClientContext& context_;
+  AdminSession& session_;
   Database& database_;
   Lsn lsn_;
   SnapshotDurations durations_;

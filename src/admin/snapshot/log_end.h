@@ -1,7 +1,7 @@
 // The end of a database's log, for commands that only read pages.
 #pragma once
 
-#include "cli/client_command.h"
+#include "admin/admin_session.h"
 
 namespace pagestore {
 
@@ -15,6 +15,6 @@ struct LogEnd {
 
 // Asks the log. While that has no leader, returns a replayed LSN at or above min_lsn, if there is
 // one.
-Task<Result<LogEnd>> find_log_end(ClientContext& context, Database& database, Lsn min_lsn);
+Task<Result<LogEnd>> find_log_end(AdminSession& session, Database& database, Lsn min_lsn);
 
 }  // namespace pagestore

@@ -1,4 +1,4 @@
-#include "cli/snapshot_reader.h"
+#include "admin/snapshot/snapshot_reader.h"
 
 #include "base/error_reason.h"
 #include "base/log.h"
@@ -98,20 +98,20 @@ struct SnapshotReader::Scan {
   std::span<const ForkListing> forks;  // Those that are not finished.
   BlockNumber next_block = 0;
   BatchConsumer consume_batch;
-  ProgressReporter& progress;
+  ProgressHandler on_progress;
 };
 
-SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease,
+SnapshotReader::SnapshotReader(AdminSession& session, Database& database, Lsn lsn, Lease lease,
                                SnapshotDurations durations, std::string lease_holder)
-    : context_(context),
+    : session_(session),
       database_(database),
       lsn_(lsn),
       durations_(durations),
       lease_holder_(std::move(lease_holder)),
-      batch_signal_(context.runtime),
-      lease_signal_(context.runtime) {
+      batch_signal_(session.runtime),
+      lease_signal_(session.runtime) {
   if (lease != Lease::kOwn) return;
-  lease_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
+  lease_deadline_ = session_.runtime.get_time() + kMaxLeaseWait;
   lease_task_.spawn(renew_lease());
 }
 
@@ -121,7 +121,7 @@ Task<> SnapshotReader::renew_lease() {
     if (!status) log_warning("lease_failed", {{"lsn", lsn_}, {"error", status.error()}});
     lease_deadline_ = {};
     lease_signal_.notify_all();
-    co_await sleep_for(context_.runtime,
+    co_await sleep_for(session_.runtime,
                        std::min(durations_.lease / kRenewalsPerLease,
                                 status ? kMaxLeaseRenewalInterval : kLeaseRetryInterval));
   }
@@ -130,8 +130,8 @@ Task<> SnapshotReader::renew_lease() {
 template <typename Read, typename ResultTask>
 ResultTask SnapshotReader::read_under_lease(Read read) {
   co_await lease_signal_.wait_until(lease_deadline_);
-  const TimePoint deadline = context_.runtime.get_time() + durations_.read_timeout;
-  co_return co_await retry(context_.runtime, {10ms, 1s, deadline, can_read_later},
+  const TimePoint deadline = session_.runtime.get_time() + durations_.read_timeout;
+  co_return co_await retry(session_.runtime, {10ms, 1s, deadline, can_read_later},
                            std::bind_front(std::move(read), deadline), [](const Error& error) {
                              if (can_read_later(error.code))
                                log_info("read_retried", {{"error", error}});
@@ -139,7 +139,7 @@ ResultTask SnapshotReader::read_under_lease(Read read) {
 }
 
 Task<Status> SnapshotReader::request_lease() {
-  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(
+  CO_RETURN_IF_ERROR(co_await session_.client.call_controller(
       LeaseLsnRequest{database_.get_route().database_id, lsn_,
                       static_cast<uint64_t>(durations_.lease / 1s), lease_holder_, renews_lease_}));
   co_return {};
@@ -151,7 +151,7 @@ Task<> SnapshotReader::stop_lease_renewal() {
   std::optional<Status> status;
   TaskGroup request_task;
   request_task.spawn(store_result(request_lease(), status, lease_signal_));
-  if (!status) co_await lease_signal_.wait_until(context_.runtime.get_time() + kLastRenewalTimeout);
+  if (!status) co_await lease_signal_.wait_until(session_.runtime.get_time() + kLastRenewalTimeout);
 }
 
 Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::ForkScope scope) {
@@ -177,7 +177,7 @@ Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::Fork
 
 Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const PageKey> keys) {
   const TimePoint wait_deadline =
-      context_.runtime.get_time() +
+      session_.runtime.get_time() +
       std::min(kMaxBatchWait, durations_.read_timeout / kTargetDurationsPerTimeout);
   std::vector<PageData> pages;
   while (true) {
@@ -186,7 +186,7 @@ Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const Pa
       part = co_await fetch_pages(keys);
     } else if (running_batch_count_ < batch_limit_) {
       part = co_await fetch_batch(keys);
-    } else if (context_.runtime.get_time() >= wait_deadline) {
+    } else if (session_.runtime.get_time() >= wait_deadline) {
       part = co_await fetch_pages(keys.first(kPagesPerPartialRead));
     } else {
       co_await batch_signal_.wait_until(wait_deadline);
@@ -201,10 +201,10 @@ Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const Pa
 
 Task<Result<std::vector<PageData>>> SnapshotReader::fetch_batch(std::span<const PageKey> keys) {
   const bool is_near_limit = ++running_batch_count_ > batch_limit_ / 2;
-  const TimePoint start_time = context_.runtime.get_time();
+  const TimePoint start_time = session_.runtime.get_time();
   auto pages = co_await fetch_pages(keys);
   --running_batch_count_;
-  const Duration duration = context_.runtime.get_time() - start_time;
+  const Duration duration = session_.runtime.get_time() - start_time;
   const Duration target_duration = durations_.read_timeout / kTargetDurationsPerTimeout;
   if (duration < target_duration) {
     // The duration says nothing about more batches than have run at once.
@@ -230,11 +230,13 @@ Task<Result<std::vector<PageData>>> SnapshotReader::fetch_pages(std::span<const 
 }
 
 Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
-                                        BatchConsumer consume_batch, ProgressReporter& progress) {
-  Scan scan{.forks = forks, .consume_batch = std::move(consume_batch), .progress = progress};
+                                        BatchConsumer consume_batch, ProgressHandler on_progress) {
+  Scan scan{.forks = forks,
+            .consume_batch = std::move(consume_batch),
+            .on_progress = std::move(on_progress)};
   std::vector<Task<Status>> tasks;
   while (tasks.size() < kConcurrentBatchCount) tasks.push_back(read_batches(scan));
-  for (const Status& status : co_await wait_for_all(context_.runtime, std::move(tasks))) {
+  for (const Status& status : co_await wait_for_all(session_.runtime, std::move(tasks))) {
     CO_RETURN_IF_ERROR(status);
   }
   co_return {};
@@ -249,14 +251,14 @@ Task<Status> SnapshotReader::read_batches(Scan& scan) {
     Status status = pages.map([](const auto& /*value*/) {});
     if (status) {
       // This task is never cancelled, so the work may borrow from it.
-      status = co_await run_offloaded(context_.runtime,
+      status = co_await run_offloaded(session_.runtime,
                                       [&] { return scan.consume_batch(keys, *pages); });
     }
     if (!status) {
       scan.forks = {};
       co_return status;
     }
-    scan.progress.add_completed(keys.size());
+    scan.on_progress(keys.size());
   }
 }
 

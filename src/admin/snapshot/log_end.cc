@@ -1,6 +1,6 @@
-#include "cli/log_end.h"
+#include "admin/snapshot/log_end.h"
 
-#include "cli/snapshot_reader.h"
+#include "admin/snapshot/snapshot_reader.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -11,7 +11,7 @@ constexpr Duration kLeaderTimeout = 5s;
 constexpr Duration kShardStatusTimeout = 2s;
 
 // Returns 0 unless the shard of the control page has replayed min_lsn.
-Task<Lsn> find_replayed_lsn(ClientContext& context, Database& database, Lsn min_lsn) {
+Task<Lsn> find_replayed_lsn(AdminSession& session, Database& database, Lsn min_lsn) {
   if (min_lsn != Lsn{} && !co_await database.get_page(postgres::kControlKey, min_lsn))
     co_return Lsn{};
   const DatabaseRoute route = database.get_route();
@@ -20,7 +20,7 @@ Task<Lsn> find_replayed_lsn(ClientContext& context, Database& database, Lsn min_
   if (placement == nullptr) co_return min_lsn;
   Lsn replayed_lsn = min_lsn;
   for (const WorkerLocation& replica : placement->replicas) {
-    const auto status = co_await context.endpoint.call(
+    const auto status = co_await session.endpoint.call(
         replica.address, GetShardStatusRequest{route.database_id, owner->id}, kShardStatusTimeout);
     if (status) replayed_lsn = std::max(replayed_lsn, status->position.lsn);
   }
@@ -33,14 +33,14 @@ Result<Lsn> LogEnd::resolve_read_lsn(Lsn target_lsn) const {
   return status ? pagestore::resolve_read_lsn(*status, target_lsn) : target_lsn;
 }
 
-Task<Result<LogEnd>> find_log_end(ClientContext& context, Database& database, Lsn min_lsn) {
+Task<Result<LogEnd>> find_log_end(AdminSession& session, Database& database, Lsn min_lsn) {
   std::optional<Result<LogStatus>> reply;
-  Signal reply_signal(context.runtime);
+  Signal reply_signal(session.runtime);
   TaskGroup request_task;
   request_task.spawn(store_result(database.get_log_status(), reply, reply_signal));
-  if (!reply) co_await reply_signal.wait_until(context.runtime.get_time() + kLeaderTimeout);
+  if (!reply) co_await reply_signal.wait_until(session.runtime.get_time() + kLeaderTimeout);
   if (!reply) {
-    const Lsn replayed_lsn = co_await find_replayed_lsn(context, database, min_lsn);
+    const Lsn replayed_lsn = co_await find_replayed_lsn(session, database, min_lsn);
     const bool has_answer = reply && (*reply || !is_transient(reply->error().code));
     if (replayed_lsn != Lsn{} && !has_answer) co_return LogEnd{replayed_lsn};
   }

@@ -1,8 +1,8 @@
 // The latest timestamp of a status page never decreases, and any LSN can be read, so the status
 // pages are the time index. See journal/restore.md.
-#include "cli/restore_time.h"
+#include "admin/snapshot/restore_time.h"
 
-#include "cli/snapshot_reader.h"
+#include "admin/snapshot/snapshot_reader.h"
 #include "postgres/state/restored_directory.h"
 #include "postgres/state/state_pages.h"
 
@@ -19,10 +19,10 @@ struct LaterPages {
   Timestamp latest_time;           // Of all pages that were read.
 };
 
-Task<Result<LaterPages>> find_later_pages(ClientContext& context, Database& database, Lsn lsn,
+Task<Result<LaterPages>> find_later_pages(AdminSession& session, Database& database, Lsn lsn,
                                           std::span<const PageKey> keys, Timestamp time) {
   constexpr size_t kKeysPerStep = 8 * kMaxPagesPerRead;
-  SnapshotReader reader(context, database, lsn, SnapshotReader::Lease::kHeldByCaller);
+  SnapshotReader reader(session, database, lsn, SnapshotReader::Lease::kHeldByCaller);
   LaterPages later;
   while (!keys.empty()) {
     const auto step_keys = keys.first(std::min(keys.size(), kKeysPerStep));
@@ -82,12 +82,12 @@ Task<Result<std::vector<PageKey>>> list_status_keys(Database& database, Lsn lsn)
 
 // Makes later describe the first record above time. No such record ends at or below low_lsn, and
 // one starts at later.lowest_start_lsn.
-Task<Status> narrow_to_first_record(ClientContext& context, Database& database, Timestamp time,
+Task<Status> narrow_to_first_record(AdminSession& session, Database& database, Timestamp time,
                                     Lsn low_lsn, LaterPages& later) {
   while (low_lsn < later.lowest_start_lsn) {
     const Lsn middle_lsn = low_lsn + (later.lowest_start_lsn - low_lsn + 1) / 2;
     CO_ASSIGN_OR_RETURN(LaterPages found,
-                        co_await find_later_pages(context, database, middle_lsn, later.keys, time));
+                        co_await find_later_pages(session, database, middle_lsn, later.keys, time));
     if (found.keys.empty()) {
       low_lsn = middle_lsn;
     } else {
@@ -99,12 +99,12 @@ Task<Status> narrow_to_first_record(ClientContext& context, Database& database, 
 
 }  // namespace
 
-Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database, Timestamp time,
+Task<Result<Lsn>> find_lsn_of_time(AdminSession& session, Database& database, Timestamp time,
                                    Lsn first_lsn, Lsn last_lsn) {
   CO_ASSIGN_OR_RETURN(const std::vector<PageKey> keys,
                       co_await list_status_keys(database, last_lsn));
   CO_ASSIGN_OR_RETURN(LaterPages later,
-                      co_await find_later_pages(context, database, last_lsn, keys, time));
+                      co_await find_later_pages(session, database, last_lsn, keys, time));
   if (later.keys.empty()) {
     co_return make_error(
         ErrorCode::kInvalidArgument,
@@ -116,32 +116,32 @@ Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database, T
         last_lsn);
   }
   CO_ASSIGN_OR_RETURN(const LaterPages too_old,
-                      co_await find_later_pages(context, database, first_lsn, later.keys, time));
+                      co_await find_later_pages(session, database, first_lsn, later.keys, time));
   if (!too_old.keys.empty()) {
     co_return make_error(ErrorCode::kLsnTooOld,
                          "time='{}' precedes the oldest restorable lsn={}, which includes a commit "
                          "at '{}'",
                          time, first_lsn, too_old.latest_time);
   }
-  CO_RETURN_IF_ERROR(co_await narrow_to_first_record(context, database, time, first_lsn, later));
+  CO_RETURN_IF_ERROR(co_await narrow_to_first_record(session, database, time, first_lsn, later));
   co_return std::max(later.lowest_start_lsn, first_lsn);
 }
 
-Task<Result<std::optional<Timestamp>>> find_first_time(ClientContext& context, Database& database,
+Task<Result<std::optional<Timestamp>>> find_first_time(AdminSession& session, Database& database,
                                                        Lsn first_lsn, Lsn last_lsn) {
   CO_ASSIGN_OR_RETURN(const auto keys, co_await list_status_keys(database, last_lsn));
   CO_ASSIGN_OR_RETURN(LaterPages later,
-                      co_await find_later_pages(context, database, last_lsn, keys, {}));
+                      co_await find_later_pages(session, database, last_lsn, keys, {}));
   if (later.keys.empty()) co_return std::nullopt;
-  CO_RETURN_IF_ERROR(co_await narrow_to_first_record(context, database, {}, first_lsn, later));
+  CO_RETURN_IF_ERROR(co_await narrow_to_first_record(session, database, {}, first_lsn, later));
   co_return later.lowest_record_time;
 }
 
-Task<Result<Timestamp>> find_latest_time(ClientContext& context, Database& database, Lsn lsn) {
+Task<Result<Timestamp>> find_latest_time(AdminSession& session, Database& database, Lsn lsn) {
   constexpr Timestamp kMaxTime{std::numeric_limits<int64_t>::max()};
   CO_ASSIGN_OR_RETURN(const std::vector<PageKey> keys, co_await list_status_keys(database, lsn));
   CO_ASSIGN_OR_RETURN(const LaterPages pages,
-                      co_await find_later_pages(context, database, lsn, keys, kMaxTime));
+                      co_await find_later_pages(session, database, lsn, keys, kMaxTime));
   co_return pages.latest_time;
 }
 

@@ -1,7 +1,7 @@
 // Operations that start at the oldest retained LSN, which can advance until they have leased it.
 #pragma once
 
-#include "cli/snapshot_reader.h"
+#include "admin/snapshot/snapshot_reader.h"
 
 namespace pagestore {
 
@@ -17,7 +17,7 @@ constexpr int kMaxRetentionAttemptCount = 10;
 // advanced.
 template <typename Operation,
           typename ResultTask = std::invoke_result_t<Operation, Lsn, SnapshotReader::Lease>>
-ResultTask run_from_retention_lsn(ClientContext& context, const Database& database,
+ResultTask run_from_retention_lsn(AdminSession& session, const Database& database,
                                   Operation operation) {
   Lsn retention_lsn = database.get_route().retention_lsn;
   for (int attempt_count = 1;; ++attempt_count) {
@@ -25,7 +25,7 @@ ResultTask run_from_retention_lsn(ClientContext& context, const Database& databa
     if (result || result.error().code != ErrorCode::kLsnTooOld ||
         attempt_count == kMaxRetentionAttemptCount)
       co_return result;
-    const auto route = co_await context.client.call_controller(
+    const auto route = co_await session.client.call_controller(
         GetRouteRequest{database.get_route().name, database.get_route().database_id});
     if (!route || route->retention_lsn <= retention_lsn) co_return result;
     retention_lsn = route->retention_lsn;
