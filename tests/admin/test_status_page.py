@@ -195,6 +195,11 @@ def test_token_of_a_database_opens_that_database(cluster, api, browser):
     open_page(browser, HttpClient(api.address, create_token(cluster, "read", "--database=Москва")))
     wait_for_health(browser, "Healthy: this database")
     wait_for_row(browser, "#database", lambda row: row[:2] == ["1", "active"])
+    assert not browser.find_elements(By.LINK_TEXT, "Databases")
+    cluster.run("database", "delete", "Москва")
+    cluster.run("database", "create", "Москва", "--shards=1")
+    error = browser.find_element(By.ID, "error")
+    wait_until(lambda: "an earlier database" in error.text, "the refusal names its cause")
 
 
 def test_similar_names_are_distinguishable(cluster, api, browser):
@@ -251,7 +256,7 @@ def test_health_covers_the_object_store_etcd_and_the_standby(cluster, api, brows
     cluster.kill_node(standby_name)
     wait_for_health(browser, f"Degraded: down: {standby_name}.")
     cluster.pause_node("etcd-1")
-    wait_for_health(browser, "Unknown", "the check of etcd fails")
+    wait_for_health(browser, "Degraded: this page is not current", "the check of etcd fails")
     cluster.resume_node("etcd-1")
     wait_for_health(browser, f"Degraded: down: {standby_name}.")
     (cluster.directory / "objects").rename(cluster.directory / "moved_objects")
@@ -295,3 +300,49 @@ def test_page_creates_and_shows_a_branch(cluster, api, browser, load_database):
     view = browser.find_element(By.ID, "database")
     wait_until(lambda: "branch of id" in view.text.lower(), "the branch is shown")
     assert cluster.show_database("db-test")["branch"]["lsn"] == lsn
+    click_link(browser, "#database", "Databases")
+    wait_for_names(browser, lambda names: "db" in names)
+    click_link(browser, "#databases", "db")
+    wait_for_row(browser, "#branches", lambda row: row == ["db-test", lsn])
+    name_input.send_keys("earlier")
+    browser.find_element(By.ID, "branch-time").send_keys("yesterday\n")
+    wait_until(lambda: "is not a timestamp" in status.text, "the time has reached the API")
+
+
+def test_merged_shard_lies_below_both_parents_and_odd_names_are_links(cluster, api, browser):
+    names = ["\u200b", "\ufffd"]
+    for name in names:
+        cluster.run("database", "create", name, "--shards=4")
+    cluster.run("shard", "split", names[0], "--shard=2")
+    api.call(
+        "POST",
+        "/v1/databases/{database}/shards/{shard}/merge",
+        {"with": 5},
+        database=names[0],
+        shard=1,
+    )
+    open_page(browser, api)
+    assert wait_for_names(browser, bool) == ["\\u{200b}", "\ufffd"]
+    assert browser.find_elements(By.LINK_TEXT, "\ufffd")
+    click_link(browser, "#databases", "\\u{200b}")
+    assert wait_for_row(browser, "#database", lambda row: row[0] == "7")[2] == "1, 5"
+    script = """return [...document.querySelectorAll("#database .ranges")]
+        .map((bar) => [...bar.children].map((range) => range.textContent).join(" "))"""
+    assert browser.execute_script(script) == ["1 2 3 4", "5 6", "7"]
+
+
+@pytest.mark.parametrize(
+    ("node_names", "expected_text"),
+    [(["shard-1"], 'unavailable shards in "db"'), (["log-1", "log-2"], 'from the log of "db"')],
+)
+def test_idle_database_without_its_servers_is_unavailable(
+    start_cluster, browser, node_names, expected_text
+):
+    cluster = start_cluster("--controllers=1", "--shard-servers=1", "--workers=1")
+    cluster.run("database", "create", "db", "--shards=1")
+    api = HttpClient.connect(cluster)
+    cluster.kill_node(*node_names)
+    open_page(browser, api)
+    wait_for_health(browser, expected_text)
+    wait_for_row(browser, "#databases", lambda row: row[0] == "db" and row[-1] == "unavailable")
+    assert api.call("GET", "/v1/activity", order="load")["databases"][0]["name"] == "db"

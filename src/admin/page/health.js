@@ -13,8 +13,11 @@ function describeNames(label, names) {
 
 // readiness is the document of /health/ready.
 export function listFailedChecks(readiness) {
-  return Object.entries(CHECK_LABELS).filter(([name]) => readiness.checks[name] !== "ok")
-    .map(([name, label]) => `the check of ${label} fails (${readiness.checks[name]})`);
+  const failures = Object.entries(CHECK_LABELS).map(([name, label]) => [label, readiness.checks[name]])
+    .filter(([, cause]) => cause !== "ok");
+  const isRepeated = (cause, index) => failures.slice(0, index).some(([, earlier]) => cause.includes(earlier));
+  return failures.map(([label, cause], index) =>
+    `the check of ${label} fails${isRepeated(cause, index) ? "" : ` (${cause})`}`);
 }
 
 export function listNodeProblems(cluster, servers) {

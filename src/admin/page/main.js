@@ -94,9 +94,9 @@ async function fetchQuarantine() {
 async function fetchFailedChecks() {
   try {
     const response = await fetch("/health/ready", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    return listFailedChecks(await response.json());
+    return { hasAnswer: true, problems: listFailedChecks(await response.json()) };
   } catch {
-    return [describeSilentController()];
+    return { hasAnswer: false, problems: [describeSilentController()] };
   }
 }
 
@@ -134,8 +134,10 @@ async function loadDatabase(database) {
     ...["activity", "quarantine"].map((path) => fetchDocument(path, { database })),
     ...clusterPaths.map((path) => fetchDocument(path)),
   ]);
+  const branches = cluster &&
+    await fetchDocument("activity", { parent_id: activity.databases[0].id, limit: PAGE_SIZE });
   return () => {
-    setContent("database", views.createDatabaseView(activity.databases[0], entries));
+    setContent("database", views.createDatabaseView(activity.databases[0], entries, branches));
     controllers = cluster?.controllers ?? [];
     return [
       ...(cluster ? listNodeProblems(cluster, servers.nodes) : []),
@@ -163,16 +165,20 @@ function createStandbyLink(controller) {
   return createElement("a", { className: "standby", href: url }, `Open ${controller.name}`);
 }
 
-function showUnknownHealth(problems) {
+// A failed check is a known fault, even if the admin API does not answer.
+function showOutdatedHealth({ hasAnswer, problems }) {
   updateTime = null;
   const standbys = controllers.filter((controller) => controller.is_up && !controller.is_active);
-  showHealth(false, `Unknown: ${["this page is not current", ...problems].join("; ")}.`,
+  const label = hasAnswer && problems.length > 0 ? "Degraded" : "Unknown";
+  // A database's token cannot list the controllers.
+  const advice = !hasAnswer && getTokenDatabase() !== null ? " Open this page at another controller." : "";
+  showHealth(false, `${label}: ${["this page is not current", ...problems].join("; ")}.${advice}`,
     ...standbys.flatMap((controller) => [" ", createStandbyLink(controller)]));
 }
 
 function checkDataAge() {
   if (updateTime === null || Date.now() - updateTime <= MAX_DATA_AGE_MS) return;
-  showUnknownHealth(document.hidden ? [] : [describeSilentController()]);
+  showOutdatedHealth({ hasAnswer: false, problems: document.hidden ? [] : [describeSilentController()] });
 }
 
 function showView(id) {
@@ -181,6 +187,7 @@ function showView(id) {
 }
 
 function showError(error) {
+  if (getElement("update-time").textContent === "Loading") setContent("update-time", []);
   const needsToken = error?.status === 401 || error?.status === 403;
   if (needsToken) showView("token-form");
   if (error?.status === 404) showView(null);
@@ -195,18 +202,22 @@ async function refresh() {
   const number = ++refreshNumber;
   const database = getFragment().get("database") ?? getTokenDatabase();
   const checkRequest = fetchFailedChecks();
+  checkRequest.then((checks) => {
+    const lacksData = number === refreshNumber && updateTime === null && getElement("token-form").hidden;
+    if (lacksData && checks.problems.length > 0) showOutdatedHealth(checks);
+  });
   try {
     const draw = await (database === null ? loadOverview() : loadDatabase(database));
     const failedChecks = await checkRequest;
     if (number !== refreshNumber) return;
-    showCurrentHealth([...failedChecks, ...draw()]);
+    showCurrentHealth([...failedChecks.problems, ...draw()]);
     showView(database === null ? "overview" : "database");
     showError(null);
     setContent("update-time", [`Updated ${new Date().toLocaleTimeString()}`]);
   } catch (error) {
     const failedChecks = await checkRequest;
     if (number !== refreshNumber) return;
-    showUnknownHealth(failedChecks);
+    showOutdatedHealth(failedChecks);
     showError(error);
   }
   scheduleRefresh();
@@ -228,10 +239,11 @@ function changePage(newCursors) {
 async function createBranch(form) {
   const name = getElement("branch-name").value;
   const lsn = getElement("branch-lsn").value.trim();
+  const time = getElement("branch-time").value.trim();
   const parent = encodeURIComponent(getFragment().get("database"));
   setContent("branch-status", ["Creating the branch"]);
   try {
-    await fetchDocument(`databases/${parent}/branches`, {}, { name, ...(lsn && { lsn }) });
+    await fetchDocument(`databases/${parent}/branches`, {}, { name, ...(lsn && { lsn }), ...(time && { time }) });
   } catch (error) {
     setContent("branch-status", [`Cannot create the branch: ${error.message}`]);
     return;

@@ -23,12 +23,15 @@ const computeLoad = (shard) =>
   shard.reads_per_second * BYTES_PER_READ + shard.ingested_bytes_per_second;
 const createStateBadge = (state) => createBadge(state, STATE_CLASSES[state]);
 const isUnavailable = (shard) => shard.is_reachable === false;
+const escapeCharacter = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
+const parseHashRange = (shard) => shard.hash_range.split("-").map((text) => parseInt(text, 16));
 
 // JSON replaces the bytes of a name that are not UTF-8, so no link can address that database.
-function createDatabaseLink(name, id) {
+function createDatabaseLink(name, id, hasUtf8Name = !name.includes("\ufffd")) {
   const className = "database-name";
-  const text = /^\s|\s\s|\s$/.test(name) ? JSON.stringify(name) : name;
-  if (name.includes("\ufffd")) return createElement("span", { className }, id ? `${text} (ID ${id})` : text);
+  const text = (/^\s|\s\s|\s$/.test(name) ? JSON.stringify(name) : name)
+    .replace(/^\p{Default_Ignorable_Code_Point}+$/u, (match) => [...match].map(escapeCharacter).join(""));
+  if (!hasUtf8Name) return createElement("span", { className }, id ? `${text} (ID ${id})` : text);
   return createElement("a", { className, href: `#${new URLSearchParams({ database: name })}` }, text);
 }
 
@@ -60,7 +63,7 @@ function summarizeDatabase(database, quarantine) {
 
 function createRangeBar(database, shards, isLarge) {
   return createElement("div", { className: isLarge ? "ranges large" : "ranges" }, shards.map((shard) => {
-    const [first, last] = shard.hash_range.split("-").map((text) => parseInt(text, 16));
+    const [first, last] = parseHashRange(shard);
     const load = computeLoad(shard);
     const percent = load === 0 ? 0 : 15 + 85 * (load / database.max_load);
     const range = createElement("div", {
@@ -77,12 +80,21 @@ function createRangeBar(database, shards, isLarge) {
   }));
 }
 
-// Returns one bar for each generation of splits, so that children lie below their parent.
+// parent_id is the left parent of a merged shard. The right one is its latest predecessor with the same end.
+function listParentIds(database, shard) {
+  if (shard.parent_id === null) return [];
+  const [first, last] = parseHashRange(shard);
+  const rightParent = database.shards.findLast((other) => other.id < shard.id && parseHashRange(other)[1] === last);
+  const isMerged = rightParent !== undefined && parseHashRange(rightParent)[0] > first;
+  return isMerged ? [shard.parent_id, rightParent.id] : [shard.parent_id];
+}
+
+// Returns one bar for each generation of splits and merges, so that children lie below their parents.
 function createSplitTree(database) {
   const depths = new Map();
   const generations = [];
   for (const shard of database.shards) {
-    const depth = (depths.get(shard.parent_id) ?? -1) + 1;
+    const depth = Math.max(-1, ...listParentIds(database, shard).map((id) => depths.get(id) ?? -1)) + 1;
     depths.set(shard.id, depth);
     (generations[depth] ??= []).push(shard);
   }
@@ -143,7 +155,7 @@ export function createDatabaseTable(databases, quarantine, listing) {
   const isUnsealed = (shard) => shard.state !== "sealed";
   return [
     createTable([
-      ["Name", "text", (database) => createDatabaseLink(database.name, database.id)],
+      ["Name", "text", (database) => createDatabaseLink(database.name, database.id, database.has_utf8_name)],
       ["Shards", "number", (database) => database.shard_count],
       ["Hash ranges", "wide", (database) => createRangeBar(database, database.shards.filter(isUnsealed), false)],
       ...LOAD_COLUMNS,
@@ -201,22 +213,33 @@ function createShardTable(database) {
       database.quarantined_ids.has(shard.id) && createBadge("quarantine", "bad"),
       shard.hot_stripe !== null && createBadge(`hot stripe ${shard.hot_stripe}`, "warning"),
     ]],
-    ["Parent", "", (shard) => shard.parent_id],
+    ["Parent", "", (shard) => listParentIds(database, shard).join(", ") || null],
     ["Hash range", "code", (shard) => shard.hash_range],
     ["From LSN", "code", (shard) => shard.start_lsn],
     ["To LSN", "code", (shard) => shard.end_lsn],
     ["Servers", "", (shard) => shard.replicas.join(", ") || null],
     ["Partitions", "number", (shard) => shard.partitions.length],
-    ["Stored", "number", (shard) => formatBytes(shard.stored_bytes)],
+    ["Stored", "number", (shard) => (shard.stored_bytes === 0 ? "no layers yet" : formatBytes(shard.stored_bytes))],
     ...LOAD_COLUMNS,
     ["Lag", "number", (shard) => formatBytes(shard.lag_bytes)],
   ], database.shards);
 }
 
-export function createDatabaseView(activity, quarantine) {
+function createBranchSection({ databases, next_cursor: nextCursor }) {
+  return createElement("section", { id: "branches" },
+    createElement("h2", {}, "Branches"),
+    createTable([
+      ["Name", "text", (branch) => createDatabaseLink(branch.name, branch.id, branch.has_utf8_name)],
+      ["Branch point", "code", (branch) => branch.branch.lsn],
+    ], databases),
+    nextCursor !== null && createNote(`Only the first ${databases.length} are listed.`));
+}
+
+// branches is undefined for a database's token, which can list no other database.
+export function createDatabaseView(activity, quarantine, branches) {
   const database = summarizeDatabase(activity, quarantine);
   return [
-    createElement("h2", {}, createElement("a", { href: "#" }, "Databases"), " / ", database.name),
+    createElement("h2", {}, branches ? [createElement("a", { href: "#" }, "Databases"), " / "] : null, database.name),
     createElement("div", { className: "tiles" },
       createTile("Commit LSN", database.commit_lsn ?? "no answer", database.commit_lsn ? "" : "bad"),
       createTile("Retention LSN", database.retention_lsn),
@@ -233,5 +256,6 @@ export function createDatabaseView(activity, quarantine) {
       createNote("Children lie below their parent. Blue: active, by load. Amber: staged by a running split. " +
         "Outline: sealed, serves older LSNs. Red border: has quarantined pages.")),
     createElement("section", {}, createElement("h2", {}, "Shards"), createShardTable(database)),
+    branches?.databases.length > 0 && createBranchSection(branches),
   ];
 }
