@@ -108,3 +108,12 @@ A refusal is instead confirmed by a transaction that compares the revision that 
   meanwhile, so the older pointers are valid, but a running primary cannot publish until it restarts.
 - Quarantine entries newer than the backup are lost.
 - The cost of the extra read and of the backups was not measured.
+
+## A refusal that a test expected too early
+
+`test_backup_from_before_a_log_release_loses_no_database` failed once under load, because the recovery accepted the outdated backup. The test takes the removal of the first archive file
+for the log's release, and its listing included the temporary file of a running upload, which disappears at once. The nodes were then killed before the release, and a backup whose log is whole is usable.
+With such a path forced, 1 of 8 runs failed in the same assertion; the failed run itself left no listing. The test now lists only objects.
+
+My first guess, which I had already committed, was that the kill preceded a compaction, so that a pointer copy with the whole history made the backup usable. With compaction held, the recovery still refused:
+it checks the backup before it reads any copy. The test therefore no longer deletes copies either.

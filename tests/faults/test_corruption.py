@@ -69,7 +69,7 @@ def load_database(cluster):
     cluster.run("database", "create", "db", "--shards=1", "--stripe-size=4")
     cluster.run("wal", "append", "db", f"--wal-directory={wal_directory}")
     cluster.run("shard", "split", "db", "--shard=1")
-    wait_until(lambda: list(cluster.directory.rglob("databases/*/log/*/*")), "the log is archived")
+    wait_until(lambda: list(cluster.directory.rglob("databases/*/log/*/0*")), "the log is archived")
     wait_until(
         lambda: all(has_flushed(cluster, shard_id) for shard_id in (1, 2, 3)),
         "the parent and both children have flushed",
@@ -95,7 +95,7 @@ def test_scrub_repairs_each_kind_of_file(start_small_cluster):
     flip_bit(find_files(cluster, "cache/*.layer")[-1], 5000)
     assert run_scrub(cluster, "db") == (0, [("cached_layer", "object_store")])
 
-    archive_object = find_objects(cluster, "log/*/*")[0]
+    archive_object = find_objects(cluster, "log/*/0*")[0]
     archived_bytes = archive_object.read_bytes()
     archive_object.write_bytes(archived_bytes[:100_000])
     for path in find_objects(cluster, "shards/*.manifest"):
@@ -158,7 +158,7 @@ def test_scrub_reports_archive_object_without_copy(start_small_cluster):
         if path.stat().st_size > 0 and any(path.read_bytes()[:4]):
             flip_bit(path, 10)
     assert run_scrub(cluster)[0] == 0
-    flip_bit(find_objects(cluster, "log/*/*")[0], 1_000_000)
+    flip_bit(find_objects(cluster, "log/*/0*")[0], 1_000_000)
     result = cluster.run("scrub", "db", "--rate-mib=1000", check=False)
     assert result.returncode == 1
     assert b"no journal or object has the entry at index=" in result.stdout

@@ -1,6 +1,5 @@
 """`metadata recover --force` accepts an older copy of the store, and loses no database."""
 
-import contextlib
 import shutil
 
 import pytest
@@ -13,7 +12,6 @@ from tests.faults.recovering import (
 )
 from tests.faults.test_recovery_sources import wait_for_retention
 from tests.support.cluster import wait_until
-from tests.support.stored_objects import list_objects
 
 
 @pytest.mark.parametrize("has_same_term", [False, True])
@@ -53,32 +51,16 @@ def test_backup_from_before_a_log_release_loses_no_database(start_cluster, is_ou
     cluster.start()
 
     def list_archive_objects():
-        return [p for p in cluster.directory.glob("objects/databases/1/log/**/*") if p.is_file()]
+        # Omits the temporary files of uploads, which disappear without a release.
+        return list(cluster.directory.glob("objects/databases/1/log/*/0*"))
 
     append_pages(cluster, "db", wal, chunk_count=60)
     archive_path = min(wait_until(list_archive_objects, "the log is archived"))
     cluster.run("database", "set-retention", "db", "--retention=0")
-    pointer_copies = {}
-
-    def are_expired_layers_collected():
-        layer_bytes = 0
-        for path in list_objects(cluster, "pointer") | list_objects(cluster, "layer"):
-            with contextlib.suppress(FileNotFoundError):
-                if path.suffix == ".pointer":
-                    pointer_copies[path] = path.read_bytes()
-                else:
-                    layer_bytes += path.stat().st_size
-        return 0 < layer_bytes < 2 * 1024 * 1024
-
     wait_for_retention(cluster, wal)
     wait_until(lambda: not archive_path.exists(), "the log is released")
-    if is_outdated:
-        # A publication that still has the whole history makes the outdated backup usable.
-        wait_until(are_expired_layers_collected, "the shard has dropped the expired history")
     cluster.kill_all_nodes()
     if is_outdated:
-        for path, content in pointer_copies.items():
-            path.write_bytes(content)
         shutil.rmtree(backup_directory)
         shutil.copytree(outdated_directory, backup_directory)
 
