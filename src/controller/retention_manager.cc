@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/test_hook.h"
 #include "controller/database_validator.h"
 #include "controller/log_release.h"
 #include "controller/manifest_repair.h"
@@ -79,6 +80,15 @@ Task<Result<std::vector<ShardPointer>>> save_prepared_pointers(const TermContext
   advance_retention(next, pointers, context.runtime.get_unix_time_ms(), get_lease_expiry(context));
   if (next.retention.lsn == database->retention.lsn) co_return std::vector<ShardPointer>();
   co_return co_await backups.save_database(database_id);
+}
+
+// A standby and pg_receivewal request whole WAL segments. They need a base backup.
+Lsn get_release_lsn(const DatabaseRecord& database, const postgres::WalCursor& cursor) {
+  const Lsn lsn = database.retention.lsn;
+  if (database.validation->first_readable_lsn == Lsn{} || cursor.segment_size == 0 ||
+      is_test_hook_active("defect.retention.release_within_segment"))
+    return lsn;
+  return lsn - lsn.value % cursor.segment_size;
 }
 
 }  // namespace
@@ -304,7 +314,7 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
     CO_RETURN_IF_ERROR(saved);
   }
   // Only the release needs the log's leader to reach the object store.
-  const Status release_status = co_await release_log(database_id, state, pointers, log.first_index);
+  const Status release_status = co_await release_log(database_id, state, pointers, log);
   CO_RETURN_IF_ERROR(co_await collect_garbage(database_id, state, pointers));
   co_return release_status;
 }
@@ -325,10 +335,12 @@ void RetentionManager::remove_elapsed_leases(DatabaseRecord& database, DatabaseS
 // A child that is placed after pointers was read starts from a later pointer of its parent.
 Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState& state,
                                            const std::vector<ShardPointer>& pointers,
-                                           uint64_t first_index) {
+                                           const LogStatus& log) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) co_return make_missing_database_error(database_id);
-  const std::pair bound(find_min_published_index(*database, pointers), database->retention.lsn);
+  const uint64_t first_index = log.first_index;
+  const std::pair bound(find_min_published_index(*database, pointers),
+                        get_release_lsn(*database, log.cursor));
   if (bound.first == 0 || bound.second == Lsn{} || bound == state.released_bound) co_return {};
   if (state.is_releasing) {
     state.has_deferred_release = true;

@@ -60,7 +60,7 @@ class RetentionManager {
   void remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state,
                              LeaseExpiry expiry) const;
   Task<Status> release_log(DatabaseId database_id, DatabaseState& state,
-                           const std::vector<ShardPointer>& pointers, uint64_t first_index);
+                           const std::vector<ShardPointer>& pointers, const LogStatus& log);
   // Runs beside the rounds, because a read-back or a repair can take hours.
   Task<> run_release(ReleaseLogRequest request, uint64_t first_index, DatabaseState& state);
   Task<Status> collect_garbage(DatabaseId database_id, DatabaseState& state,
