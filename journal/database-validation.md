@@ -112,3 +112,29 @@ and the fault model must assume it. Three parts do leave evidence. This is by re
 | A file's end from the middle of a page on | A partial page whose `pd_lsn` precedes the backup | Nearly free, but a crash on a full disk can leave such an orphaned file, so it justifies only a warning |
 
 The FSM and `relpages` are no evidence, since both can exceed a valid heap after a crash. A gap before a later segment is already refused.
+
+## A backup without a manifest needs a statement
+
+No check of such a backup can be complete, so the fact is now an input: the import refuses it unless `--assume-complete` is given. The refusal comes after the other checks
+of the backup's metadata, so that it does not recommend the option for a known defect. The option never overrides a manifest. `--initdb` and `--source` do not need it.
+
+| Option | Verdict |
+|---|---|
+| A warning, as before | The loss stays silent in a script |
+| Always refuse | Excludes snapshots and backup tools that use `pg_backup_start` and verify files in their own format |
+| The three checks of the table above | Not built. They find only a part, so the statement is needed anyway, and with it they would only test the operator's word |
+
+`test_backup_without_a_manifest_needs_a_statement_of_completeness` has a table that is cut to one page.
+
+## Why three signs of 0.2.0 stay manual
+
+By a model, from reading. No second reader has checked this section yet.
+
+| Sign | Why no validation decides it |
+|---|---|
+| An import that was killed before its first chunk | The command had stored only an ordinary empty database; `starts_with_import` came with the fix. With later WAL, its record, log and layers equal those of a database that was meant to have only WAL, which is a documented use, and whose zero pages are right. The intention was never stored. Refusing both kinds would close correct databases at the upgrade. `restore`, `mount` and `compute` refuse both, because they have no control state |
+| Findings of audits that a rebuilt manifest has lost | A finding needs a bug of the router or of redo, which the fault model excludes. No manifest records that it was rebuilt, so the validation would have to read the whole retained log of every database before its first read: 10 TB for a day at 120 MB/s. The released findings would stay lost |
+| A repair from the log that has shortened a copied database | It needed retention to have passed the copy, so the source's versions are dropped. The repaired layer is a valid layer without a mark. A replay of the retained log starts from the stored pages, which are the wrong ones, and so agrees with them. Only the source differs, and only the server's own log names the event |
+
+So the first and the third have no evidence in the cluster, and the second has some only at a cost that the upgrade cannot impose on every database. The earlier guess that `audit` may find the third holds only
+if the copy's record and the source's whole history are still in the log.

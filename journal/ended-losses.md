@@ -47,7 +47,7 @@ Paths are under `tests/`. Each file has a case that passes now, and that its aut
 | L27 | A rolled-back etcd overwrites a layer | `faults/test_repeated_writer_term.py` |
 | L28 | A scrub report omits quarantines | `faults/test_scrub_report_with_many_findings.py` |
 | L29 | A false split conflict | `faults/test_split_across_recovery.py` |
-| L30 | Damage stored by earlier releases | `compatibility/test_validation_at_upgrade.py` for incomplete imports. Otherwise an assumption, except three signs that [stay a manual step](database-validation.md#independent-test) |
+| L30 | Damage stored by earlier releases | `compatibility/test_validation_at_upgrade.py` for incomplete imports. Otherwise an assumption, except three signs that [stay a manual step](database-validation.md#why-three-signs-of-020-stay-manual) |
 | L31 | False errors of `wal append` | `oracle/test_stale_standby_wal.py`, `oracle/test_append_of_ancestor_timeline.py` |
 | L32 | A damaged archive object under a long tail | `faults/test_archive_read_back.py` |
 | L33 | A name opens a deleted database | `clients/test_reused_name.py` |

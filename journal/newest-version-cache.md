@@ -123,3 +123,22 @@ and a restart during an outage of that store has its cache at once. The cost: ca
 The new test still read the abandoned pages after that change, so my reading had found only half of the bug. The store also keeps the later backups, layers and archive objects, and `metadata recover` accepted them although the log ended before them.
 It now refuses a log that is shorter than its archive or a pointer. Only the recovery checks that. If no cluster backup is newer than the reverted etcd, nothing forces a recovery; the later archive objects then go unnoticed,
 as after any rollback of a log's majority. A check in each election would make a restart depend on the object store.
+
+## A revert that keeps the later archive objects
+
+**A wrong answer was reachable.** On real processes, all disks were reverted to a paused copy while the store kept its objects. With a controller transaction after the copy, a cluster backup revealed that, and the nodes
+refused to start. After 3 s of rest before the copy they started. The new log then archived other entries under the same indexes, and a read took whichever object sorted first. A shard that replays
+from before the revert would ingest the abandoned entries, which are contiguous. The archive's test shows the wrong entries; a wrong page was not produced, because a journal keeps 1.5 GiB.
+
+| Option | Verdict |
+|---|---|
+| Compare the store's markers with etcd at each start | Stops the whole cluster early, but one advance of a marker equals a crash before its transaction, and uploads continue without etcd |
+| List the archive in each election | A restart would need the store |
+| Compare with the journal before an upload or a trim | A listing for each log and start, or a change of the read-back's cached listing |
+| **A read compares all objects that hold its first entry** | No request more unless objects overlap |
+
+Every archived entry is in an object of the present history: the log uploads it in any case, and an equal name replaces the older object. So the only object that holds an entry is right, and only such an object is cached.
+Of several, a read returns the common prefix, and fails with `unavailable` at a difference. `corruption` would let a repair give the entries up. The cost is a listing and one more read for each read inside an overlap, which
+a failover can leave; it was not measured. `--from-archive` also reads the end of each overlap, because the abandoned objects can extend beyond the present ones.
+
+The present object can be lost as well, or all log disks before the new history's first upload. Then nothing contradicts the abandoned objects. That takes a second loss after a revert of a log's majority, which is already outside the fault model.

@@ -45,5 +45,13 @@ These passed unchanged: an import with a released log and a split, compared with
 appends; an unvalidated import; an empty database; a finding in the copied log; a killed and repeated command on nodes with other names; and a recovery by
 the next version's program, followed by a rollback.
 
-A finding that was only on the lost disks is lost with them. The manifests of a database's branches and ancestors are not searched for failures. Not tested: S3,
+A finding that was only on the lost disks is lost with them. Not tested: S3,
 and more failures than one finding holds.
+
+## Failures that only a relative has published
+
+**Wrong answer, suspected by reading and then reproduced.** A finding in a shared version goes to each branch's log, but causes no archiving, and the branch may not have published since. Its successor served the page that
+its parent's successor refused. The recovery now reads the manifests of each family with a lost log once, and gives each successor the failures up to the LSN that it shares with their database.
+Those include the failures that a relative has released, because a rebuild there does not change the shared layer.
+
+My first test passed without the fix, since the branch's open shard had published the finding. `test_finding_of_a_relative_survives` reverts that publication.

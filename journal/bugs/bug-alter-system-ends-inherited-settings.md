@@ -6,4 +6,8 @@
 
 **Cause.** The saved `postgresql.auto.conf` replaces that of the restore, which has the logged settings. Appending those would undo `ALTER SYSTEM RESET`.
 
+**Fix.** The saved file's first line names the logged settings whose value there has changed while a server ran. Those follow the file; all others get their logged value.
+Adding only the settings that the file lacks would not suffice: an inherited value becomes a line of the file, and would then hide a later option.
+An `ALTER SYSTEM SET` of the value that the file already has is not noticed, so a different option is still inherited.
+
 **Test.** `tests/compute/test_saved_files.py`.

@@ -16,3 +16,9 @@ dependent images if a prepared copy is not materialized. Stores without a quaran
 ## Test
 
 `ImageRepairTest.LostImageOfUnmaterializedCopyQuarantinesItsDependentKey`.
+
+## The rebuild of a manifest
+
+It had the same gap: if the source was dropped before the retention LSN, the search for lost images saw no piece, and the copy's key failed with `LSN too old` for good, without a finding.
+The search now also reads each source just before its copy. Counting every unmaterialized copy as a loss, as a layer's repair does, would have quarantined
+copies whose source has no FSM piece, because a rebuilt manifest has no later materialization. The test is `RebuiltManifestQuarantinesTheCopyOfADroppedDependentKey`.
