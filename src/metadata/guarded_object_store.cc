@@ -9,6 +9,9 @@ namespace {
 // The longest pause between two advances, during which only the uploader refuses an older copy.
 constexpr Duration kMarkerInterval = 500ms;
 constexpr Duration kMaxMarkerRetryInterval = 1min;
+// A worker advances the marker despite another's claim after this time, since that one may be down.
+constexpr Duration kMaxClaimWait = 1s;
+constexpr Duration kClaimPollInterval = 300ms;
 // Uploads continue during an outage of etcd, with the last marker that is known.
 constexpr Duration kMaxMarkerLoadWait = 200ms;
 
@@ -89,27 +92,74 @@ Task<Status> GuardedObjectStore::check_new_marker() {
   co_return co_await check_identity(/*checks_other_workers=*/false);
 }
 
-Task<> GuardedObjectStore::advance_marker() {
+// The jitter separates workers whose transactions have conflicted.
+Task<> GuardedObjectStore::sleep_with_jitter(Duration interval) {
+  co_await sleep_for(runtime_, interval - Duration(runtime_.get_random() % (interval / 2).count()));
+}
+
+Task<Status> GuardedObjectStore::advance_cluster_marker() {
+  const WorkerMarker own_marker = own_series_.get_last_marker();
+  CO_ASSIGN_OR_RETURN(const StoreMarker marker,
+                      co_await advance_store_marker(runtime_, metadata_store_, object_store_,
+                                                    options_.identity_name, own_marker));
+  covered_marker_ = own_marker;
+  covering_sequence_ = marker.sequence;
+  co_return {};
+}
+
+// Returns when etcd has a marker that was written after this worker's uploads so far, to their
+// store. The result is true if this worker has written it.
+//
+// An advance reads its predecessor from etcd before it writes its marker. So the first marker that
+// etcd gets after this call has begun may predate an upload, but the second does not.
+Task<Result<bool>> GuardedObjectStore::await_covering_marker() {
+  const WorkerMarker own_marker = own_series_.get_last_marker();
+  CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+  CO_ASSIGN_OR_RETURN(RequiredMarkers markers, co_await load_required_markers(metadata_store_));
+  TimePoint claim_deadline = runtime_.get_time() + kMaxClaimWait;
+  std::optional<StoreMarker> foreign_claim;
+  for (int change_count = 0; change_count < 2;) {
+    const StoreMarker recorded = markers.cluster_marker;
+    if (recorded == claimed_marker_ || runtime_.get_time() >= claim_deadline ||
+        (recorded != foreign_claim && co_await claim_marker_advance(metadata_store_, recorded))) {
+      claimed_marker_ = recorded;
+      const Status status = co_await advance_cluster_marker();
+      if (status) co_return true;
+      if (status.error().code != ErrorCode::kConflict) co_return Failure(status.error());
+      co_await sleep_with_jitter(kMarkerInterval);
+      // An outdated copy causes a conflict too.
+      CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+    } else {
+      foreign_claim = recorded;
+      co_await sleep_with_jitter(kClaimPollInterval);
+    }
+    CO_ASSIGN_OR_RETURN(markers, co_await load_required_markers(metadata_store_));
+    if (markers.cluster_marker.sequence > recorded.sequence) {
+      ++change_count;
+      claim_deadline = runtime_.get_time() + kMaxClaimWait;
+    }
+  }
+  // In the order of advance_store_marker, which detects any single replacement of the store.
+  const std::string& identity_name = options_.identity_name;
+  Status status = co_await check_worker_marker(object_store_, identity_name, own_marker);
+  if (status) status = co_await check_required_markers(object_store_, identity_name, markers);
+  if (!status) {
+    std::ignore = co_await verification_.request_execution();  // Records a missing own marker.
+    co_return Failure(status.error());
+  }
+  covered_marker_ = own_marker;
+  covering_sequence_ = markers.cluster_marker.sequence;
+  co_return false;
+}
+
+Task<> GuardedObjectStore::mark_uploads() {
   Duration interval = kMarkerInterval;
   while (std::exchange(has_unmarked_upload_, false)) {
-    Status status = co_await verification_.request_execution();
-    if (status) {
-      const WorkerMarker own_marker = own_series_.get_last_marker();
-      const Result<StoreMarker> marker = co_await advance_store_marker(
-          runtime_, metadata_store_, object_store_, options_.identity_name, own_marker);
-      if (marker) {
-        covered_marker_ = own_marker;
-        covering_sequence_ = marker->sequence;
-      } else {
-        status = Failure(marker.error());
-      }
-    }
-    has_unmarked_upload_ |= !status;
-    const bool has_failed = !status && status.error().code != ErrorCode::kConflict;
-    interval = has_failed ? std::min(2 * interval, kMaxMarkerRetryInterval) : kMarkerInterval;
-    // The jitter separates workers whose transactions have conflicted.
-    co_await sleep_for(runtime_,
-                       interval - Duration(runtime_.get_random() % (interval / 2).count()));
+    const Result<bool> has_advanced = co_await await_covering_marker();
+    has_unmarked_upload_ |= !has_advanced.has_value();
+    interval = has_advanced.has_value() ? kMarkerInterval
+                                        : std::min(2 * interval, kMaxMarkerRetryInterval);
+    if (has_advanced.value_or(true)) co_await sleep_with_jitter(interval);
   }
 }
 
@@ -130,7 +180,7 @@ Task<Status> GuardedObjectStore::guard_upload(std::string name, Task<Status> upl
   CO_RETURN_IF_ERROR(co_await upload);
   CO_RETURN_IF_ERROR(co_await own_advance_.request_execution());
   has_unmarked_upload_ = true;
-  if (marker_advance_task_.get_task_count() == 0) marker_advance_task_.spawn(advance_marker());
+  if (marker_advance_task_.get_task_count() == 0) marker_advance_task_.spawn(mark_uploads());
   // A copy can have replaced the store between the upload and its marker.
   Status status = co_await object_store_.check_object_exists(std::move(name));
   if (!status) status.error().code = ErrorCode::kUnavailable;

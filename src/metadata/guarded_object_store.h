@@ -52,7 +52,10 @@ class GuardedObjectStore final : public ObjectStore {
  private:
   Task<> load_marker();
   Task<> refresh_marker();
-  Task<> advance_marker();
+  Task<> mark_uploads();
+  Task<Result<bool>> await_covering_marker();
+  Task<Status> advance_cluster_marker();
+  Task<> sleep_with_jitter(Duration interval);
   Task<Status> load_identity();
   Task<Status> check_identity(bool checks_other_workers);
   Task<Status> advance_own_marker();
@@ -76,6 +79,7 @@ class GuardedObjectStore final : public ObjectStore {
   // A store with the cluster's marker covering_sequence_ has reached this one too.
   WorkerMarker covered_marker_;
   uint64_t covering_sequence_ = 0;
+  StoreMarker claimed_marker_;  // The last one that this worker has tried to replace.
   bool is_confirmed_ = false;
   bool has_unmarked_upload_ = false;
   TimePoint marker_load_deadline_;

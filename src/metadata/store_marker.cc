@@ -17,6 +17,8 @@ constexpr int kListingAttemptCount = 3;
 // A check that has just read an earlier marker from etcd then needs no listing.
 constexpr Duration kRemovalDelay = 500ms;
 constexpr size_t kMaxTransactionWriteCount = 64;
+// Its value is the marker that the last claim has announced to replace.
+constexpr const char* kClaimKey = "pagestore/marker-claim";
 
 std::string make_series_prefix(uint64_t series_id) {
   return series_id == kClusterSeriesId ? "metadata/markers/"
@@ -134,6 +136,18 @@ Task<Status> record_worker_marker(MetadataStore& store, std::string identity_nam
       co_await store.commit({{{.key = kStoreIdentityKey, .value = identity}},
                              {{make_worker_marker_key(marker), encode_record(marker)}}}));
   co_return {};
+}
+
+Task<bool> claim_marker_advance(MetadataStore& store, StoreMarker recorded) {
+  if (recorded.sequence == 0) co_return true;
+  const auto claim = co_await load_record<StoreMarker>(store, kClaimKey);
+  if (!claim) co_return true;
+  if (claim->record == recorded) co_return false;
+  const std::string value = encode_record(recorded);
+  const Result<uint64_t> revision = co_await store.commit(
+      {{{kClaimKey, claim->revision}, {.key = kStoreMarkerKey, .value = value}},
+       {{kClaimKey, value}}});
+  co_return revision || revision.error().code != ErrorCode::kConflict;
 }
 
 Task<Result<StoreMarker>> advance_store_marker(Runtime& runtime, MetadataStore& store,

@@ -3,8 +3,8 @@
 // A copy has the identity object too. So uploads are followed by markers: empty objects with
 // ascending sequence numbers, of which a store keeps the last two. Each worker has a series, which
 // it advances before an upload returns (worker_marker.h). Soon afterwards it advances the cluster's
-// series, whose last marker etcd records. A copy that was made before the upload lacks both
-// markers.
+// series, whose last marker etcd records, unless other workers do. A copy that was made before the
+// upload lacks both markers.
 #pragma once
 
 #include "metadata/records.h"
@@ -57,6 +57,10 @@ Task<Status> check_worker_marker(ObjectStore& object_store, std::string identity
 // Makes every node require marker, until the cluster's series advances in a store that has it.
 Task<Status> record_worker_marker(MetadataStore& store, std::string identity_name,
                                   WorkerMarker marker);
+
+// Returns false if a worker has already announced that it will replace the recorded marker. The
+// announcement only saves the requests of advances that would conflict: it excludes none.
+Task<bool> claim_marker_advance(MetadataStore& store, StoreMarker recorded);
 
 // Returns the cluster's new marker, whose store has own_marker and those that etcd requires, or
 // kConflict if another worker has recorded a marker meanwhile.

@@ -164,6 +164,135 @@ TEST_F(StoreIdentityTest, NoTimeOfAReplacementHidesTheLossOfAnUpload) {
   }
 }
 
+// Workers that upload at about the same time, to a store with the latency of Amazon S3.
+class ConcurrentUploadTest : public StoreIdentityTest {
+ protected:
+  ConcurrentUploadTest() {
+    for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+    store_state.faults.min_latency = 20ms;
+    store_state.faults.max_latency = 40ms;
+  }
+
+  GuardedObjectStore& add_worker() {
+    SimulatedNode& node = simulator.add_node(fmt::format("worker-{}", workers.size()));
+    return *workers.emplace_back(new GuardedObjectStore(open_store(node)));
+  }
+
+  // Returns the calls of the object store for each upload, when all markers are written.
+  double measure_call_count(size_t worker_count) {
+    const uint64_t first_call_count = store_state.call_count;
+    TaskGroup tasks;
+    std::vector<Future<Status>> uploads;
+    while (uploads.size() < worker_count) {
+      GuardedObjectStore& store = add_worker();
+      uploads.push_back(
+          start_task(runtime, tasks, store.put(fmt::format("o{}", workers.size()), {})));
+    }
+    simulator.run_for(2min);
+    for (Future<Status>& upload : uploads) EXPECT_TRUE(simulator.run_task(std::move(upload)));
+    return static_cast<double>(store_state.call_count - first_call_count) /
+           static_cast<double>(worker_count);
+  }
+
+  // As a worker without uploads does, which has only etcd's markers.
+  bool is_accepted(Objects copy) {
+    std::swap(objects, copy);
+    const bool is_listed = simulator.run_task(add_worker().list("")).has_value();
+    std::swap(objects, copy);
+    return is_listed;
+  }
+
+  ObjectStoreState& store_state = simulator.get_object_store_state();
+  std::vector<std::unique_ptr<GuardedObjectStore>> workers;
+};
+
+TEST_F(ConcurrentUploadTest, CallsOfAnUploadDoNotGrowWithTheWorkers) {
+  const double single_call_count = measure_call_count(1);
+  for (const size_t worker_count : {2, 32, 224}) {
+    const double call_count = measure_call_count(worker_count);
+    fmt::print("worker_count={} call_count={:.1f} single_call_count={}\n", worker_count, call_count,
+               single_call_count);
+    EXPECT_LE(call_count, single_call_count + 1);
+  }
+}
+
+TEST_F(ConcurrentUploadTest, CopyFromJustBeforeAnUploadIsRefusedAtAnyPhaseOfAnotherAdvance) {
+  GuardedObjectStore& first_store = add_worker();
+  GuardedObjectStore& second_store = add_worker();
+  etcd.faults.min_latency = etcd.faults.max_latency = 1ms;
+  for (Duration delay = 0ms; delay < 600ms; delay += 10ms) {
+    TaskGroup tasks;
+    auto first_upload =
+        start_task(runtime, tasks, first_store.put(fmt::format("a{}", delay.count()), {}));
+    simulator.run_for(delay);
+    const std::string name = fmt::format("b{}", delay.count());
+    auto second_upload = start_task(runtime, tasks, second_store.put(name, {}));
+    Objects copy;
+    for (; !objects.contains(name); simulator.run_for(1ms)) copy = objects;
+    ASSERT_TRUE(simulator.run_task(std::move(second_upload)));
+    simulator.run_for(1s);
+    ASSERT_FALSE(is_accepted(copy)) << name;
+    simulator.run_for(3s);
+    ASSERT_TRUE(simulator.run_task(std::move(first_upload)));
+    ASSERT_TRUE(is_accepted(objects));
+  }
+}
+
+TEST_F(ConcurrentUploadTest, ClaimOfAStoppedWorkerOnlyDelaysTheMarker) {
+  MetadataStore& store = simulator.add_node("stopped").get_metadata_store();
+  const StoreMarker recorded = simulator.run_task(load_required_markers(store))->cluster_marker;
+  ASSERT_TRUE(simulator.run_task(claim_marker_advance(store, recorded)));
+  ASSERT_FALSE(simulator.run_task(claim_marker_advance(store, recorded)));
+  const Objects copy = objects;
+  ASSERT_TRUE(simulator.run_task(add_worker().put("first", {})));
+  simulator.run_for(2s);
+  EXPECT_FALSE(is_accepted(copy));
+}
+
+TEST_F(ConcurrentUploadTest, MarkerWrittenBeforeAndRecordedAfterAnUploadDoesNotCoverIt) {
+  MetadataStore& store = simulator.add_node("slow").get_metadata_store();
+  const StoreMarker recorded = simulator.run_task(load_required_markers(store))->cluster_marker;
+  ASSERT_TRUE(simulator.run_task(claim_marker_advance(store, recorded)));
+  const StoreMarker next{recorded.sequence + 1, 1};
+  objects[make_marker_name(0, next)] = {};
+  const Objects copy = objects;
+  ASSERT_TRUE(simulator.run_task(add_worker().put("first", {})));
+  simulator.run_for(200ms);
+  ASSERT_TRUE(simulator.run_task(store.commit({{}, {{kStoreMarkerKey, encode_record(next)}}})));
+  simulator.run_for(1s);
+  EXPECT_FALSE(is_accepted(copy));
+}
+
+// Other workers continue in the copy, so their markers must not stand for the waiting worker's.
+TEST_F(ConcurrentUploadTest, MarkersInACopyDoNotCoverTheUploadOfAWaitingWorker) {
+  MetadataStore& store = simulator.add_node("other").get_metadata_store();
+  SimulatedNode& node = simulator.add_node("advancing");
+  const auto identity = decode_record<StoreIdentityRecord>(etcd.entries.at(kStoreIdentityKey));
+  const auto advance_markers = [&]() -> Task<> {
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_TRUE(co_await advance_store_marker(node.get_runtime(), node.get_metadata_store(),
+                                                node.get_object_store(),
+                                                identity->record.object_name, {}));
+    }
+  };
+  store_state.faults.min_latency = store_state.faults.max_latency = 1ms;
+  const StoreMarker recorded = simulator.run_task(load_required_markers(store))->cluster_marker;
+  ASSERT_TRUE(simulator.run_task(claim_marker_advance(store, recorded)));
+  Objects copy = objects;
+  ASSERT_TRUE(simulator.run_task(add_worker().put("first", {})));
+  simulator.run_for(20ms);
+  std::swap(objects, copy);
+  TaskGroup tasks;
+  tasks.spawn(advance_markers());
+  // Keeps the worker waiting for the second marker.
+  simulator.run_for(30ms);
+  const StoreMarker next = simulator.run_task(load_required_markers(store))->cluster_marker;
+  ASSERT_EQ(next.sequence, recorded.sequence + 1);
+  ASSERT_TRUE(simulator.run_task(claim_marker_advance(store, next)));
+  simulator.run_for(3s);
+  EXPECT_FALSE(is_accepted(objects));
+}
+
 TEST_F(StoreIdentityTest, UnrecordedMarkerDoesNotValidateACopyWithoutMarkers) {
   Objects copy = objects;
   std::erase_if(copy, [](auto& entry) { return entry.first.starts_with("metadata/markers/"); });
