@@ -11,10 +11,11 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set(PAGESTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
+set(PAGESTORE_OPTIMIZATION_LEVEL 2 CACHE STRING "Value of -O; 0 shortens a sanitized build")
 option(PAGESTORE_LINE_TABLES "Emit line tables, which are most of the size of a build" ON)
 option(PAGESTORE_FUZZING "Instrument all code for libFuzzer, and build the *_fuzz.cc programs")
 
-add_compile_options(-O2 -fno-omit-frame-pointer -Wall -Wextra -Werror
+add_compile_options(-O${PAGESTORE_OPTIMIZATION_LEVEL} -fno-omit-frame-pointer -Wall -Wextra -Werror
                     -Wno-missing-field-initializers -Wno-missing-designated-field-initializers)
 add_link_options(-fuse-ld=mold)
 if(PAGESTORE_LINE_TABLES)
