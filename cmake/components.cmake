@@ -1,11 +1,15 @@
 # add_component(NAME [LIBRARIES ...] [TEST_LIBRARIES ...] [TEST_SHARD_COUNT N]) defines, from the
 # current directory:
 #   pagestore_NAME  a static library of every .cc file except *_test.cc, *_main.cc and *_fuzz.cc
+#   pagestore_NAME_without_defects
+#                   those of its files that plant a defect, compiled without it. The target
+#                   `objects_without_defects` has them all, and they replace the library's members
 #   NAME_test       a GoogleTest program of every *_test.cc file, which CTest runs in N processes
 #   PROGRAM         one program for each PROGRAM_main.cc
 #   PROGRAM_fuzz    one libFuzzer program for each PROGRAM_fuzz.cc, if PAGESTORE_FUZZING is on; the
 #                   target `fuzzers` builds them all
 add_custom_target(fuzzers)
+add_library(objects_without_defects INTERFACE)
 function(add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 component "" "TEST_SHARD_COUNT" "LIBRARIES;TEST_LIBRARIES")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
@@ -24,6 +28,23 @@ function(add_component name)
   target_include_directories(pagestore_${name} ${scope}
                              ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(pagestore_${name} ${scope} ${component_LIBRARIES})
+
+  set(defect_sources "")
+  foreach(source IN LISTS sources)
+    file(STRINGS ${source} defect_lines LIMIT_COUNT 1
+         REGEX "is_test_hook_active\\(\"(defect|fault)|is_defect_enabled")
+    if(defect_lines)
+      list(APPEND defect_sources ${source})
+    endif()
+  endforeach()
+  if(defect_sources)
+    set(variant pagestore_${name}_without_defects)
+    add_library(${variant} OBJECT ${defect_sources})
+    target_compile_definitions(${variant} PRIVATE PAGESTORE_WITHOUT_DEFECTS)
+    target_link_libraries(${variant} PRIVATE pagestore_${name})
+    set_target_properties(${variant} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+    target_sources(objects_without_defects INTERFACE $<TARGET_OBJECTS:${variant}>)
+  endif()
 
   if(test_sources)
     add_executable(${name}_test ${test_sources})

@@ -43,6 +43,9 @@ foreach(component IN LISTS client_components)
     list(REMOVE_ITEM client_components ${component})
   endif()
 endforeach()
+set_target_properties(pagestore_postgres_without_defects PROPERTIES POSITION_INDEPENDENT_CODE ON
+                      CXX_VISIBILITY_PRESET hidden)
+target_sources(pagestore_shared PRIVATE $<TARGET_OBJECTS:pagestore_postgres_without_defects>)
 # CPack strips programs only.
 install(CODE "
   file(GLOB archives \$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${archive_directory}/*.a)

@@ -13,6 +13,8 @@ add_component(cli
 set_property(SOURCE command_line.cc PROPERTY COMPILE_DEFINITIONS
              PAGESTORE_VERSION="${PROJECT_VERSION}")
 
+target_link_libraries(pagestore PRIVATE objects_without_defects)
+
 # The same program with the test hooks of tests/hooks.
 add_executable(pagestore_testing pagestore_main.cc)
 target_link_libraries(pagestore_testing PRIVATE pagestore_cli pagestore_hooks)

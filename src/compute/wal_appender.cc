@@ -1,5 +1,6 @@
 #include "compute/wal_appender.h"
 
+#include "base/test_hook.h"
 #include "compute/file_content.h"
 #include "compute/metrics.h"
 #include "postgres/wal_writer.h"
@@ -24,6 +25,7 @@ WalAppender::WalAppender(Scheduler& scheduler, Database& database, Writer& write
       on_failure_(std::move(on_failure)),
       start_cursor_(cursor),
       reader_(scheduler, database),
+      skips_wait_(is_test_hook_active("defect.compute.acknowledge_before_append")),
       parser_(cursor, last_page, transactions_),
       sent_lsn_(cursor.end_lsn),
       acknowledged_lsn_(cursor.end_lsn),
@@ -67,7 +69,8 @@ Task<> WalAppender::append_chunk(ParsedChunk chunk) {
 }
 
 Task<Status> WalAppender::sync_writes() {
-  if (status_ && acknowledged_lsn_ < sent_lsn_ && !skips_wait_) co_await waiters_.wait(sent_lsn_);
+  if (status_ && acknowledged_lsn_ < sent_lsn_ && !is_defect_enabled(skips_wait_))
+    co_await waiters_.wait(sent_lsn_);
   co_return status_;
 }
 

@@ -3,7 +3,6 @@
 
 #include <map>
 
-#include "base/test_hook.h"
 #include "client/writer.h"
 #include "compute/server_wal.h"
 #include "compute/wal_parser.h"
@@ -55,7 +54,7 @@ class WalAppender final : public ServerWal {
   const std::function<void(const Error&)> on_failure_;
   const postgres::WalCursor start_cursor_;
   wal_server::LogReader reader_;
-  const bool skips_wait_ = is_test_hook_active("defect.compute.acknowledge_before_append");
+  const bool skips_wait_;
   TransactionTracker transactions_;
   WalParser parser_;
   Status status_;

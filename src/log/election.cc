@@ -208,7 +208,8 @@ VoteCount Election::count_votes(const Voters& voters) const {
       ++count.missing_count;
     } else if (!vote || vote->is_incomplete) {
       ++count.lost_count;
-    } else if (vote->is_recovering && !environment_.defects.votes_while_recovering) {
+    } else if (vote->is_recovering &&
+               !is_defect_enabled(environment_.defects.votes_while_recovering)) {
       ++count.recovering_count;
     } else {
       ++count.current_count;

@@ -161,7 +161,7 @@ Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environmen
   for (ReplicateRequest::Item& item : items) item.entries.clear();
   const bool needs_durable_end =
       std::ranges::any_of(items, &ReplicateRequest::Item::needs_durable_end);
-  if (!environment.defects.acknowledges_before_sync) {
+  if (!is_defect_enabled(environment.defects.acknowledges_before_sync)) {
     if (needs_durable_end) co_await environment.journal.wait_until_durable(ticket);
     co_await environment.journal.wait_until_synced(ticket);
   }
@@ -177,7 +177,7 @@ Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environmen
       checkpoint_ticket = environment.journal.get_last_ticket();
     }
   }
-  if (!environment.defects.acknowledges_before_sync) {
+  if (!is_defect_enabled(environment.defects.acknowledges_before_sync)) {
     co_await environment.journal.wait_until_durable(checkpoint_ticket);
   }
   const Duration handling_duration = environment.runtime.get_time() - arrival_time;

@@ -87,8 +87,8 @@ Task<> Leader::take_office([[maybe_unused]] std::shared_ptr<Leader> self) {
     co_return;
   }
   if (archive_tail && replica_->get_last_index() == 0) start_archived_log(*archive_tail, *voters);
-  const bool omits_own_entry =
-      environment_.defects.commits_without_own_epoch && replica_->get_last_state().map;
+  const bool omits_own_entry = is_defect_enabled(environment_.defects.commits_without_own_epoch) &&
+                               replica_->get_last_state().map;
   first_own_index_ = replica_->get_last_index() + (omits_own_entry ? 0 : 1);
   voters_ = std::make_shared<const Voters>(*voters);
   if (branch_point && replica_->get_last_index() == 0) start_branch_log(*branch_point, *voters);
@@ -284,7 +284,7 @@ uint64_t Leader::find_quorum_value(uint64_t own_value, Getter get_value) const {
 }
 
 Leader::SyncedIndexes Leader::find_synced_indexes() const {
-  const uint64_t own_index = environment_.defects.acknowledges_before_sync
+  const uint64_t own_index = is_defect_enabled(environment_.defects.acknowledges_before_sync)
                                  ? replica_->get_last_index()
                                  : replica_->get_synced_index();
   const auto indexes =
@@ -293,7 +293,7 @@ Leader::SyncedIndexes Leader::find_synced_indexes() const {
 }
 
 bool Leader::needs_durable_ends() const {
-  return !environment_.defects.commits_without_durable_end &&
+  return !is_defect_enabled(environment_.defects.commits_without_durable_end) &&
          (get_voters().size() < kMinUnanimousVoterCount ||
           late_check_count_ >= kPersistentLateCheckCount ||
           find_synced_indexes().unanimous_index < overdue_index_);
@@ -344,7 +344,8 @@ void Leader::advance_commit_index() {
       find_quorum_value(own_durable_index_, std::mem_fn(&FollowerStream::get_durable_index));
   if (get_voters().size() >= kMinUnanimousVoterCount)
     index = std::max(index, synced.unanimous_index);
-  if (environment_.defects.commits_without_durable_end) index = synced.majority_index;
+  if (is_defect_enabled(environment_.defects.commits_without_durable_end))
+    index = synced.majority_index;
   if (index >= first_own_index_ && index > replica_->get_commit_index()) {
     trace_event(TraceEvent::kEntryCommitted, index);
     update_delegation();

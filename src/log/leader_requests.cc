@@ -207,7 +207,7 @@ Result<bool> Leader::is_repeated(const AppendEntry& entry) const {
                       entry.writer_epoch, entry.sequence);
   }
   if (entry.writer_epoch < tail.writer_epoch) {
-    if (environment_.defects.ignores_writer_fencing) return false;
+    if (is_defect_enabled(environment_.defects.ignores_writer_fencing)) return false;
     return make_error(ErrorCode::kFenced, "writer_epoch={} has been replaced by writer_epoch={}",
                       entry.writer_epoch, tail.writer_epoch);
   }

@@ -38,12 +38,14 @@ class PayloadCache {
 
 // Rules that tests remove to prove that their checkers notice.
 struct LogDefects {
-  bool acknowledges_before_sync = is_test_hook_active("defect.log.acknowledge_before_sync");
-  bool votes_while_recovering = is_test_hook_active("defect.log.vote_while_recovering");
-  bool skips_previous_entry_check = is_test_hook_active("defect.log.skip_previous_entry_check");
-  bool commits_without_own_epoch = is_test_hook_active("defect.log.commit_without_own_epoch");
-  bool commits_without_durable_end = is_test_hook_active("defect.log.commit_without_durable_end");
-  bool ignores_writer_fencing = is_test_hook_active("defect.log.ignore_writer_fencing");
+  LogDefects();
+
+  bool acknowledges_before_sync;
+  bool votes_while_recovering;
+  bool skips_previous_entry_check;
+  bool commits_without_own_epoch;
+  bool commits_without_durable_end;
+  bool ignores_writer_fencing;
 };
 
 // Allows one staged chunk of a worker to be large.

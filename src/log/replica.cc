@@ -219,7 +219,7 @@ LogOutline Replica::make_outline() const {
 // The entries of one epoch start at the same index in every log that has any of them.
 uint64_t Replica::find_common_index(const LogOutline& other) const {
   for (const auto& [epoch, other_index] : other.epochs) {
-    if (environment_.defects.skips_previous_entry_check) {
+    if (is_defect_enabled(environment_.defects.skips_previous_entry_check)) {
       return std::min(get_last_index(), other_index);
     }
     const uint64_t index = find_last_index_up_to_epoch(epoch);
@@ -229,7 +229,8 @@ uint64_t Replica::find_common_index(const LogOutline& other) const {
 }
 
 bool Replica::contains(const LogPosition& position) const {
-  if (environment_.defects.skips_previous_entry_check) return position.index <= get_last_index();
+  if (is_defect_enabled(environment_.defects.skips_previous_entry_check))
+    return position.index <= get_last_index();
   return position.index <= get_base_index() || has_entry(position);
 }
 

@@ -302,7 +302,7 @@ Future<Result<std::vector<RoutedBatch>>> CatchUpCursors::start_routing(
   }
   if (cursor.router_ranges != group.get_ranges()) {
     std::vector<HashRange> targets = group.get_ranges();
-    if (keeps_stale_targets_ && !cursor.router_ranges.empty()) {
+    if (is_defect_enabled(keeps_stale_targets_) && !cursor.router_ranges.empty()) {
       std::ranges::replace_if(
           targets,
           [&](HashRange range) { return !std::ranges::count(cursor.router_ranges, range); },

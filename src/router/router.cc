@@ -99,8 +99,9 @@ Status Router::add_wal(const postgres::WalCursor& cursor, const WalChunk& chunk)
     const Lsn lsn = decoded->record.end_lsn;
     digests.advance_to(record_index);
     add_blocks(*decoded, digests);
-    if (!effects.vm_clears.empty() && !drops_vm_clears_) add_vm_clears(*decoded, digests);
-    if (effects.fsm_candidate && !drops_fsm_candidates_) {
+    if (!effects.vm_clears.empty() && !is_defect_enabled(drops_vm_clears_))
+      add_vm_clears(*decoded, digests);
+    if (effects.fsm_candidate && !is_defect_enabled(drops_fsm_candidates_)) {
       add_fsm_candidate(*effects.fsm_candidate, lsn);
     }
     if (!effects.state.is_empty()) add_state_changes(effects.state, lsn);

@@ -1,6 +1,7 @@
 #include "shard/read_check.h"
 
 #include "base/metrics.h"
+#include "base/test_hook.h"
 
 namespace pagestore {
 namespace {
@@ -22,7 +23,7 @@ std::optional<Refusal> check_ownership(const ShardReplica& replica, const ReadTa
     cause = fmt::format("range={}", target.range);
   } else if (!shard.owns_lsn(target.lsn) &&
              replica.can_decide(target.lsn, get_replay_lsn(replica, target, keys)) &&
-             !(serves_above_cutover && shard.state == ShardState::kSealed)) {
+             !(is_defect_enabled(serves_above_cutover) && shard.state == ShardState::kSealed)) {
     cause = fmt::format("lsn={}", target.lsn);
   } else {
     return std::nullopt;

@@ -160,7 +160,7 @@ bool ShardReplica::has_replayed(Lsn lsn) const {
 bool ShardReplica::can_decide(Lsn lsn, Lsn replay_lsn) const {
   const ShardInfo& info = get_info();
   if (info.state != ShardState::kStaged && !info.owns_lsn(lsn)) return true;
-  return skips_replay_wait_ || has_replayed(lsn) ||
+  return is_defect_enabled(skips_replay_wait_) || has_replayed(lsn) ||
          (has_replayed(replay_lsn) && map_confirmer_.get_confirmed_lsn() >= lsn);
 }
 
@@ -461,7 +461,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
       frame.is_early || (should_defer && is_live_ && frame.is_live && !frame.map && !frame.finding);
   if (can_queue && frame.from == frames_.get_end_position(store_->get_position())) {
     frames_.add_frame(frame, batch);
-    if (ingests_before_commit_) frames_.record_commit(frame.to);
+    if (is_defect_enabled(ingests_before_commit_)) frames_.record_commit(frame.to);
     schedule_queued_frames();
   } else if (!frame.is_early) {
     apply_queued_frames(kMaxLsn);
@@ -597,8 +597,8 @@ void ShardReplica::send_progress(StreamProgress report) {
 }
 
 Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* batch) {
-  if (frame.from != store_->get_position() &&
-      !(skips_position_check_ && frame.to.index > store_->get_position().index)) {
+  if (frame.from != store_->get_position() && !(is_defect_enabled(skips_position_check_) &&
+                                                frame.to.index > store_->get_position().index)) {
     return make_error(ErrorCode::kConflict, "from={} is not position={}", frame.from,
                       store_->get_position());
   }

@@ -166,7 +166,7 @@ Task<uint64_t> SourceSelector::avoid_stalled_members(uint64_t min_commit_index,
     if (!commit_index) continue;
     max_commit_index = std::max(max_commit_index, *commit_index);
     if (*commit_index < min_commit_index && address != exempt_address &&
-        !stays_at_stalled_source_) {
+        !is_defect_enabled(stays_at_stalled_source_)) {
       const bool is_preferred =
           is_delegate(address) || (!delegate_name_.empty() && !is_leader(address));
       avoid_address(address, is_preferred ? kDelegateAvoidanceDuration : kStallAvoidanceDuration);

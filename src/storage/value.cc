@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hook.h"
 #include "postgres/block_change.h"
 #include "postgres/free_space_map.h"
 #include "postgres/image_evidence.h"
@@ -114,7 +115,7 @@ Status apply_block_count(const Piece& piece, Value& value) {
 Status apply_piece(const Piece& piece, Value& value) {
   switch (piece.kind) {
     case PieceKind::kBlockDelta:
-      if (storage::is_defect_target(piece)) [[unlikely]] {
+      if (is_defect_enabled(storage::is_defect_target(piece))) [[unlikely]] {
         if (const auto defect = storage::find_active_defect(piece)) {
           return storage::redo_with_defect(*defect, piece, value);
         }

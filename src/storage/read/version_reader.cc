@@ -245,7 +245,7 @@ bool VersionReader::is_cached(const PageKey& key, const ValuePtr& value) {
 void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
   CHECK(entry.value && entry.first_lsn <= entry.last_lsn, "key={} first_lsn={} last_lsn={}", key,
         entry.first_lsn, entry.last_lsn);
-  if (corrupts_cached_pages_) [[unlikely]]
+  if (is_defect_enabled(corrupts_cached_pages_)) [[unlikely]]
     entry.value = inject_page_fault(context_.runtime, entry.value);
   const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
   CachedValue* const cached = context_.page_cache.peek(cache_key);
@@ -348,7 +348,7 @@ ValuePtr VersionReader::try_read_value(BlockRuns& runs, size_t key_index) {
 void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& key,
                                         uint64_t key_hash, Lsn lsn, Chain& chain) const {
   const std::optional<Barrier> barrier = layers.find_barrier(key, chain.after_lsn, lsn);
-  if (barrier && !ignores_barriers_) chain.set_barrier(*barrier);
+  if (barrier && !is_defect_enabled(ignores_barriers_)) chain.set_barrier(*barrier);
   for (size_t index = layers.memory_layers.size(); index-- > 0;) {
     const MemoryLayerEntry& entry = layers.memory_layers[index];
     entry.layer->collect_versions(key, key_hash, entry.covered_lsn, lsn, chain);
