@@ -1,0 +1,43 @@
+# Sanitizers in CI, and a program without planted defects
+
+## Sanitizers
+
+Only the five fuzzers ran under a sanitizer. The thread pools, the loop's lock-free wakeup and the client's thread had never run under ThreadSanitizer, nor the protocol code under AddressSanitizer in CI.
+The budget was six more minutes on 32 cores, and the cost is compilation: `simulate_cluster` has 499 files.
+
+| Option | Outcome |
+|---|---|
+| Build `simulate_cluster` in the fuzzers' tree | Not built: they share at most 146 of its files, and the rest would be optimized and instrumented for coverage |
+| The whole Python suite on sanitized servers | Not built: its memory caps and timeouts do not hold there |
+| **Two trees at `-O0` without line tables, with only the needed targets** | Chosen; `make sanitize`. An optimized sanitized build was not timed |
+
+One run each, on a machine with a load average above 100:
+
+| Step | CPU time |
+|---|---|
+| Build with ThreadSanitizer | 10 min |
+| `net_test` in it | 87 s |
+| Build with AddressSanitizer | 44 min |
+| One seed in it | 18 s, and 600 MB |
+
+That is about an hour of CPU, so about three minutes on 32 cores and half an hour on two; both are calculated, not measured. The trees take 1.8 GB and are removed. Neither sanitizer reported anything.
+ThreadSanitizer does not see what the kernel writes for io_uring, nor the inside of OpenSSL and libcurl. No whole server runs under it.
+
+## Planted defects
+
+`is_test_hook_active` was a weak function that returned false, so the program had the code of some 45 defects behind branches that were never taken.
+
+| Option | Outcome |
+|---|---|
+| A second build for the package | Not built: it doubles the build, and the tests would run another binary than the package has |
+| Link-time optimization | Not built: it moves the optimizer into every link, and does not remove a branch on a stored flag |
+| Libraries without defects, and replacements for the test programs | Not built: each test program would need exactly the replacements of its components, and a missed file would silently disarm a test |
+| **Replacements without defects, for `pagestore` and `libpagestore.so`** | Chosen. The linker prefers an object file to an archive's member |
+
+34 files are compiled twice, beside the program's 616. `tests/cluster/test_shipped_program.py` searches both binaries for the defects' names. The static C++ library still has the inactive
+`defect.wal.accept_minimal_level`, and the program some inactive `hold.*` hooks. The gain in speed is a few predictable branches, and was not measured.
+
+## The AES provider stays
+
+[Its measurements](transport-security.md) justify it: TLS adds about 2 µs of a server's CPU to a read with it, and 4.5 µs with OpenSSL 3.0's cipher, beside about 2 µs in plaintext.
+They are from a loaded machine, and were not repeated. OpenSSL 3.6.5 was about as fast as the provider, so it can go when the system's OpenSSL uses VAES.
