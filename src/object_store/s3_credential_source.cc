@@ -167,7 +167,7 @@ Task<Result<S3Credentials>> fetch_instance_credentials(std::string endpoint,
 
 // Returns an empty string if the variable is not set.
 Result<std::string> get_url_variable(const char* name) {
-  const std::string url = get_environment_variable(name);
+  std::string url = get_environment_variable(name);
   if (url.empty()) return url;
   if (const Status status = check_http_url(url); !status) {
     return wrap_error(status.error(), "{}: {}", name, status.error().message);

@@ -263,18 +263,18 @@ TEST_F(ConcurrentUploadTest, MarkerWrittenBeforeAndRecordedAfterAnUploadDoesNotC
   EXPECT_FALSE(is_accepted(copy));
 }
 
+Task<> advance_marker_twice(SimulatedNode& node, std::string identity_name) {
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(co_await advance_store_marker(node.get_runtime(), node.get_metadata_store(),
+                                              node.get_object_store(), identity_name, {}));
+  }
+}
+
 // Other workers continue in the copy, so their markers must not stand for the waiting worker's.
 TEST_F(ConcurrentUploadTest, MarkersInACopyDoNotCoverTheUploadOfAWaitingWorker) {
   MetadataStore& store = simulator.add_node("other").get_metadata_store();
   SimulatedNode& node = simulator.add_node("advancing");
   const auto identity = decode_record<StoreIdentityRecord>(etcd.entries.at(kStoreIdentityKey));
-  const auto advance_markers = [&]() -> Task<> {
-    for (int count = 0; count < 2; ++count) {
-      EXPECT_TRUE(co_await advance_store_marker(node.get_runtime(), node.get_metadata_store(),
-                                                node.get_object_store(),
-                                                identity->record.object_name, {}));
-    }
-  };
   store_state.faults.min_latency = store_state.faults.max_latency = 1ms;
   const StoreMarker recorded = simulator.run_task(load_required_markers(store))->cluster_marker;
   ASSERT_TRUE(simulator.run_task(claim_marker_advance(store, recorded)));
@@ -283,7 +283,7 @@ TEST_F(ConcurrentUploadTest, MarkersInACopyDoNotCoverTheUploadOfAWaitingWorker) 
   simulator.run_for(20ms);
   std::swap(objects, copy);
   TaskGroup tasks;
-  tasks.spawn(advance_markers());
+  tasks.spawn(advance_marker_twice(node, identity->record.object_name));
   // Keeps the worker waiting for the second marker.
   simulator.run_for(30ms);
   const StoreMarker next = simulator.run_task(load_required_markers(store))->cluster_marker;
