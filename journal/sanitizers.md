@@ -9,9 +9,10 @@ The budget was six more minutes on 32 cores, and the cost is compilation: `simul
 |---|---|
 | Build `simulate_cluster` in the fuzzers' tree | Not built: they share at most 146 of its files, and the rest would be optimized and instrumented for coverage |
 | The whole Python suite on sanitized servers | Not built: its memory caps and timeouts do not hold there |
-| **Two trees at `-O0` without line tables, with only the needed targets** | Chosen; `make sanitize`. An optimized sanitized build was not timed |
+| Both trees at `-O0` | `net_test` passed once. In a second run, at a load average of 150, a test of bulk transfers over TLS exceeded its timeout |
+| **Only the needed targets, without line tables: `-O1` for threads, `-O0` for the simulator** | Chosen; `make sanitize` |
 
-One run each, on a machine with a load average above 100:
+One run each, at `-O0`, on a machine with a load average above 100:
 
 | Step | CPU time |
 |---|---|
