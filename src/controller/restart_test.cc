@@ -37,6 +37,37 @@ class RestartTest : public ClusterFixture {
         .value();
   }
 
+  struct IdleDatabase {
+    std::unique_ptr<Database> database;
+    PageKey key;
+    Lsn end_lsn;
+  };
+
+  void read_page(const IdleDatabase& idle) {
+    EXPECT_SUCCESS(simulator_.run_task(idle.database->get_page(idle.key, idle.end_lsn)));
+  }
+
+  // Each has one shard, which is open and has not flushed.
+  std::vector<IdleDatabase> create_idle_databases(int database_count, int append_count,
+                                                  size_t append_bytes) {
+    std::vector<IdleDatabase> databases;
+    for (int index = 0; index < database_count; ++index) {
+      auto database =
+          simulator_.run_task(client_.create_database({0, fmt::format("idle{}", index), 1}))
+              .value();
+      const auto writer = simulator_.run_task(database->open_writer()).value();
+      generator::Compute compute{{.page_count = 8}};
+      for (int count = 0; count < append_count; ++count) {
+        EXPECT_SUCCESS(simulator_.run_task(
+            writer->append(compute.generate_nonempty_append(append_bytes).chunk)));
+      }
+      read_page(databases.emplace_back(std::move(database),
+                                       make_page_key(compute.list_forks().front(), 0),
+                                       compute.get_cursor().end_lsn));
+    }
+    return databases;
+  }
+
   Task<bool> request_hand_over(std::string name) {
     const ChangeServerRequest request{name, ServerAction::kHandOver};
     while (get_error_code(co_await endpoint_->call("c1:1", request, 5s)) == ErrorCode::kTimeout) {
@@ -88,28 +119,38 @@ TEST_F(RestartTest, StopOfPrimaryWaitsForRestartOfSecondary) {
 
 TEST_F(RestartTest, PlannedStopFlushesNoTailThatClosedShardMayHave) {
   start_cluster(3, 1);
-  std::vector<std::unique_ptr<Database>> databases;
-  for (int index = 0; index < 40; ++index) {
-    const auto& database = databases.emplace_back(
-        simulator_.run_task(client_.create_database({0, fmt::format("idle{}", index), 1})).value());
-    const auto writer = simulator_.run_task(database->open_writer()).value();
-    generator::Compute compute{{.page_count = 8}};
-    for (int count = 0; count < 20; ++count) {
-      EXPECT_SUCCESS(
-          simulator_.run_task(writer->append(compute.generate_nonempty_append(kKiB).chunk)));
-    }
-    const PageKey key = make_page_key(compute.list_forks().front(), 0);
-    EXPECT_SUCCESS(simulator_.run_task(database->get_page(key, compute.get_cursor().end_lsn)));
-  }
+  const std::vector<IdleDatabase> databases = create_idle_databases(40, 20, kKiB);
   simulator_.run_task(get_server("s1").prepare_for_stop(18s));
-  for (const std::unique_ptr<Database>& database : databases) {
-    const DatabaseRoute& route = database->get_route();
+  for (const IdleDatabase& idle : databases) {
+    const DatabaseRoute& route = idle.database->get_route();
     const GetShardStatusRequest request{route.database_id, ShardId{1}};
     const ShardStatus status =
         simulator_.run_task(endpoint_->call(route.shards[0].replicas[0].address, request, 1s))
             .value();
     EXPECT_GE(status.position.index, 20);
     EXPECT_EQ(status.manifest.position.index, 0);
+  }
+}
+
+TEST_F(RestartTest, ReadDoesNotWaitForReplayOfOtherDatabases) {
+  const ScopedTestHook hook("defect.shard.skip_tail_spool");
+  shard_worker_count_ = 1;
+  start_cluster(3, 1);
+  const std::vector<IdleDatabase> databases = create_idle_databases(100, 40, 2 * kKiB);
+  kill_node("s1");
+  // The links stand in for the CPU and the disks of the log servers.
+  simulator_.get_network().get_faults().host_bytes_per_second = 1e6;
+  get_server("s1").start();
+  simulator_.run_for(500ms);
+  const TimePoint start_time = simulator_.get_time();
+  read_page(databases.back());
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 2000)
+      << "the replay of all tails takes over 10 s";
+  simulator_.run_for(30s);
+  for (const IdleDatabase& idle : databases) {
+    const TimePoint read_time = simulator_.get_time();
+    read_page(idle);
+    EXPECT_LT(simulator_.get_time() - read_time, 100ms) << "the tail is replayed without a read";
   }
 }
 

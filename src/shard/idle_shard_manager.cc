@@ -14,6 +14,11 @@ constexpr size_t kMaxItemsPerRequest = 64;
 constexpr Duration kWatchTimeout = 5s;
 // Each flush syncs two objects. Thousands at once would delay the other users of the disk.
 constexpr size_t kMaxConcurrentFlushCount = 8;
+// Databases whose long tails are replayed although no request waits for them. After a restart
+// there can be thousands, and the replay for a read would queue behind all of them.
+constexpr size_t kMaxConcurrentReplayCount = 8;
+// A replay that takes longer, as that of an unavailable log, no longer counts toward that limit.
+constexpr Duration kReplayTimeout = 10s;
 constexpr Duration kCatchUpPollInterval = 20ms;
 constexpr Duration kCatchUpTimeout = 2s;
 constexpr Duration kMaxTailReportInterval = 60s;
@@ -25,7 +30,8 @@ IdleShardManager::IdleShardManager(const ReplicaContext& context, ShardReplicaTa
     : context_(context),
       replicas_(replicas),
       idle_timeout_(idle_timeout),
-      flush_permits_(context.worker.runtime, kMaxConcurrentFlushCount) {
+      flush_permits_(context.worker.runtime, kMaxConcurrentFlushCount),
+      replay_permits_(context.worker.runtime, kMaxConcurrentReplayCount) {
   replicas.set_watch_handler(std::bind_front(&IdleShardManager::queue_watch, this));
   tasks_.spawn(run_sweeps());
   tasks_.spawn(report_open_tails());
@@ -145,7 +151,7 @@ void IdleShardManager::apply_tail_length(const WatchLogsRequest::Item& item, Tai
   }
   const auto entry = replicas_.get_open_replicas().find(key);
   if (entry == replicas_.get_open_replicas().end()) {
-    if (length == TailLength::kLong) std::ignore = replicas_.get_replica(key.first, key.second);
+    if (length == TailLength::kLong) queue_replay(key);
     if (length == TailLength::kUnknown) queue_watch(key);
   } else if (is_idle(*entry->second) && entry->second.use_count() == 1) {
     if (length == TailLength::kLong) tasks_.spawn(flush_replica(entry->second));
@@ -153,6 +159,36 @@ void IdleShardManager::apply_tail_length(const WatchLogsRequest::Item& item, Tai
       replicas_.close_replica(key);
       has_closed_replica_ = true;
     }
+  }
+}
+
+void IdleShardManager::queue_replay(const ReplicaKey& key) {
+  const auto [entry, is_new] = queued_replays_.try_emplace(key.first);
+  entry->second.insert(key.second);
+  if (is_new) tasks_.spawn(replay_tails(key.first));
+}
+
+// The shards of a database open together, so that they can share one cursor of its log.
+Task<> IdleShardManager::replay_tails(DatabaseId database_id) {
+  Runtime& runtime = context_.worker.runtime;
+  co_await yield_to_io(runtime);
+  const Semaphore::Permit permit = co_await replay_permits_.acquire();
+  const auto entry = queued_replays_.extract(database_id);
+  for (const ShardId shard_id : entry.mapped()) {
+    std::ignore = replicas_.get_replica(database_id, shard_id);
+  }
+  const TimePoint deadline = runtime.get_time() + kReplayTimeout;
+  for (const ShardId shard_id : entry.mapped()) {
+    co_await wait_for_catch_up({database_id, shard_id}, deadline);
+  }
+}
+
+Task<> IdleShardManager::wait_for_catch_up(ReplicaKey key, TimePoint deadline) {
+  Runtime& runtime = context_.worker.runtime;
+  while (runtime.get_time() < deadline) {
+    const ShardReplica* replica = replicas_.find_open_replica(key.first, key.second);
+    if (replica == nullptr || replica->is_caught_up()) break;
+    co_await sleep_for(runtime, kCatchUpPollInterval);
   }
 }
 
@@ -179,10 +215,7 @@ Task<> IdleShardManager::flush_expiring_tail(ReplicaKey key) {
   const Semaphore::Permit permit = co_await flush_permits_.acquire();
   const bool was_closed = replicas_.get_closed_shards().contains(key);
   if (const auto replica = replicas_.get_replica(key.first, key.second)) {
-    const TimePoint deadline = runtime.get_time() + kCatchUpTimeout;
-    while (!(*replica)->is_caught_up() && runtime.get_time() < deadline) {
-      co_await sleep_for(runtime, kCatchUpPollInterval);
-    }
+    co_await wait_for_catch_up(key, runtime.get_time() + kCatchUpTimeout);
     std::shared_ptr<ShardStore> store = (*replica)->get_store();
     const bool is_flushed = (*replica)->is_primary() && (co_await store->flush()).has_value();
     store = nullptr;

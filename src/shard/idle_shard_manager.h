@@ -36,6 +36,9 @@ class IdleShardManager {
   Task<> flush_replica(ShardReplicaTable::ReplicaPtr replica);
   Task<> flush_expiring_tail(ReplicaKey key);
   // For a replica that this class has opened. Waits briefly until it can close.
+  void queue_replay(const ReplicaKey& key);
+  Task<> replay_tails(DatabaseId database_id);
+  Task<> wait_for_catch_up(ReplicaKey key, TimePoint deadline);
   Task<> close_unused_replica(ReplicaKey key, const ShardReplicaTable::ReplicaPtr& replica);
 
   const ReplicaContext& context_;
@@ -47,6 +50,8 @@ class IdleShardManager {
   bool has_closed_replica_ = false;              // Since the caches were last swept.
   absl::btree_set<ReplicaKey> expiring_keys_;    // Each has a running flush_expiring_tail.
   Semaphore flush_permits_;
+  Semaphore replay_permits_;
+  absl::btree_map<DatabaseId, absl::btree_set<ShardId>> queued_replays_;
   TaskGroup tasks_;
 };
 
