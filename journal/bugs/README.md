@@ -407,7 +407,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [Restarts on a full disk used up the journal's reserve](bug-restarts-use-up-journal-reserve.md)
 - [A rolled-back log leader made a shard serve a failed page](bug-rolled-back-leader-reports-empty-tail.md)
 - [A secondary that was ahead of the last log replica served no page](bug-secondary-ahead-of-log-replica.md)
-- [Leaders rotate if all disks of a log are very slow (open)](bug-slow-disks-rotate-leaders.md)
+- [Leaders rotate if all disks of a log are very slow](bug-slow-disks-rotate-leaders.md)
 - [A candidate that could not win its election was never replaced](bug-stalled-election-is-never-replaced.md)
 - [Every node was ready while a log had stopped for good](bug-stopped-log-is-not-reported.md)
 - [A superseded leader refused valid appends with a final error](bug-superseded-leader-refuses-valid-append.md)

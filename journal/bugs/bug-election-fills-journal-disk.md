@@ -1,6 +1,6 @@
 # An election filled a journal's disk
 
-Found by an independent stress test, by a model. Fixed, except for [the health report](#independent-test) of a follower without space for one entry.
+Found by an independent stress test, by a model. Fixed.
 
 ## How it showed
 
@@ -79,9 +79,11 @@ The table has the last second of 4 s in the simulator, with 80 appends of 3 MiB 
 With equal latencies of 10 to 150 ms on all disks, the leader reported 0.5 s only while both followers did. The first version of the test offered 1 MiB appends, which the disk almost sustained (79 of 80), so it failed with the fix too.
 It now asserts that the rate is limited. The tests check the reported lag; the controller's reaction to it has its own tests.
 
-**Open: a follower without space for one entry reports itself healthy.** Once it has recycled all segments but one, `lacks_space` is false, although each `reserve_space` fails. It then stores nothing more of that log, and nothing replaces it.
+**Fixed later: a follower without space for one entry reported itself healthy.** Once it has recycled all segments but one, `lacks_space` is false, although each `reserve_space` fails. It then stores nothing more of that log, and nothing replaces it.
 With a second server killed, an append timed out after 60 s. It catches up once space is free. Reporting `is_disk_full` instead was not built: an unhealthy journal accepts no entry, and only an accepted entry withdraws a failed claim, so one abandoned append could disable a leader.
-`test_follower_without_space_for_an_entry_stays_unhealthy` is expected to fail.
+Now only the ping's reply changes: a worker whose full disk has refused replicated entries for 1 s is unhealthy until 3 s after the last refusal (`SpaceRefusalTracker`). Its journal still accepts what fits.
+The controller moves its leaderships, and replaces it after `--log-replacement-delay`, like any server that is down. `test_follower_without_space_for_an_entry_stays_unhealthy` passes; no test runs that replacement.
+`test_journal_is_recycled_after_an_entry_above_its_reserve` took the server's health as the sign of recycling, although the entry still did not fit. It now requires that the follower stores another log's entry.
 
 **The replaced test was weaker.** In the old one, a healthy follower had written the entry. The new one passed with 9 segment files and without the entry of 56 MiB.
 It now also frees the disk and waits for the entry, and `test_follower_stores_a_refused_entry_after_recycling` requires a commit through that follower without new space.
