@@ -99,6 +99,25 @@ TEST_F(RestartTest, SecondaryAbandonsItsReplayWhenSlowFlushOfPrimaryEnds) {
   verify_pages();
 }
 
+TEST_F(RestartTest, SecondaryReplaysLongTailOnlyIfFlushOfPrimaryTakesTenSeconds) {
+  options_.shard.storage.max_unflushed_log_bytes = 4 * kMiB;
+  const std::vector<std::string> names = create_warm_replica();
+  const ScopedTestHook hold("hold.storage.flush");
+  append_bytes(2 * kMiB);
+  kill_node(names[1]);
+  get_server(names[1]).start();
+  simulator_.run_for(9s);
+  EXPECT_EQ(get_replica_status(1).ingested_bytes, 0);
+  simulator_.run_for(2s);
+  EXPECT_TRUE(get_replica_status(1).is_caught_up);
+
+  kill_node(names[1]);
+  get_server(names[1]).start();
+  simulator_.run_for(4s);
+  kill_node(names[0]);
+  wait_until([&] { return get_replica_status(1).is_caught_up; }, 500ms);
+}
+
 TEST_F(RestartTest, StopOfPrimaryWaitsForRestartOfSecondary) {
   const std::vector<std::string> names = create_warm_replica();
   append_bytes(64 * kKiB);

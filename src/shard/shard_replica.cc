@@ -20,6 +20,9 @@ constexpr Duration kSubscribeTimeout = 2s;
 constexpr Duration kQueuedSubscribeTimeout = 60s;
 // A new secondary waits this long for its primary's flush, and then replays the log meanwhile.
 constexpr Duration kPrimaryFlushWait = 3s;
+// The same if it lacks over a quarter of max_unflushed_log_bytes. That replay would end after the
+// flush, and compete with it and with the replays for which reads wait.
+constexpr Duration kLongTailFlushWait = 10s;
 constexpr Duration kPrimaryFlushTimeout = 60s;
 constexpr Duration kPollInterval = 5ms;
 // A replica that needs more than this to become live again is behind because of a fault. Its
@@ -259,12 +262,7 @@ Task<> ShardReplica::follow_log() {
     wake_readers();
   }
   has_replayed_spool_ = true;
-  if (!is_primary_ && !std::exchange(has_asked_primary_, true)) {
-    skip_task_.spawn(skip_to_primary());
-    if (skip_task_.get_task_count() > 0) {
-      co_await stream_signal_.wait_until(runtime.get_time() + kPrimaryFlushWait);
-    }
-  }
+  if (!is_primary_ && !std::exchange(has_asked_primary_, true)) co_await wait_for_primary_flush();
   while (!has_reached_end()) {
     stream_epoch_ = database_->get_route().log.epoch;
     if (must_pause_stream()) {
@@ -359,12 +357,33 @@ void ShardReplica::finish_shard(bool is_stream_continued) {
 }
 
 // A manifest at the primary's position saves the log server a pass over the unflushed log.
-Task<> ShardReplica::skip_to_primary() {
+Task<> ShardReplica::wait_for_primary_flush() {
   const ShardPlacement* placement = database_->get_route().find_placement(shard_id_);
   if (placement == nullptr || placement->replicas.empty()) co_return;
+  const Address address = placement->replicas.front().address;
+  const TimePoint start_time = context_.worker.runtime.get_time();
+  const Future<Result<ShardStatus>> pending_status = context_.worker.endpoint.call(
+      address, GetShardStatusRequest{database_->get_id(), shard_id_}, kPrimaryFlushTimeout);
+  skip_task_.spawn(skip_to_primary(address));
+  if (skip_task_.get_task_count() == 0 ||
+      co_await stream_signal_.wait_until(start_time + kPrimaryFlushWait) ||
+      !pending_status.is_ready()) {
+    co_return;
+  }
+  const Result<ShardStatus> status = co_await pending_status;
+  if (!status || skip_task_.get_task_count() == 0) co_return;
+  // The first LSN of a log is arbitrary.
+  const Lsn lsn = store_->get_position().lsn;
+  const uint64_t tail_bytes =
+      lsn == Lsn{} ? status->ingested_bytes : std::max(status->position.lsn, lsn) - lsn;
+  if (tail_bytes > context_.max_unflushed_log_bytes / 4) {
+    co_await stream_signal_.wait_until(start_time + kLongTailFlushWait);
+  }
+}
+
+Task<> ShardReplica::skip_to_primary(Address address) {
   Result<ManifestPointer> pointer = co_await context_.worker.endpoint.call(
-      placement->replicas.front().address, FlushShardRequest{database_->get_id(), shard_id_},
-      kPrimaryFlushTimeout);
+      address, FlushShardRequest{database_->get_id(), shard_id_}, kPrimaryFlushTimeout);
   const bool has_skipped =
       pointer && is_starting_secondary() && skip_to_pointer(std::move(*pointer));
   if (has_skipped) restart_stream();

@@ -33,6 +33,7 @@ struct ReplicaContext {
   TimeSlicer& ingest_slicer;
   LeaseRenewer& lease_renewer;
   TailSpool& spool;
+  uint64_t max_unflushed_log_bytes = 0;  // As in StorageOptions.
 };
 
 // One replica of one shard: follows the log into a ShardStore, and knows which LSNs it may serve.
@@ -179,7 +180,8 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   LogPosition apply_spooled_frame(const TailSpool::Frame& frame);
   void spool_frame(const StreamFrame& frame, const StreamFrame::Batch* batch);
   [[nodiscard]] TailSpool::Key get_spool_key() const { return {database_->get_id(), shard_id_}; }
-  Task<> skip_to_primary();
+  Task<> wait_for_primary_flush();
+  Task<> skip_to_primary(Address address);
   // Returns false if the store stays as it is.
   bool skip_to_pointer(ManifestPointer pointer);
   Task<> subscribe();
