@@ -94,6 +94,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [New replicas and the failover of streams](new-replicas.md)
 - [Restarting a server with thousands of active shards](dense-restarts.md)
 - [Restarting shards from a local spool](tail-spool.md)
+- [Restarts of shard servers under load](rolling-restarts.md)
 - [Ingest while etcd or the object store is down](outages.md)
 - [Batching the calls to etcd](etcd-batching.md)
 
