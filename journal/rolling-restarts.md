@@ -28,7 +28,7 @@ gets no precedence. A busy machine at 30 to 70% of the load showed the slow flus
 | A primary's cursor [does not wait for a secondary's](new-replicas.md) | The last row above | See that entry |
 | A secondary that lacks over 256 MiB waits 10 s for the flush before it replays | That replay ends after the flush, and takes the disk and the cursors from others | Not measured |
 | A planned stop waits for a secondary whose server is restarting, or has been up for under 2 s | Such a secondary counted as absent, or as ready before its first report | The test `StopOfPrimaryWaitsForRestartOfSecondary`; not timed |
-| A planned stop flushes no tail that a closed shard may have | At 15% of `fleet-restart.toml`, each worker flushed 340 to 1,300 shards, for 3 to 15 s. Those counts match the idle databases that were open | STOPGAIN |
+| A planned stop flushes no tail that a closed shard may have | At 15% of `fleet-restart.toml`, each worker flushed 340 to 1,300 shards, for 3 to 15 s. Those counts match the idle databases that were open | 30 or 31 shards, and the first stop took 5.1 s instead of 16.6 s. One run each |
 | A worker replays at most 8 databases for which no request waits | All long tails were opened at once, and a read queued behind them | The next table |
 
 The simulator restarted a server with 200 unflushed databases of 230 KB and no spool, with links of 1 MB/s in place of the log servers' capacity. One read followed after 0.5 s.
@@ -42,6 +42,14 @@ The simulator restarted a server with 200 unflushed databases of 230 KB and no s
 
 The last two rows include the rejected change below. Streams that wait in a queue change their source and start again, so the unlimited case also multiplies the work.
 8 was preferred to 4, because a turn takes at least 20 ms, and a worker can have 3,000 active databases.
+
+## Result
+
+With the first two changes and the two of planned stops (3406a9fd), one run of `failover.toml` on an idle VM held 120 MB/s, failed no call, and made 1.64 catch-up passes. The longest read took 760 ms, at the restart of shard-4,
+and the longest commit 834 ms. Steal was 0.33 cores. One of four earlier runs had no stall either, so one run does not prove that it is gone. The other two changes have not run on an idle machine.
+
+`fleet-restart.toml` at 15% failed no call before or after all changes, on a shared machine. Its longest reads took 2.7 s before, at a load average of about 120, and 10 s after, at 190 and beside a test suite.
+Commits took 8 s in that second run before any shard server had stopped, so the latencies of the two are not comparable.
 
 ## Rejected
 

@@ -68,6 +68,8 @@ In the other two, reads failed only after the last restart.
 A restarted shard server now takes most of its tails from [local files](../tail-spool.md), and its stop waits for warm replicas that are catching up.
 That removes most of the replay in the second item below. `fleet-restart.toml` has not been run at its full size with these changes.
 
+[Later changes](../rolling-restarts.md) shorten the stop, and give the replays for which reads wait precedence.
+
 ## Open
 
 - After the second or third restart of a log server, over 1% of the commits took 20 to 58 s while the log had most of its rate.
