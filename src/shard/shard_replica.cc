@@ -16,7 +16,7 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kSubscribeTimeout = 2s;
-// For a reply that is queued behind a large frame. SourceSelector ends the wait if that stalls.
+// For a reply that is queued behind frames. SourceSelector ends the wait if that stalls.
 constexpr Duration kQueuedSubscribeTimeout = 60s;
 // A new secondary waits this long for its primary's flush, and then replays the log meanwhile.
 constexpr Duration kPrimaryFlushWait = 3s;
@@ -421,7 +421,8 @@ Task<> ShardReplica::subscribe() {
 
 Task<> ShardReplica::request_stream(SubscribeRequest request) {
   const auto is_reply_queued = [this] {
-    return context_.channels.is_transferring_frame(source_address_);
+    return context_.channels.is_transferring_frame(source_address_) ||
+           context_.channels.is_delivering_catch_up(source_address_);
   };
   Result<SubscribeRequest::Response> response = co_await channel_->call(
       request, is_reply_queued() ? kQueuedSubscribeTimeout : kSubscribeTimeout);
@@ -468,6 +469,7 @@ void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) 
 void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
   if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
+  if (!frame.is_live) context_.channels.record_catch_up_frame(source_address_);
   frames_.set_proof_key(frame.delegation.proof_key);
   if (frame.is_early) {
     early_frame_counter.Increment();

@@ -20,6 +20,9 @@ constexpr Duration kMinSilenceTimeout = 200ms;
 constexpr Duration kMaxSilenceTimeout = 16 * kMinSilenceTimeout;
 // A source answers probes from memory, so only the position shows that its reads are stalled.
 constexpr Duration kMinCatchUpTimeout = 3s;
+// The same while the source is busy with other streams. A move would discard this stream's queued
+// frames, and the repeated work would make further streams time out.
+constexpr Duration kBusySourceTimeout = 30s;
 constexpr Duration kFailureAvoidanceDuration = 200ms;
 constexpr Duration kStallAvoidanceDuration = 2 * kIdleCheckInterval + 1s;
 // For the followers of a leader that delegates. It lacks the bandwidth for their streams, and
@@ -198,7 +201,9 @@ Task<> SourceSelector::wait_for_better_source(Address address) {
       progress_time = scheduler_.get_time();
       if (state.index != previous_index) catch_up_timeout_ = kMinCatchUpTimeout;
     } else if (scheduler_.get_time() >= progress_time + catch_up_timeout_ &&
-               !channels_.is_transferring_frame(address)) {
+               !channels_.is_transferring_frame(address) &&
+               (scheduler_.get_time() >= progress_time + kBusySourceTimeout ||
+                !channels_.is_delivering_catch_up(address))) {
       // A transfer only defers the timeout, because the frame may belong to another stream.
       catch_up_timeout_ *= 2;
       // Outlasts the attempt at the next source, so that the third one is also tried.

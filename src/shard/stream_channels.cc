@@ -51,6 +51,15 @@ bool StreamChannels::is_transferring_frame(const Address& address) const {
          stream->has_received_within(kMaxReceiveGap);
 }
 
+void StreamChannels::record_catch_up_frame(const Address& address) {
+  catch_up_times_[address] = runtime_.get_time();
+}
+
+bool StreamChannels::is_delivering_catch_up(const Address& address) const {
+  const auto entry = catch_up_times_.find(address);
+  return entry != catch_up_times_.end() && runtime_.get_time() < entry->second + kMaxReceiveGap;
+}
+
 bool StreamChannels::is_unreachable(const Address& address, Duration min_duration) {
   const PeerMonitor::Outage* outage = monitor_.find_outage(address);
   const auto loss = large_packet_losses_.find(address);
@@ -78,6 +87,7 @@ Task<> StreamChannels::monitor_channel(Address address, RpcChannelPtr channel) {
   if (const auto entry = channels_.find(address);
       entry != channels_.end() && entry->second == channel) {
     channels_.erase(entry);
+    catch_up_times_.erase(address);
     close_times_[address] = runtime_.get_time();
   }
   monitor_.report_failure(address, *channel, {ErrorCode::kUnavailable, "the channel is closed"});

@@ -25,6 +25,10 @@ class StreamChannels {
   void check_silence(const Address& address) { monitor_.check_silence(address); }
   // Returns true while a large frame from address keeps arriving.
   [[nodiscard]] bool is_transferring_frame(const Address& address) const;
+  void record_catch_up_frame(const Address& address);
+  // Returns true while address sends old entries of any log. Other frames and replies can then
+  // queue for seconds, although that server works.
+  [[nodiscard]] bool is_delivering_catch_up(const Address& address) const;
   // Returns true if address has been silent or has refused connections for min_duration or longer,
   // or if only its small packets arrive.
   [[nodiscard]] bool is_unreachable(const Address& address, Duration min_duration);
@@ -43,7 +47,8 @@ class StreamChannels {
   RpcEndpoint& endpoint_;
   CloseHandler on_close_;
   absl::btree_map<Address, RpcChannelPtr> channels_;
-  absl::btree_map<Address, TimePoint> close_times_;  // Of the addresses without a channel.
+  absl::btree_map<Address, TimePoint> close_times_;     // Of the addresses without a channel.
+  absl::btree_map<Address, TimePoint> catch_up_times_;  // Of the last frame that was not live.
   // Has an entry while check_large_packets runs, which is true if they are lost.
   absl::btree_map<Address, bool> large_packet_losses_;
   FrameAssembler frame_assembler_;
