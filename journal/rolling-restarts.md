@@ -53,7 +53,7 @@ Commits took 8 s in that second run before any shard server had stopped, so the 
 
 ## Rejected
 
-A stream kept its source for up to 30 s, instead of 3 s, while that source delivered old entries of other streams (commit REJECTED). With unlimited replays the read then took 10 to 18 s instead of failing.
+A stream kept its source for up to 30 s, instead of 3 s, while that source delivered old entries of other streams (commit ed2c270d). With unlimited replays the read then took 10 to 18 s instead of failing.
 With 16 it gained nothing: 400 against 381 replays. Most moves have another cause, which was not traced, and the change delays the escape from a bad source.
 
 ## Open
