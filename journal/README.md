@@ -8,6 +8,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Baseline](baseline.md)
 - [Benchmark runs](benchmark-runs.md)
 - [The main job after one durable write, cheaper reads and partitions](main-job-steps.md)
+- [The commit tail of the main job, and three suspected regressions](commit-tail.md)
 - [Read latency in the main job](read-latency.md)
 - [Read latency during the split](split-latency.md)
 - [Reads of a shard that takes the whole log](hot-shard-reads.md)

@@ -120,4 +120,4 @@ Single runs; the first three are on the VM above, as is each row of New:
 - The stall of `failover.toml` starts at the restart of the third or fourth shard server, in both versions. Those runs made 3.2 to 4.9 catch-up passes, and the good one 1.6. No change after a4a777bc addressed it, or the stall at the resumption.
 - In `fleet-restart.toml`, commits that were scheduled in the first second already had a p99 of 50 s. Old has no such run.
 - **`fleet.toml` is slower.** One run of 10 s each on another VM, Old and then New: 39 and 35 MB/s, a read p99 of 9.1 and 41, a commit p99 of 217 and 3,506, and 8.5 and 12.5 cores in the shard servers.
-  Steal was 0.02 and 0.31, writes took 0.5, and no read failed. [The spool](tail-spool.md) is the suspect; it was not profiled.
+  Steal was 0.02 and 0.31, writes took 0.5, and no read failed. I suspected [the spool](tail-spool.md), but [later runs](commit-tail.md#the-regressions) repeated neither the latencies nor that cause.

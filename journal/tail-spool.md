@@ -39,7 +39,7 @@ Every intact block is true, so no file is synced, and a race between a write, a 
 
 The second row is one run of each, side by side on a busy machine. The earlier build is 54e35782, so other changes are included.
 
-The cost for a fleet without restarts was not measured. By the design, it writes each piece of a slow shard once more.
+It writes each piece of a slow shard once more; [commit-tail.md](commit-tail.md#the-regressions) has the cost for a fleet without restarts.
 
 ## Mistakes
 
