@@ -18,9 +18,14 @@ class DiskMeter {
     last_end_time_ = end_time;
     const Duration duration = end_time - window_start_time_;
     if (duration < options_.window_duration) return;
-    if (busy_duration_ >= options_.min_busy_fraction * duration &&
-        window_bytes_ >= options_.min_bytes_per_second * (duration / 1.0s)) {
-      relief_end_time_ = end_time + options_.relief_duration;
+    if (window_bytes_ >= options_.min_bytes_per_second * (duration / 1.0s)) {
+      if (busy_duration_ >= options_.min_busy_fraction * duration) {
+        max_relief_end_time_ = end_time + options_.max_relief_duration;
+        relief_end_time_ = end_time + options_.relief_duration;
+      } else if (is_limited(end_time)) {
+        // The disk may have idle time only because of the compression.
+        relief_end_time_ = std::min(end_time + options_.relief_duration, max_relief_end_time_);
+      }
     }
     window_bytes_ = 0;
     busy_duration_ = {};
@@ -35,6 +40,7 @@ class DiskMeter {
   Duration busy_duration_{};
   TimePoint last_end_time_ = TimePoint::min();
   TimePoint relief_end_time_ = TimePoint::min();
+  TimePoint max_relief_end_time_;
 };
 
 }  // namespace pagestore

@@ -22,8 +22,10 @@ struct DiskLimitOptions {
   double min_busy_fraction = 0.9;
   // Of payloads. Below this rate, the number of writes keeps a disk busy, and not their size.
   double min_bytes_per_second = 24e6;
-  // How long after the last limited window writers compress.
+  // After a limited window, writers compress until the rate has been below that minimum for the
+  // first duration, or no window has been limited for the second. See journal/compression-hold.md.
   Duration relief_duration = 2s;
+  Duration max_relief_duration = 5min;
 };
 
 // Sizes and timeouts of one log worker. The defaults suit production.
