@@ -10,6 +10,7 @@
 #include <cmath>
 #include <map>
 #include <mutex>
+#include "base/trial.h"
 
 namespace pagestore {
 namespace {
@@ -64,7 +65,7 @@ bool DeviceBudget::is_journal_active(TimePoint now) const {
 TimePoint DeviceBudget::reserve_step(size_t byte_count, TimePoint now) {
   const double log_rate = std::fmin(std::fmax(log_rate_.load(), 0), kMaxLogRate);
   const auto interval = std::chrono::duration_cast<Duration>(
-      kMaxStepInterval * (static_cast<double>(byte_count) / kStepBytes / std::exp(log_rate)));
+      kMaxStepInterval / TRIAL("RATE", 1) * (static_cast<double>(byte_count) / kStepBytes / std::exp(log_rate)));
   TimePoint previous_end = next_step_time_.load();
   TimePoint start_time;
   do {

@@ -7,6 +7,7 @@
 #include "storage/compaction/merger.h"
 #include "storage/repair/layer_salvager.h"
 #include "storage/repair/read_back.h"
+#include "base/trial.h"
 
 namespace pagestore::storage {
 namespace {
@@ -361,8 +362,20 @@ class LayerBuilder {
       if (!open_file) open_file = disk_cache.create_file(job_.allocate_name(get_extension(chunk)));
       (job_.is_compaction ? context_.metrics.compacted_bytes : context_.metrics.flushed_bytes)
           .Increment(chunk.bytes.size());
-      CO_RETURN_IF_ERROR(
-          co_await disk_cache.append_to_file(*open_file, std::move(chunk.bytes), chunk.file_crc));
+      if (TRIAL("URGENT", 0) != 0 && job_.memory_input && context_.write_buffer.is_nearly_full()) {
+        constexpr size_t kStep = 128 * kKiB;
+        const size_t size = chunk.bytes.size();
+        CO_RETURN_IF_ERROR(co_await run_concurrently(
+            context_.runtime, (size + kStep - 1) / kStep, 4, [&](size_t index) {
+              return disk_cache.append_to_file(
+                  *open_file,
+                  chunk.bytes.get_slice(index * kStep, std::min(kStep, size - index * kStep)),
+                  chunk.file_crc);
+            }));
+      } else {
+        CO_RETURN_IF_ERROR(
+            co_await disk_cache.append_to_file(*open_file, std::move(chunk.bytes), chunk.file_crc));
+      }
       if (chunk.is_duplicate) chunk.indexes.clear();
       // The first reads would otherwise wait for the root, a leaf and a data block in turn.
       for (auto& [block, index] : chunk.indexes) {
