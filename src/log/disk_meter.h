@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/log_options.h"
+#include "base/trial.h"
 
 namespace pagestore {
 
@@ -20,7 +21,7 @@ class DiskMeter {
     if (duration < options_.window_duration) return;
     if (busy_duration_ >= options_.min_busy_fraction * duration &&
         window_bytes_ >= options_.min_bytes_per_second * (duration / 1.0s)) {
-      relief_end_time_ = end_time + options_.relief_duration;
+      relief_end_time_ = end_time + options_.relief_duration * static_cast<int>(TRIAL("RELIEF", 1));
     }
     window_bytes_ = 0;
     busy_duration_ = {};

@@ -1,4 +1,5 @@
 #include "net/poll_policy.h"
+#include "base/trial.h"
 
 namespace pagestore {
 namespace {
@@ -57,7 +58,7 @@ void PollPolicy::finish_window(TimePoint now) {
       window_.start_cpu_time - window.start_cpu_time - window.empty_poll_time;
   mean_load_ += (divide_durations(work_time, duration) - mean_load_) *
                 std::min(1.0, divide_durations(duration, kLoadAveragingDuration));
-  is_load_high_ = mean_load_ >= (is_load_high_ ? kMinLoadToContinue : kMinLoadToStart) ||
+  is_load_high_ = mean_load_ >= TRIAL("POLL", 0) + (is_load_high_ ? kMinLoadToContinue : kMinLoadToStart) ||
                   divide_durations(window.short_gap_time, duration) >= kMinShortGapShare;
 }
 

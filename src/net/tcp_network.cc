@@ -8,6 +8,7 @@
 #include "net/authenticator.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
+#include "base/trial.h"
 
 namespace pagestore {
 
@@ -209,7 +210,7 @@ void TcpNetwork::start_parallel_writes(const Connections& candidates) {
     if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) continue;
     if (connection->is_outgoing()) {
       start_job_if_large({connection});
-    } else if (connection->get_queued_bytes() > kMaxInlineStreamBytes) {
+    } else if (connection->get_queued_bytes() > TRIAL("INLINE", kMaxInlineStreamBytes)) {
       accepted_connections.push_back(connection);
     }
   }

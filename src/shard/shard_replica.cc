@@ -11,6 +11,7 @@
 #include "shard/repair_sources.h"
 #include "sharding/partition_name.h"
 #include "storage/format/manifest.h"
+#include "base/trial.h"
 
 namespace pagestore {
 namespace {
@@ -227,7 +228,7 @@ void ShardReplica::advance_for_read(const ReadTarget& target) {
   schedule_queued_frames();
   if (!channel_) return;
   const LogPosition& proven = frames_.get_proven_position();
-  const bool has_proof = proven.lsn >= target.lsn;
+  const bool has_proof = TRIAL("NOEARLY", 0) == 0 && proven.lsn >= target.lsn;
   if (const std::optional<Duration> duration = demand_policy_.record_read(
           context_.worker.runtime.get_time(),
           has_proof ? std::optional(proven.index) : std::nullopt, target.is_hedge)) {

@@ -10,6 +10,7 @@
 #include "base/test_hook.h"
 #include "metadata/position_file.h"
 #include "runtime/concurrency.h"
+#include "base/trial.h"
 
 namespace pagestore {
 namespace {
@@ -94,7 +95,7 @@ std::string TailSpool::get_path(const Key& key) const {
 }
 
 Task<> TailSpool::open_directory() {
-  if (is_test_hook_active("defect.shard.skip_tail_spool")) co_return;
+  if (TRIAL("NOSPOOL", 0) != 0 || is_test_hook_active("defect.shard.skip_tail_spool")) co_return;
   if (const Status status = co_await adopt_files(); !status) {
     co_return log_warning("tail_spool_unavailable", {{"error", status.error()}});
   }
