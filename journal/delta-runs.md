@@ -108,4 +108,4 @@ A second reader checked the choice of a write's inputs and the loading of severa
 Failover to a partly built secondary and outages of the store were not tried on real processes.
 
 That reading missed a wrong page, which simulator seed 892 found. Reads now request images at any LSN, and a request during a round could follow a higher one.
-`ImageBuilder` assumed ascending LSNs, and stored one version under another's LSN. The next record's digest exposed it. Each job now sorts its LSNs. There is no directed test.
+`ImageBuilder` assumed ascending LSNs, and stored one version under another's LSN. The next record's digest exposed it. Each job now sorts its LSNs. [build-pacing.md](build-pacing.md#earlier-changes-each-alone) has its test, and continues this entry.

@@ -8,6 +8,7 @@
 #include "protocol/branch_point.h"
 #include "protocol/merge_messages.h"
 #include "storage/format/branch_manifest.h"
+#include "storage/layered_store.h"
 #include "storage/testing/object_damage.h"
 #include "tests/hooks/hooks.h"
 
@@ -191,6 +192,8 @@ class RandomRun {
     if (choice == 44) {
       TestReplica& replica = choose_replica();
       reads_[&replica].spawn(prefetch_layers(replica));
+      const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+      state.context.newest_cache.build_pacer.accelerate_for(2s);
     }
     return {};
   }

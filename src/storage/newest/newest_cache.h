@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/cache/cache_context.h"
+#include "storage/newest/build_pacer.h"
 #include "storage/newest/run_files.h"
 
 namespace pagestore::storage {
@@ -87,6 +88,7 @@ class NewestCache {
   // Updates that no read awaits hold this too, and start only while urgent_update_count is 0.
   Semaphore standby_update_mutex;
   size_t urgent_update_count = 0;
+  BuildPacer build_pacer;
 
  private:
   struct Usage {

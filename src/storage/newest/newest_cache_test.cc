@@ -1,4 +1,5 @@
 #include "storage/layered_store.h"
+#include "storage/newest/newest_source.h"
 #include "storage/testing/store_fixture.h"
 
 namespace pagestore::storage::testing {
@@ -125,6 +126,32 @@ TEST_F(NewestCacheTest, PendingRunsAboveTheirBudgetSlowTheWriter) {
   run_for(100ms);
   EXPECT_EQ(get_pressure(), 0);
   EXPECT_EQ(read_pages(primary), kPageCount);
+}
+
+TEST_F(NewestCacheTest, BuildsPauseOnASlowDeviceUnlessMissesQueue) {
+  write_layers(6);
+  StoreState& state = static_cast<LayeredStore&>(*primary.store).get_state();
+  DiskFaults& faults = primary.node.get_disk().get_faults();
+  faults.min_latency = faults.max_latency = 2ms;
+  Runtime& runtime = primary.node.get_runtime();
+  const auto measure_builds = [&] {
+    const TimePoint start_time = runtime.get_time();
+    for (BlockNumber block = 0; block < kPageCount; block += kStripeSizePages) {
+      state.get_newest_source().record_miss(
+          {.key = make_layer_key(make_key(block), kStripeSizePages), .lsn = get_last_lsn()},
+          /*device_read_count=*/6);
+    }
+    CHECK(cluster.simulator.run_until([&] { return get_stripes(primary).size() == kStripeCount; }));
+    const Duration duration = runtime.get_time() - start_time;
+    EXPECT_EQ(read_pages(primary), kPageCount);
+    while (!get_stripes(primary).empty()) {
+      state.context.newest_cache.remove_stripe(get_stripes(primary).begin()->first);
+    }
+    return duration;
+  };
+  const Duration paced_duration = measure_builds();
+  state.reader.miss_queue->record_wait(runtime.get_time() - 50ms);
+  EXPECT_LT(BuildPacer::kPauseFactor * measure_builds(), paced_duration);
 }
 
 TEST_F(NewestCacheTest, EveryEarlierLsnStaysReadable) {

@@ -18,6 +18,11 @@ constexpr Duration kBuildPeriod = 1min;
 constexpr uint32_t kMaxBypassReadsPerPage = 8;
 // More than a secondary has from warming its page cache.
 constexpr uint32_t kMinServingMissesPerSecond = 1000;
+// This many excess reads take about a fifth of the event loop.
+constexpr double kMinOverloadReadsPerSecond = 8000;
+constexpr Duration kMinRateWindow = 500ms;
+// Builds are accelerated for this long after an overload.
+constexpr Duration kAccelerationDuration = 3s;
 constexpr size_t kKeysBetweenYields = 128;
 constexpr Duration kUpdatePollInterval = 10ms;
 
@@ -295,6 +300,16 @@ bool NewestSource::count_uncached_miss(uint32_t device_read_count) {
   return now < build_end_time_;
 }
 
+bool NewestSource::is_overloaded_by_misses() const {
+  const TimePoint now = context_.runtime.get_time();
+  const std::unique_ptr<MissQueue>& queue = reader_.miss_queue;
+  if (queue && queue->get_pressure(/*has_newest_cache=*/true) > 0) return true;
+  if (now >= window_end_time_) return false;
+  const std::chrono::duration<double> window =
+      std::max(kMinRateWindow, kExcessReadWindow - (window_end_time_ - now));
+  return excess_read_count_ >= kMinOverloadReadsPerSecond * window.count();
+}
+
 bool NewestSource::count_recent_miss() {
   if (const TimePoint now = context_.runtime.get_time(); now >= miss_window_end_time_) {
     miss_window_end_time_ = now + 1s;
@@ -320,6 +335,7 @@ Task<> NewestSource::cache_stripes(std::vector<PageKey> keys, Duration timeout) 
     CachedStripe* const stripe = find_valid_stripe(*versions_.get_layers(), query);
     if (stripe != nullptr) stripe->is_recently_read = true;
     if (stripe == nullptr || get_updater().is_behind(*stripe)) {
+      cache_.build_pacer.accelerate_for(deadline - context_.runtime.get_time());
       get_updater().request_update(get_stripe_id(query), /*is_urgent=*/timeout > 0s);
     }
   }
@@ -340,6 +356,7 @@ void NewestSource::record_miss(const KeyQuery& query, uint32_t device_read_count
     if (stripe->bypass_read_count < kMaxBypassReadsPerPage * identity_.stripe_size_pages) return;
     cache_.remove_stripe(get_stripe_id(query));
   }
+  if (is_overloaded_by_misses()) cache_.build_pacer.accelerate_for(kAccelerationDuration);
   get_updater().request_update(get_stripe_id(query), is_urgent);
 }
 

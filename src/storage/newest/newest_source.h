@@ -44,6 +44,8 @@ class NewestSource final : public ChainSource {
   [[nodiscard]] CachedStripe* find_valid_stripe(const LayerSet& layers, const KeyQuery& query);
   // Returns true if the stripe of this miss is worth caching.
   bool count_uncached_miss(uint32_t device_read_count);
+  // Returns true if misses queue, or if those of uncached stripes take much of the event loop.
+  [[nodiscard]] bool is_overloaded_by_misses() const;
   // Returns true if the store misses so often that clients must be reading from it.
   bool count_recent_miss();
   Task<Result<LayerVersions>> read_runs(KeyQuery query);

@@ -7,6 +7,9 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kMaxConcurrentIoCount = 16;
+// An accelerated step is up to this many times as large. Each step waits for several iterations of
+// the event loop, which take milliseconds while misses queue.
+constexpr size_t kAccelerationFactor = 8;
 
 // The part of scan_stripe that runs on the thread pool.
 struct StripeMerger {
@@ -64,7 +67,7 @@ bool has_stripe_barrier(const LayerSet& layers, const StripeId& id, uint32_t str
 
 Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t stripe_size_pages,
                          Lsn after_lsn, std::shared_ptr<RunBuilder> builder,
-                         absl::AnyInvocable<Task<Status>()> finish_step) {
+                         absl::AnyInvocable<Task<Status>()> finish_step, BuildPacer* pacer) {
   const RunHeader header = builder->get_header();
   const StripeHash hash = header.stripe_id.first_key.get_stripe_hash();
   const KeySelection selection{{hash, hash}, KeyClass::kPage, KeyClass::kPage};
@@ -83,25 +86,36 @@ Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t 
                                     std::min(header.end_lsn, entry.layer->info.max_lsn));
   }
   const size_t step_bytes = context.options.merge_step_bytes;
+  const size_t min_read_bytes = context.options.scan_read_bytes;
+  std::vector<size_t> source_bytes(scanners.size());
+  size_t factor = 1;
   // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto fill_source = [&](size_t index) -> Task<Status> {
+    // Only one source has large reads, so that a step's memory does not grow with their count.
+    const bool is_largest =
+        source_bytes[index] > 0 && source_bytes[index] == std::ranges::max(source_bytes);
+    scanners[index].set_read_bytes(min_read_bytes * (is_largest ? factor : 1));
     while (merger->input.needs_blocks(index, step_bytes)) {
       CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners[index].read_next_blocks());
+      source_bytes[index] += blocks.size();
       merger->input.add_blocks(index, std::move(blocks));
     }
     co_return {};
   };
-  // Each wait costs an iteration of the loop, which is slow while its stripes are not yet cached.
   for (bool is_finished = false; !is_finished;) {
+    factor = pacer != nullptr && pacer->is_accelerated() ? kAccelerationFactor : 1;
     std::vector<Task<Status>> tasks;
     tasks.push_back(finish_step());
     for (size_t index = 0; index < scanners.size(); ++index) {
       if (merger->input.needs_blocks(index, step_bytes)) tasks.push_back(fill_source(index));
     }
-    CO_RETURN_IF_ERROR(
-        co_await run_concurrently(context.runtime, tasks.size(), kMaxConcurrentIoCount,
-                                  [&](size_t index) { return std::move(tasks[index]); }));
-    auto run_step = [merger, step_bytes] { return merger->run_step(step_bytes); };
+    Task<Status> io = run_concurrently(context.runtime, tasks.size(), kMaxConcurrentIoCount,
+                                       [&](size_t index) { return std::move(tasks[index]); });
+    if (pacer != nullptr) io = pacer->run_io(std::move(io));
+    CO_RETURN_IF_ERROR(co_await io);
+    auto run_step = [merger, max_bytes = factor * step_bytes] {
+      return merger->run_step(max_bytes);
+    };
     CO_ASSIGN_OR_RETURN(is_finished, co_await run_offloaded(context.runtime, std::move(run_step)));
   }
   co_return co_await finish_step();

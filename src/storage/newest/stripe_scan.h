@@ -11,10 +11,11 @@ namespace pagestore::storage {
                                       uint32_t stripe_size_pages, Lsn after_lsn, Lsn lsn);
 
 // Adds to builder the stripe's pieces in (after_lsn, end_lsn of its header], all of which are in
-// the stored layers. Awaits finish_step after each step, and stops if that fails.
+// the stored layers. Awaits finish_step after each step, and stops if that fails. pacer may be
+// null.
 Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t stripe_size_pages,
                          Lsn after_lsn, std::shared_ptr<RunBuilder> builder,
-                         absl::AnyInvocable<Task<Status>()> finish_step);
+                         absl::AnyInvocable<Task<Status>()> finish_step, BuildPacer* pacer);
 
 // Divides a frozen in-memory layer into pending runs. For the thread pool.
 class LayerDivider {
