@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/test_hook.h"
+#include "storage/cache/read_counter.h"
 
 namespace pagestore::storage {
 namespace {
@@ -25,6 +26,11 @@ constexpr Duration kCapacityReductionDuration = 1min;
 constexpr Duration kCapacityStepInterval = 1s;
 // Writes that fail this soon after a reduction may have preceded the removal of its files.
 constexpr Duration kMinReductionInterval = 100ms;
+
+Counter& point_read_bytes = get_read_bytes_counter("point");
+Counter& batch_read_bytes = get_read_bytes_counter("batch");
+Counter& scan_read_bytes = get_read_bytes_counter("scan");
+Counter& upload_check_bytes = get_read_bytes_counter("upload_check");
 
 // Like get_slice, but cut short at the end of bytes.
 Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count) {
@@ -195,6 +201,7 @@ Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
   for (const BlockExtent& extent : extents) {
     const Extent aligned = align_read({extent.offset, extent.get_end()});
     ranges.push_back({aligned.offset, aligned.end - aligned.offset});
+    batch_read_bytes.Increment(ranges.back().byte_count);
   }
   CO_ASSIGN_OR_RETURN(RangeContents contents, co_await handle->read_in_background(ranges));
   for (size_t index = 0; index < extents.size(); ++index) {
@@ -249,6 +256,9 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
   bool is_unreadable = false;
   bool is_reported = false;
   if (file.is_from_previous_run_ || has_blocks(file, blocks)) {
+    const Extent aligned = align_read(get_extent(blocks));
+    (pattern == ReadPattern::kScan ? scan_read_bytes : point_read_bytes)
+        .Increment(aligned.end - aligned.offset);
     Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
     if (!bytes && !file.is_uploaded_) bytes = co_await read_sole_copy(file, get_extent(blocks));
     if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
@@ -467,6 +477,7 @@ Task<Status> DiskCache::upload_file(LayerFile& file) {
 
 Task<Status> DiskCache::verify_local_file(LayerFile& file) {
   close_file(file);  // The upload has read the path, which may no longer be the open file.
+  upload_check_bytes.Increment(file.byte_count_);
   uint32_t crc = 0;
   for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
     const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "storage/cache/read_counter.h"
 #include "storage/newest/repair_hash.h"
 
 namespace pagestore::storage {
@@ -26,6 +27,7 @@ Counter& get_read_counter(const std::string& outcome) {
 }
 
 Counter& served_reads = get_read_counter("served");
+Counter& read_bytes = get_read_bytes_counter("newest_cache");
 Counter& declined_reads = get_read_counter("declined");
 Counter& mismatches = get_counter("storage_newest_cache_mismatches_total",
                                   "Pages of the newest-version cache that differ from the layers.");
@@ -176,6 +178,7 @@ Task<Result<LayerVersions>> NewestSource::read_runs(KeyQuery query) {
   if (!reads.empty()) {
     versions.block_read_count = versions.device_read_count = reads.size();
     context_.metrics.block_reads.Increment(reads.size());
+    read_bytes.Increment(byte_count);
     std::optional<MissQueue::Ticket> ticket;
     if (query.miss_queue != nullptr) ticket.emplace(*query.miss_queue);
     results = co_await wait_for_all(context_.runtime, std::move(reads));

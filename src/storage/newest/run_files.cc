@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/parse_number.h"
+#include "storage/cache/read_counter.h"
 
 namespace pagestore::storage {
 namespace {
@@ -12,6 +13,8 @@ constexpr uint32_t kPagesPerBaseStep = 64;
 constexpr size_t kDeltaStepBytes = 512 * kKiB;
 // An image of such a chain is worth a read of its base.
 constexpr size_t kMaxDeltaChainBytes = 2 * kMaxChainBytes;
+
+Counter& rewrite_read_bytes = get_read_bytes_counter("newest_cache_rewrite");
 
 struct StoredBlocks {
   RunPtr run;
@@ -23,7 +26,10 @@ Task<Status> read_all_blocks(Scheduler& scheduler, RunFiles& files,
                              std::vector<StoredBlocks>& parts) {
   std::vector<Task<Result<Buffer>>> reads;
   reads.reserve(parts.size());
-  for (const StoredBlocks& part : parts) reads.push_back(files.read_blocks(*part.run, part.blocks));
+  for (const auto& [run, blocks, bytes] : parts) {
+    if (!run->is_pending()) rewrite_read_bytes.Increment(run->get_extent(blocks).byte_count);
+    reads.push_back(files.read_blocks(*run, blocks));
+  }
   std::vector<Result<Buffer>> results = co_await wait_for_all(scheduler, std::move(reads));
   for (size_t index = 0; index < parts.size(); ++index) {
     CO_ASSIGN_OR_RETURN(parts[index].bytes, std::move(results[index]));

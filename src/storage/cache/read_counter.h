@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/metrics.h"
+
+namespace pagestore::storage {
+
+// Returns the counter of the bytes that are read from local files for `cause`.
+inline Counter& get_read_bytes_counter(const std::string& cause) {
+  return get_counter("storage_read_bytes_total", "Bytes read from local layer and cache files.",
+                     {{"cause", cause}});
+}
+
+}  // namespace pagestore::storage
