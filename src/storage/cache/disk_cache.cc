@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/test_hook.h"
 #include "storage/cache/read_counter.h"
+#include "storage/x.h"
 
 namespace pagestore::storage {
 namespace {
@@ -225,8 +226,11 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool 
     local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
   }
   const Extent aligned = align_read(extent);
+  const TimePoint t0 = runtime_.get_time();
+  if (XE("LAT", 0) > 0) co_await sleep_for(runtime_, Duration(int64_t(XE("LAT", 0) * 1e6)));
   CO_ASSIGN_OR_RETURN(const Buffer bytes,
                       co_await handle->read(aligned.offset, aligned.end - aligned.offset));
+  XC("qd").Increment(XS(runtime_.get_time() - t0));
   co_return get_available_slice(bytes, extent.offset - aligned.offset, extent.end - extent.offset);
 }
 

@@ -4,6 +4,7 @@
 
 #include "runtime/concurrency.h"
 #include "storage/newest/repair_hash.h"
+#include "storage/x.h"
 
 namespace pagestore::storage {
 namespace {
@@ -164,9 +165,11 @@ Task<Status> StripeUpdater::update_stripe(StripeId id) {
     }
     if (stripe == nullptr) {
       if (!repair_hash || !cache_.can_add_stripe()) break;
+      XC("build").Increment();
       CO_RETURN_IF_ERROR(co_await build_stripe(*layers, {id, {}, end_lsn, *repair_hash}));
     } else {
       if (stripe->covered_lsn >= std::min(end_lsn, get_last_stored_lsn(*layers))) break;
+      XC("catch").Increment();
       CO_RETURN_IF_ERROR(
           co_await catch_up_stripe(*layers, make_stripe_extension(*stripe, end_lsn)));
     }

@@ -4,6 +4,7 @@
 #include "base/test_hook.h"
 #include "runtime/foreground_yield.h"
 #include "storage/verification/evidence.h"
+#include "storage/x.h"
 
 namespace pagestore::storage {
 namespace {
@@ -413,6 +414,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       results = co_await wait_for_all(context_.runtime, std::move(reads));
     }
     if (account.is_refused()) [[unlikely]] {
+      XC("refused").Increment();
       chain = {.is_partial = true};
       co_return {};
     }
@@ -541,6 +543,7 @@ Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey ke
     chain = start_chain(layers, key, lsn, cached);
     CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
   }
+  XC("ldblk").Increment(chain.block_read_count);
   release_sparse_blocks(chain);
   convert_materialized_copy_to_drop(layers, lsn, chain);
   CO_RETURN_IF_ERROR(co_await resolve_copy(context_.runtime, *this, layers, key, chain));
@@ -634,7 +637,7 @@ Result<ValuePtr> VersionReader::finish_read(const LayerSet& layers, const Versio
     cache_replayed_value(read.key, {*value, read.first_lsn, read.lsn}, read.piece_count);
   }
   // Ingest counts only the deltas within one in-memory layer.
-  if (read.piece_count > context_.options.image_delta_count && !read.chain.base_value &&
+  if (XE("LONG", 1) && read.piece_count > context_.options.image_delta_count && !read.chain.base_value &&
       !is_dependent(read.key) && context_.page_cache.is_nearly_full()) {
     events_.report_event(LongChainEvent{read.key, read.first_lsn});
   }
@@ -670,7 +673,9 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
         context_.disk_cache.get_fetch_count() == 0) {
       ticket.emplace(get_miss_queue());
     }
+    const TimePoint t0 = context_.runtime.get_time();
     lock.emplace(co_await acquire_replay_lock(key, lsn));
+    XC("wlock").Increment(XS(context_.runtime.get_time() - t0));
     // The version that an earlier holder has cached usually makes a permit unnecessary.
     chain.is_partial = find_cached_lsn(layers, key, lsn) <= read.cached.last_lsn;
     if (!chain.is_partial) {
@@ -681,8 +686,13 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
     chain = {};
     const TimePoint arrival_time = context_.runtime.get_time();
     permit = co_await context_.chain_budget.acquire_permit();
+    XC("wperm").Increment(XS(context_.runtime.get_time() - arrival_time));
+    XC("long").Increment();
+    const TimePoint t0 = context_.runtime.get_time();
     if (ticket && context_.disk_cache.get_fetch_count() == 0) miss_queue->record_wait(arrival_time);
     CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/true, read));
+    XC("hperm").Increment(XS(context_.runtime.get_time() - t0));
+    XC("lblk").Increment(chain.block_read_count);
   }
   if (ticket) ticket->record_completion();
   ticket.reset();
