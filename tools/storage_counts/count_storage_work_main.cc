@@ -4,6 +4,8 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 #include <list>
+#include <sstream>
+#include <map>
 
 #include "base/metrics.h"
 #include "client/client.h"
@@ -114,7 +116,12 @@ void print_counts(bench::Workload workload, const ServerOptions& options, int pe
   for (int index = 0; index < period_count; ++index) {
     bench::StorageMonitor monitor;
     monitor.add_sample({{0, format_metrics()}});
+    const auto parse = [] { std::map<std::string,double> m; std::istringstream in(format_metrics()); for (std::string l; std::getline(in,l);) if (l.starts_with("pagestore_x_")||l.starts_with("pagestore_storage_")) m[l.substr(10,l.rfind(' ')-10)]=atof(l.c_str()+l.rfind(' ')); return m; };
+    auto m0 = parse();
     const double log_bytes = load.run_for(workload.duration_seconds);
+    for (auto& [k,v] : parse()) { double d=v-m0[k]; if (d==0||!(k.find("_total")!=k.npos)) continue; std::string n=k; for (std::string x:{"storage_","_total","cause=","\"","_bytes"}) while(n.find(x)!=n.npos) n.erase(n.find(x),x.size());
+      if (k.find("bytes")!=k.npos) fmt::print("{}={:.2f} ", n, d/log_bytes); else fmt::print("{}={:.1f} ", n, d/workload.duration_seconds); }
+    fmt::print("\n");
     monitor.add_sample({{0, format_metrics()}});
     auto counts = bench::describe_storage(monitor.get_increases(), log_bytes);
     bench::StorageMonitor history_monitor;
