@@ -99,6 +99,7 @@ StripeExtension make_stripe_extension(const CachedStripe& stripe, Lsn end_lsn) {
 NewestCache::NewestCache(CacheContext& context)
     : update_permits(context.runtime, kConcurrentUpdateCount),
       standby_update_mutex(context.runtime, 1),
+      paced_io_mutex(context.runtime, 1),
       context_(context) {
   tasks_.spawn(load_files());
 }

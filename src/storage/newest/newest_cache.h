@@ -87,6 +87,7 @@ class NewestCache {
   // Updates that no read awaits hold this too, and start only while urgent_update_count is 0.
   Semaphore standby_update_mutex;
   size_t urgent_update_count = 0;
+  Semaphore paced_io_mutex;  // See BuildPacer.
 
  private:
   struct Usage {

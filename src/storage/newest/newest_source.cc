@@ -18,6 +18,8 @@ constexpr Duration kBuildPeriod = 1min;
 constexpr uint32_t kMaxBypassReadsPerPage = 8;
 // More than a secondary has from warming its page cache.
 constexpr uint32_t kMinServingMissesPerSecond = 1000;
+// Builds are accelerated for this long after misses have queued.
+constexpr Duration kAccelerationDuration = 3s;
 constexpr size_t kKeysBetweenYields = 128;
 constexpr Duration kUpdatePollInterval = 10ms;
 
@@ -320,6 +322,7 @@ Task<> NewestSource::cache_stripes(std::vector<PageKey> keys, Duration timeout) 
     CachedStripe* const stripe = find_valid_stripe(*versions_.get_layers(), query);
     if (stripe != nullptr) stripe->is_recently_read = true;
     if (stripe == nullptr || get_updater().is_behind(*stripe)) {
+      get_updater().get_pacer().accelerate_for(deadline - context_.runtime.get_time());
       get_updater().request_update(get_stripe_id(query), /*is_urgent=*/timeout > 0s);
     }
   }
@@ -339,6 +342,9 @@ void NewestSource::record_miss(const KeyQuery& query, uint32_t device_read_count
     stripe->bypass_read_count += device_read_count;
     if (stripe->bypass_read_count < kMaxBypassReadsPerPage * identity_.stripe_size_pages) return;
     cache_.remove_stripe(get_stripe_id(query));
+  }
+  if (reader_.miss_queue->get_pressure(/*has_newest_cache=*/true) > 0) {
+    get_updater().get_pacer().accelerate_for(kAccelerationDuration);
   }
   get_updater().request_update(get_stripe_id(query), is_urgent);
 }

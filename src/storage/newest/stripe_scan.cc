@@ -1,5 +1,7 @@
 #include "storage/newest/stripe_scan.h"
 
+#include <numeric>
+
 #include "runtime/concurrency.h"
 #include "storage/compaction/merge_input.h"
 
@@ -7,6 +9,19 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kMaxConcurrentIoCount = 16;
+// An accelerated step is up to this many times as large. Each step waits for several iterations of
+// the event loop, which take milliseconds while misses queue.
+constexpr size_t kAccelerationFactor = 8;
+
+// Only the largest layers get large reads, so that a step's memory does not grow with their count.
+void set_read_sizes(std::span<LayerScanner> scanners, std::span<const double> layer_bytes,
+                    size_t min_read_bytes, size_t factor) {
+  const double total_bytes = std::accumulate(layer_bytes.begin(), layer_bytes.end(), 1.0);
+  for (size_t index = 0; index < scanners.size(); ++index) {
+    const auto share = static_cast<size_t>(2.0 * factor * layer_bytes[index] / total_bytes);
+    scanners[index].set_read_bytes(min_read_bytes * std::clamp<size_t>(share, 1, factor));
+  }
+}
 
 // The part of scan_stripe that runs on the thread pool.
 struct StripeMerger {
@@ -64,7 +79,7 @@ bool has_stripe_barrier(const LayerSet& layers, const StripeId& id, uint32_t str
 
 Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t stripe_size_pages,
                          Lsn after_lsn, std::shared_ptr<RunBuilder> builder,
-                         absl::AnyInvocable<Task<Status>()> finish_step) {
+                         absl::AnyInvocable<Task<Status>()> finish_step, BuildPacer* pacer) {
   const RunHeader header = builder->get_header();
   const StripeHash hash = header.stripe_id.first_key.get_stripe_hash();
   const KeySelection selection{{hash, hash}, KeyClass::kPage, KeyClass::kPage};
@@ -74,10 +89,13 @@ Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t 
   const bool has_barrier =
       has_stripe_barrier(layers, header.stripe_id, stripe_size_pages, after_lsn, header.end_lsn);
   std::vector<LayerScanner> scanners;
+  std::vector<double> layer_bytes;
   for (const StoredLayerEntry& entry : layers.layers) {
     if (has_barrier) merger->barrier_sets.push_back(entry.layer->barriers);
     if (!entry.overlaps(after_lsn, header.end_lsn)) continue;
     scanners.emplace_back(context, entry.layer, selection);
+    layer_bytes.push_back(entry.layer->get_share(selection.range) *
+                          (entry.layer->info.live_bytes + entry.layer->info.history_bytes));
     merger->input.add_stored_source(std::max(after_lsn, entry.covered_lsn), {});
     merger->input.limit_last_source(selection.range,
                                     std::min(header.end_lsn, entry.layer->info.max_lsn));
@@ -91,17 +109,19 @@ Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t 
     }
     co_return {};
   };
-  // Each wait costs an iteration of the loop, which is slow while its stripes are not yet cached.
   for (bool is_finished = false; !is_finished;) {
+    const size_t factor = pacer != nullptr && pacer->is_accelerated() ? kAccelerationFactor : 1;
+    set_read_sizes(scanners, layer_bytes, context.options.scan_read_bytes, factor);
     std::vector<Task<Status>> tasks;
     tasks.push_back(finish_step());
     for (size_t index = 0; index < scanners.size(); ++index) {
       if (merger->input.needs_blocks(index, step_bytes)) tasks.push_back(fill_source(index));
     }
-    CO_RETURN_IF_ERROR(
-        co_await run_concurrently(context.runtime, tasks.size(), kMaxConcurrentIoCount,
-                                  [&](size_t index) { return std::move(tasks[index]); }));
-    auto run_step = [merger, step_bytes] { return merger->run_step(step_bytes); };
+    Task<Status> io = run_concurrently(context.runtime, tasks.size(), kMaxConcurrentIoCount,
+                                       [&](size_t index) { return std::move(tasks[index]); });
+    if (pacer != nullptr) io = pacer->run_io(std::move(io));
+    CO_RETURN_IF_ERROR(co_await io);
+    auto run_step = [merger, max_bytes = factor * step_bytes] { return merger->run_step(max_bytes); };
     CO_ASSIGN_OR_RETURN(is_finished, co_await run_offloaded(context.runtime, std::move(run_step)));
   }
   co_return co_await finish_step();

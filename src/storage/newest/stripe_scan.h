@@ -1,6 +1,7 @@
 // Derives runs from layers.
 #pragma once
 
+#include "storage/newest/build_pacer.h"
 #include "storage/newest/newest_cache.h"
 #include "storage/read/layer_reader.h"
 
@@ -14,7 +15,7 @@ namespace pagestore::storage {
 // the stored layers. Awaits finish_step after each step, and stops if that fails.
 Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t stripe_size_pages,
                          Lsn after_lsn, std::shared_ptr<RunBuilder> builder,
-                         absl::AnyInvocable<Task<Status>()> finish_step);
+                         absl::AnyInvocable<Task<Status>()> finish_step, BuildPacer* pacer);
 
 // Divides a frozen in-memory layer into pending runs. For the thread pool.
 class LayerDivider {

@@ -113,8 +113,11 @@ Task<> StripeUpdater::absorb_layer(FlushedLayer flushed) {
 
 void StripeUpdater::request_update(const StripeId& id, bool is_urgent) {
   is_urgent_ = is_urgent || (is_urgent_ && has_queued_updates());
-  if (update_queue_.size() < kMaxQueuedUpdateCount && queued_ids_.insert(id).second) {
-    update_queue_.push_back(id);
+  // A catch-up reads far less than a build, and its cost grows while it waits.
+  const bool is_catch_up = cache_.find_stripe(id) != nullptr;
+  if (update_queue_.size() < kMaxQueuedUpdateCount * (is_catch_up ? 2 : 1) &&
+      queued_ids_.insert(id).second) {
+    update_queue_.insert(is_catch_up ? update_queue_.begin() : update_queue_.end(), id);
   }
   if (update_queue_.empty() || update_task_count_ >= (is_urgent_ ? kMaxUpdateTaskCount : 1)) return;
   ++update_task_count_;
@@ -186,7 +189,7 @@ Task<Status> StripeUpdater::build_stripe(const LayerSet& layers, RunHeader heade
     co_return status;
   };
   CO_RETURN_IF_ERROR(co_await scan_stripe(context_, layers, identity_.stripe_size_pages, {},
-                                          writer.get_builder(), write_blocks));
+                                          writer.get_builder(), write_blocks, &pacer_));
   const Result<RunPtr> run = co_await writer.finish_run();
   if (!run) {
     cache_.report_write_failure(run.error());
@@ -206,7 +209,7 @@ Task<Status> StripeUpdater::catch_up_stripe(const LayerSet& layers, StripeExtens
     co_return {};
   };
   const Status status = co_await scan_stripe(context_, layers, identity_.stripe_size_pages,
-                                             extension.after_lsn, builder, check_size);
+                                             extension.after_lsn, builder, check_size, /*pacer=*/nullptr);
   if (is_too_large) {
     cache_.remove_stripe(extension.header.stripe_id);  // The next round builds it again.
     co_return {};

@@ -25,6 +25,7 @@ class StripeUpdater {
   // Builds the stripe from the stored layers, or catches it up. is_urgent applies to the whole
   // queue until that is empty. Without it, updates yield to those of the worker's other stores.
   void request_update(const StripeId& id, bool is_urgent);
+  [[nodiscard]] BuildPacer& get_pacer() { return pacer_; }
   [[nodiscard]] bool has_queued_updates() const { return !queued_ids_.empty(); }
 
  private:
@@ -51,6 +52,7 @@ class StripeUpdater {
   absl::btree_set<StripeId> queued_ids_;  // Includes those that are being updated.
   size_t update_task_count_ = 0;
   bool is_urgent_ = false;
+  BuildPacer pacer_{context_.runtime, cache_.paced_io_mutex};
   TaskGroup tasks_;
 };
 

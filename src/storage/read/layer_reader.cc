@@ -250,7 +250,7 @@ Task<Result<std::span<const IndexEntry>>> LayerScanner::find_next_blocks() {
     CO_ASSIGN_OR_RETURN(const bool has_leaf, co_await load_next_leaf());
     if (!has_leaf) co_return std::span<const IndexEntry>();
   }
-  const uint64_t end = remaining_blocks_[0].block.offset + context_.options.scan_read_bytes;
+  const uint64_t end = remaining_blocks_[0].block.offset + read_bytes_;
   size_t count = 1;
   while (count < remaining_blocks_.size() && remaining_blocks_[count].block.offset < end &&
          selection_.contains(remaining_blocks_[count].first_key)) {

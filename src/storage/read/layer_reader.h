@@ -91,6 +91,8 @@ class LayerScanner {
   LayerScanner(ReadContext& context, LayerPtr layer, KeySelection selection)
       : context_(context), layer_(std::move(layer)), selection_(selection) {}
 
+  // Replaces scan_read_bytes for the following reads.
+  void set_read_bytes(size_t byte_count) { read_bytes_ = byte_count; }
   // Returns about scan_read_bytes of verified, compressed blocks, or nothing at the end.
   Task<Result<Buffer>> read_next_blocks();
   // Brings the remaining blocks into the disk cache, until that is nearly full.
@@ -107,6 +109,7 @@ class LayerScanner {
   ReadContext& context_;
   LayerPtr layer_;
   KeySelection selection_;
+  size_t read_bytes_ = context_.options.scan_read_bytes;
   size_t next_file_index_ = 0;
   IndexBlockPtr root_;
   std::span<const IndexEntry> remaining_leaves_;
