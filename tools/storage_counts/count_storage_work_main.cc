@@ -13,6 +13,8 @@
 #include "storage/storage_metrics.h"
 #include "tests/simulation/simulated_server.h"
 #include "tools/bench/report.h"
+#include "storage/x.h"
+#include "tests/simulation/cost_model.h"
 #include "tools/generator/compute.h"
 
 namespace pagestore::simulation {
@@ -60,6 +62,65 @@ class ShardLoad {
     }
     return seconds * kAppendsPerSecond * append_bytes;
   }
+
+  // Trial: open-loop reads at the acknowledged LSN, on a loop with costs and a slow disk.
+  void run_hot(int seconds) {
+    simulator_.run_for(5s);
+    auto& node = servers_.back().get_node();
+    node.set_cost_model(make_shard_cost_model(XE("SLOW", 2.5)));
+    node.get_disk().get_faults().min_latency = Duration(int64_t(XE("DISK", 3) * 0.5e6));
+    node.get_disk().get_faults().max_latency = Duration(int64_t(XE("DISK", 3) * 1.5e6));
+    const double bytes = XE("MB", 46) * 1e6 / 1000;
+    const double rate = XE("READS", 7800) / 1000;
+    double credit = 0; size_t used = 0;
+    const auto parse = [] { std::map<std::string,double> m; std::istringstream in(format_metrics()); for (std::string l; std::getline(in,l);) if (l.starts_with("pagestore_")) m[l.substr(10,l.rfind(' ')-10)]=atof(l.c_str()+l.rfind(' ')); return m; };
+    auto m0 = parse();
+    size_t all_failed = 0; double all_bytes = 0; std::vector<double> all;
+    for (int tick = 1; tick <= seconds * 1000; ++tick) {
+      if (outstanding_ < 16) {
+        generator::ProbeCounts counts;
+        counts.by_kind[size_t(ProbeKind::kAppendedPage)] = counts.by_kind[size_t(ProbeKind::kSkewedPage)] = std::min<size_t>(used / 2 + 2, 400);
+        used = 0; ++outstanding_;
+        tasks_.spawn(append_hot(compute_.generate_nonempty_append(bytes, counts), bytes));
+      }
+      for (credit += rate; credit >= 1; credit -= 1) {
+        ++used;
+        if (pool_.empty()) continue;
+        auto [probe, lsn] = pool_.back(); pool_.pop_back();
+        tasks_.spawn(read_hot(probe, lsn));
+      }
+      simulator_.run_for(1ms);
+      if (tick % 3000) continue;
+      auto m = parse();
+      const auto d = [&](std::string k) { return (m[k] - m0[k]) / 3; };
+      std::ranges::sort(lat_); if (lat_.empty()) lat_.push_back(0);
+      fmt::print("{:2} MB/s={:4.1f} reads={:5} fail={:5} p50={:6.1f} p99={:6.0f} miss={:4.0f} served={:4.0f} blk={:5.0f} build={:4.1f} steps={:3.0f} catch={:4.1f} long={:3.0f} refused={:3.0f} wlock={:3.0f} wperm={:3.0f} ldblk={:4.0f} layers={} merge={:2.0f} cache={:3.0f} runs={:3.0f}\n", tick / 1000, acked_ / 3e6, lat_.size() / 3, failed_, lat_[lat_.size() / 2], lat_[lat_.size() * 99 / 100],
+        d("storage_reads_total{cache=\"miss\"}"), d("storage_newest_cache_reads_total{outcome=\"served\"}"), d("storage_block_reads_total"), d("x_build_total"), d("x_steps_total"), d("x_catch_total"), d("x_long_total"), d("x_refused_total"), d("x_wlock_total"), d("x_wperm_total"), d("x_ldblk_total"), m["storage_layers"],
+        d("storage_written_bytes_total{cause=\"compaction\"}") / 1e6, d("storage_written_bytes_total{cause=\"newest_cache\"}") / 1e6, m["storage_newest_cache_bytes{kind=\"disk\"}"] / 1e6);
+      std::fflush(stdout);
+      all.insert(all.end(), lat_.begin(), lat_.end()); all_failed += failed_; all_bytes += acked_;
+      m0 = m; lat_.clear(); failed_ = 0; acked_ = 0;
+    }
+    std::ranges::sort(all);
+    fmt::print("TOTAL MB/s={:.1f} failed={} p50={:.1f} p99={:.0f} max={:.0f}\n", all_bytes / seconds / 1e6, all_failed, all[all.size() / 2], all[all.size() * 99 / 100], all.back());
+    std::fflush(stdout); _exit(0);
+  }
+  Task<> append_hot(generator::Append append, double bytes) {
+    const Result<Lsn> lsn = co_await writer_->append(std::move(append.chunk));
+    CHECK(lsn, "{}", lsn.error());
+    --outstanding_; acked_ += bytes;
+    for (const auto& probes : append.probes.by_kind) for (const auto& probe : probes) pool_.emplace_back(probe, append.end_lsn);
+    while (pool_.size() > 4000) pool_.pop_front();
+  }
+  Task<> read_hot(generator::Probe probe, Lsn lsn) {
+    const TimePoint t0 = runtime_.get_time();
+    const Result<PageData> page = co_await database_->get_page(probe.key, lsn);
+    if (!page) { ++failed_; co_return; }
+    lat_.push_back(XS(runtime_.get_time() - t0) * 1e3);
+    CHECK(postgres::compute_page_digest(probe.key.fork, *reinterpret_cast<const Page*>(page->bytes.data())) == probe.expected_value);
+  }
+  int outstanding_ = 0; double acked_ = 0; size_t failed_ = 0; std::vector<double> lat_;
+  std::deque<std::pair<generator::Probe, Lsn>> pool_;
 
   // Repeats a sample of the reads of the last half of the retention window, at their LSNs.
   void read_history() {
@@ -112,6 +173,7 @@ void print_counts(bench::Workload workload, const ServerOptions& options, int pe
   spec.compute.hot_fraction = 0;
   spec.compute.partition_count = 1;
   ShardLoad load(std::move(spec), options);
+  if (XE("HOT", 0)) load.run_hot(XE("HOT", 0));
   load.run_for(workload.warmup_seconds);
   for (int index = 0; index < period_count; ++index) {
     bench::StorageMonitor monitor;
@@ -165,6 +227,7 @@ int run_command(int argument_count, char** arguments) {
                  "Of delta runs that the cache rewrites to save one read");
   CLI11_PARSE(app, argument_count, arguments);
   storage.flush_threshold_bytes = storage.write_buffer_bytes / 4;
+  if (XE("HOT", 0)) { storage.chain_buffer_bytes = 8 * kMiB; storage.max_running_read_count = 1024; storage.merge_step_bytes = 256 * kKiB; }
   const Result<bench::Workload> workload = bench::load_workload(workload_path);
   if (!workload) {
     fmt::print(stderr, "{}\n", workload.error());

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "runtime/concurrency.h"
+#include "storage/x.h"
 
 namespace pagestore::storage {
 namespace {
@@ -97,7 +98,7 @@ StripeExtension make_stripe_extension(const CachedStripe& stripe, Lsn end_lsn) {
 }
 
 NewestCache::NewestCache(CacheContext& context)
-    : update_permits(context.runtime, kConcurrentUpdateCount),
+    : update_permits(context.runtime, XE("CONC", 3)),
       standby_update_mutex(context.runtime, 1),
       paced_io_mutex(context.runtime, 1),
       context_(context) {

@@ -183,7 +183,13 @@ Task<Result<LayerVersions>> NewestSource::read_runs(KeyQuery query) {
     read_bytes.Increment(byte_count);
     std::optional<MissQueue::Ticket> ticket;
     if (query.miss_queue != nullptr) ticket.emplace(*query.miss_queue);
+    const TimePoint t0 = context_.runtime.get_time();
     results = co_await wait_for_all(context_.runtime, std::move(reads));
+    const double ms = XS(context_.runtime.get_time() - t0) * 1e3;
+    XC("rms").Increment(ms); XC("rn").Increment(); if (ms > 2) XC("r2").Increment();
+    thread_local double mean_ms = 0;
+    mean_ms += (std::min(ms, 10.0) - mean_ms) / 256;
+    if (XE("DEV", 0) && ticket && mean_ms > 1) query.miss_queue->record_wait(context_.runtime.get_time() - Duration(int64_t((4 + (mean_ms - 1) * 14) * 1e6)));
     if (ticket) ticket->record_completion();
   }
   auto next_result = results.begin();
@@ -343,7 +349,8 @@ void NewestSource::record_miss(const KeyQuery& query, uint32_t device_read_count
     if (stripe->bypass_read_count < kMaxBypassReadsPerPage * identity_.stripe_size_pages) return;
     cache_.remove_stripe(get_stripe_id(query));
   }
-  if (reader_.miss_queue->get_pressure(/*has_newest_cache=*/true) > 0) {
+  if (excess_read_count_ >= XE("THR", 8000) * XS(std::max<Duration>(500ms, context_.runtime.get_time() - (window_end_time_ - kExcessReadWindow))) ||
+      reader_.miss_queue->get_pressure(/*has_newest_cache=*/true) > 0) {
     get_updater().get_pacer().accelerate_for(kAccelerationDuration);
   }
   get_updater().request_update(get_stripe_id(query), is_urgent);

@@ -1,7 +1,5 @@
 #include "storage/newest/stripe_scan.h"
 
-#include <numeric>
-
 #include "runtime/concurrency.h"
 #include "storage/compaction/merge_input.h"
 
@@ -12,16 +10,6 @@ constexpr size_t kMaxConcurrentIoCount = 16;
 // An accelerated step is up to this many times as large. Each step waits for several iterations of
 // the event loop, which take milliseconds while misses queue.
 constexpr size_t kAccelerationFactor = 8;
-
-// Only the largest layers get large reads, so that a step's memory does not grow with their count.
-void set_read_sizes(std::span<LayerScanner> scanners, std::span<const double> layer_bytes,
-                    size_t min_read_bytes, size_t factor) {
-  const double total_bytes = std::accumulate(layer_bytes.begin(), layer_bytes.end(), 1.0);
-  for (size_t index = 0; index < scanners.size(); ++index) {
-    const auto share = static_cast<size_t>(2.0 * factor * layer_bytes[index] / total_bytes);
-    scanners[index].set_read_bytes(min_read_bytes * std::clamp<size_t>(share, 1, factor));
-  }
-}
 
 // The part of scan_stripe that runs on the thread pool.
 struct StripeMerger {
@@ -89,29 +77,36 @@ Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t 
   const bool has_barrier =
       has_stripe_barrier(layers, header.stripe_id, stripe_size_pages, after_lsn, header.end_lsn);
   std::vector<LayerScanner> scanners;
-  std::vector<double> layer_bytes;
   for (const StoredLayerEntry& entry : layers.layers) {
     if (has_barrier) merger->barrier_sets.push_back(entry.layer->barriers);
     if (!entry.overlaps(after_lsn, header.end_lsn)) continue;
     scanners.emplace_back(context, entry.layer, selection);
-    layer_bytes.push_back(entry.layer->get_share(selection.range) *
-                          (entry.layer->info.live_bytes + entry.layer->info.history_bytes));
     merger->input.add_stored_source(std::max(after_lsn, entry.covered_lsn), {});
     merger->input.limit_last_source(selection.range,
                                     std::min(header.end_lsn, entry.layer->info.max_lsn));
   }
   const size_t step_bytes = context.options.merge_step_bytes;
+  const size_t min_read_bytes = context.options.scan_read_bytes;
+  std::vector<size_t> source_bytes(scanners.size());
+  size_t factor = 1;
   // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto fill_source = [&](size_t index) -> Task<Status> {
-    while (merger->input.needs_blocks(index, step_bytes)) {
-      CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners[index].read_next_blocks());
-      merger->input.add_blocks(index, std::move(blocks));
+    // Only one source has large reads, so that a step's memory does not grow with their count.
+    const bool is_largest = source_bytes[index] > 0 && source_bytes[index] == std::ranges::max(source_bytes);
+    scanners[index].set_read_bytes(min_read_bytes * (is_largest ? factor : 1));
+    // A step ends when one source is empty, so a short read is followed by another.
+    const size_t min_source_bytes = source_bytes[index] + min_read_bytes * XE("FILL", 1);
+    while (source_bytes[index] < min_source_bytes || merger->input.needs_blocks(index, step_bytes)) {
+      CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await scanners[index].read_next_blocks());
+      source_bytes[index] += blocks.size();
+      merger->input.add_blocks(index, blocks);
+      if (blocks.empty()) break;
     }
     co_return {};
   };
   for (bool is_finished = false; !is_finished;) {
-    const size_t factor = pacer != nullptr && pacer->is_accelerated() ? kAccelerationFactor : 1;
-    set_read_sizes(scanners, layer_bytes, context.options.scan_read_bytes, factor);
+    factor = pacer != nullptr && pacer->is_accelerated() ? kAccelerationFactor : 1;
+    XC("steps").Increment();
     std::vector<Task<Status>> tasks;
     tasks.push_back(finish_step());
     for (size_t index = 0; index < scanners.size(); ++index) {

@@ -117,9 +117,9 @@ void StripeUpdater::request_update(const StripeId& id, bool is_urgent) {
   const bool is_catch_up = cache_.find_stripe(id) != nullptr;
   if (update_queue_.size() < kMaxQueuedUpdateCount * (is_catch_up ? 2 : 1) &&
       queued_ids_.insert(id).second) {
-    update_queue_.insert(is_catch_up ? update_queue_.begin() : update_queue_.end(), id);
+    update_queue_.insert(is_catch_up && XE("FRONT", 1) ? update_queue_.begin() : update_queue_.end(), id);
   }
-  if (update_queue_.empty() || update_task_count_ >= (is_urgent_ ? kMaxUpdateTaskCount : 1)) return;
+  if (update_queue_.empty() || update_task_count_ >= (is_urgent_ ? (pacer_.is_accelerated() ? XE("CONC", 3) : kMaxUpdateTaskCount) : 1)) return;
   ++update_task_count_;
   tasks_.spawn(update_stripes());
 }
