@@ -98,7 +98,7 @@ StripeExtension make_stripe_extension(const CachedStripe& stripe, Lsn end_lsn) {
 }
 
 NewestCache::NewestCache(CacheContext& context)
-    : update_permits(context.runtime, XE("CONC", 3)),
+    : update_permits(context.runtime, XE("CONC", kConcurrentUpdateCount)),
       standby_update_mutex(context.runtime, 1),
       paced_io_mutex(context.runtime, 1),
       context_(context) {
