@@ -1,3 +1,4 @@
+#include "storage/x.h"
 #include "storage/cache_erasure.h"
 #include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/merged_shard_builder.h"
@@ -98,7 +99,7 @@ class LayeredEngine final : public StorageEngine {
         std::clamp((factor - kMinDebtFactor) / (kMaxDebtFactor - kMinDebtFactor), 0.0, 1.0);
     const auto& miss_queue = get_state(store).reader.miss_queue;
     const bool fills_newest_cache =
-        has_newest_cache && context_.write_buffer.has_large_share(get_state(store));
+        XE("PEND", 1) && has_newest_cache && context_.write_buffer.has_large_share(get_state(store));
     return kMaxCompactionPressure *
            std::max({debt, miss_queue ? miss_queue->get_pressure(has_newest_cache) : 0,
                      fills_newest_cache ? context_.newest_cache.get_pressure() : 0});

@@ -320,7 +320,7 @@ Task<> NewestCache::load_files() {
 }
 
 void NewestCache::start_writers() {
-  if (writer_count_ == kConcurrentWriterCount || !needs_write()) return;
+  if (writer_count_ == XE("WRITERS", kConcurrentWriterCount) || !needs_write()) return;
   ++writer_count_;
   tasks_.spawn(write_stripes());
 }

@@ -669,7 +669,7 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
   std::optional<MissQueue::Ticket> ticket;
   if (chain.is_partial) [[unlikely]] {
     chain = {};
-    if (!read.cached.value && context_.page_cache.is_nearly_full() &&
+    if (XE("TICKET", 1) && !read.cached.value && context_.page_cache.is_nearly_full() &&
         context_.disk_cache.get_fetch_count() == 0) {
       ticket.emplace(get_miss_queue());
     }
