@@ -14,7 +14,7 @@ CTEST = ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-
 PYTEST = PAGESTORE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) $(PYTHON) -m pytest \
 	--numprocesses $$(( (3 * $(JOB_COUNT) + 7) / 8 ))
 
-.PHONY: build dependencies test-dependencies lint-dependencies configure package check test sanitize fuzzers fuzz record-frames demo lint quick-lint format clean
+.PHONY: build dependencies test-dependencies lint-dependencies configure package check test sanitize-thread sanitize-address fuzzers fuzz record-frames demo lint quick-lint format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target $(TARGET)
@@ -46,8 +46,8 @@ test: test-dependencies build fuzzers
 	$(CTEST)
 	$(PYTEST) --durations 20
 
-sanitize: test-dependencies build
-	scripts/run-sanitizers.sh $(BUILD_DIRECTORY) $(JOB_COUNT)
+sanitize-thread sanitize-address: test-dependencies build
+	scripts/run-sanitizers.sh $(@:sanitize-%=%) $(BUILD_DIRECTORY) $(JOB_COUNT)
 
 fuzzers: test-dependencies
 	$(MAKE) build BUILD_DIRECTORY=$(BUILD_DIRECTORY)/fuzz SANITIZERS=address,undefined \

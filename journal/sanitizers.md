@@ -9,8 +9,8 @@ The budget was six more minutes on 32 cores, and the cost is compilation: `simul
 |---|---|
 | Build `simulate_cluster` in the fuzzers' tree | Not built: they share at most 146 of its files, and the rest would be optimized and instrumented for coverage |
 | The whole Python suite on sanitized servers | Not built: its memory caps and timeouts do not hold there |
-| Both trees at `-O0` | `net_test` passed once. In a second run, at a load average of 150, a test of bulk transfers over TLS exceeded its timeout |
-| **Only the needed targets, without line tables: `-O1` for threads, `-O0` for the simulator** | Chosen; `make sanitize` |
+| Both trees at `-O0` | `net_test` passed once. In a second run, at a load average of 150, one test failed; see below |
+| **Only the needed targets, without line tables: `-O1` for threads, `-O0` for the simulator** | Chosen; `make sanitize-thread` and `make sanitize-address` |
 
 One run each, at `-O0`, on a machine with a load average above 100:
 
@@ -23,6 +23,14 @@ One run each, at `-O0`, on a machine with a load average above 100:
 
 That is about an hour of CPU, so about three minutes on 32 cores and half an hour on two; both are calculated, not measured. The trees take 1.8 GB and are removed. Neither sanitizer reported anything.
 ThreadSanitizer does not see what the kernel writes for io_uring, nor the inside of OpenSSL and libcurl. No whole server runs under it.
+
+CI runs only the first target. The second has run 7 seeds of commit 892c3b64 with the same options, and none through the script or on later code.
+
+### A test that needs CPU time
+
+`ParallelWritesToManySubscribersKeepOrderOfEach` waited in vain for its frames twice under ThreadSanitizer. I blamed `-O0`, but it failed at `-O1` too, which looked like a lost wakeup.
+It is not one. With 24 copies on 8 busy cores, 48 of 48 runs passed. With 96 copies, 94 failed, and each of those had connections that were closed at both ends, more of them the more frames were missing.
+The likely cause is the `TCP_USER_TIMEOUT` of 10 s, which a starved reader exceeds; the errors were not printed. The script starts one process for each core.
 
 ## Planted defects
 
