@@ -369,3 +369,88 @@ A review of the same changes found three defects, each fixed with a test that fa
 - A [partial repair of a branch's layer](bugs/bug-repair-resets-folded-lsn.md) reset `folded_lsn`.
 
 The batcher's order and its assertion rest on `set_mode`, which flushes the channel before any change of a subscriber. Reading the changes of `src/net` and `src/runtime` found no race, lost wakeup or reused buffer; no sanitizer ran.
+
+## With computes, branches, bit rot and a rolling upgrade
+
+A model that had written none of the system extended the check to one schedule of about 10 minutes. It then wrote the fix of the repair's error code below.
+
+### Method
+
+One machine runs 14 network namespaces: three etcd members with two controllers, four log servers, three shard servers of three workers (four from seed 8), three compute hosts, and the store, which is a directory.
+Each server's disk is an ext4 image in memory, so a power loss discards its unsynced writes, and no run says anything about a device's latency.
+
+The page load is 582 MB of WAL from stock PostgreSQL 15. The oracle is a stock standby, read after each of its 14,690 chunks. Five databases at a time append it, and each is replaced when it has all of it:
+42 and 24 MB/s, a branch at 6 MB/s, one database that keeps its whole log through the run, and an idle one. That offers 72.5 MB/s and 11,500 open-loop reads/s at the acknowledged LSN, so that
+half of the main job remains on average during faults. **No single log has 60 MB/s,** and no database has more than about 100 MB of pages. Each splits, merges or moves a shard every 3 to 15 s.
+`--worker-reads=6000` makes shards divide.
+
+| Phase | Faults |
+|---|---|
+| Single, 155 s | One at a time, for up to 7 s: kill, SIGTERM, pause, cut-off, power loss, and empty, old or stalled disks; outages of etcd and of the controllers |
+| Bit rot, 25 s | Flipped bits in caches, spools and journals, and in the stored layers and manifests of the database that keeps its log |
+| Overlap, 75 s | Two at a time, also full disks, drains, outages of the store, and power losses of all nodes |
+| Forced cache, 50 s | Two servers use the hook that caches every stripe, and are killed, rolled back and damaged |
+| Upgrade | All nine nodes in a random order. In the mixed cluster, two are rolled back, and a leader and a shard server are killed. Then the activation, and more faults |
+
+| Promise | Check |
+|---|---|
+| P1 to P6, fencing of writers, retention and leases | As before. Every page, size and fork list equals the standby's |
+| One partition owns a key at an LSN, and a partition is in one shard | Direct reads of every worker; both levels of every map that a client saw |
+| A compute loses no acknowledged commit | Each transaction increments a counter and inserts its new version into a ledger. All computes share the counters. The final ledger, read after a crash, must have each acknowledged transaction and no aborted one |
+| A fenced compute commits nothing, and serves stale reads only while cut off, for 20.5 s | Its clients keep running through SIGTERM, a kill, a takeover, a cut-off and a pause. PostgreSQL is also killed, and the cache damaged |
+| A compute or replica shows a committed state | Every counter that was read is in the ledger. Every 4 s one snapshot compares 40,000 balances with the ledger. `amcheck` runs at the end |
+| A replica starts with every earlier commit, and never goes back | The same reads. Its lag may be 10 s, plus the time of the queries for which replay can wait |
+| A branch has its parent's state at the branch point, and nothing later | Branches continue the recorded WAL from the newest or an older LSN, also after the parent's deletion. Computes on branches write other transactions than the parent's |
+| Bit rot is never served, and is repaired while a source exists | No read may fail with `corruption`. The final `scrub` and `audit` must pass |
+| The newest-version cache changes no answer | The same comparison. The run must count reads that it served |
+| An upgrade and its rollback keep databases available | As for a single fault |
+| Availability | During single faults no call may fail or take 5.5 s, except that opening a database waits for the control plane. After overlapping faults or the forced cache, none may do so from 10 s after the last fault |
+
+Not covered: the loss of etcd's data, recovery from the archive, `wal follow`, `wal serve`, mounts, restores, tokens, clocks, S3, and the cache's start without the hook.
+
+### Does the checker detect defects?
+
+Each run adds 28 wrong events to a copy of its record, and all must be reported. These defects were planted in real processes, for 20 to 45 s without a fault of a server:
+
+| Defect | Result |
+|---|---|
+| `router.drop_vm_clears` | 936 reports of wrong answers |
+| `storage.branch_without_limit` | **Missed at first.** A branch that continues the same WAL has the versions that it must not inherit, and computes branched only at the newest LSN. Two of three now branch at an LSN of 3 s ago: 1,902 reports |
+| `compute.acknowledge_before_append` | **Missed at first,** in a run without a cut-off compute. With one: 123 lost commits, and 43 commits of a fenced compute |
+| `log.ignore_writer_fencing` | **Missed at first,** because no writer was replaced in that short run. With a new writer after 100 instead of 300 batches: all 5 appends of fenced writers |
+
+### Runs
+
+All had 16 cores of a machine with 100 to 160 runnable threads. **None reached half of the main job's load.** Seeds 1 and 2 used the forced cache on two servers throughout. No run is omitted.
+
+| Seed | Commit | Offered load | Log MB/s | Reads/s | Faults | Answers | Compute commits | Wrong or lost | Availability |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 892c3b64 | 1 | 36 | 10,391 | 0 | 556,059 | 2,800 | 0 | Reads refused as overloaded; retention lagged |
+| 2 | 892c3b64 | 1 | 26 | 7,299 | 30 | 2,668,965 | 6,331 | 0 | 737,000 failed reads. **6 calls got `corruption` for repairable layers** |
+| 3 | 892c3b64 | 0.25 | 18 | 3,091 | 21 | 1,918,819 | 6,362, on branches | 0 | No failed call; longest read 2.3 s. Ended early: `scrub` failed four times in a row during splits, which is known |
+| 4 | 99597a85's change | 0.4 | 25 | 3,641 | 38 | 1,720,084 | 12,357 | 0 | Over 47,000 failed reads; retention lagged. Ended early: the schedule had started a node while the store was unmounted |
+| 5 | The same | 0.25 | 18 | 2,596 | 65 | 1,600,909 | 18,402 | 0 | No failed read except 873 with the forced cache. **Reads took up to 11 s in the upgrade** |
+| 6 | The same; the next version of `scripts/check-rolling-upgrade.sh` | 0.3 | 21 | 3,619 | 31 | 1,203,960 | 14,149 | 0 | No failed call; longest read in the upgrade 1.4 s |
+| 7 | 3406a9fd, the whole schedule | 1 | 31 | 6,828 | 82 | 5,123,052 | 16,928 | 0 | 712,000 failed reads, and reads of up to 35 s. No failed append; longest 3.5 s |
+| 8 | 3406a9fd | 0.25 | 18 | 3,160 | 17 | Not counted | Not judged | 0 | No failed call for 80 s; longest read 1.1 s. Then the memory for the disk images was full and two etcd members exited, so the rest is void |
+
+- In seed 7 the most delayed server thread was runnable without a CPU for 72% of the time. Runs at 0.25 and 0.3 of the load had no failed read, apart from the forced cache and the void part of seed 8. So I attribute
+  the failures to the machine, but **availability at half of the main job's load is not shown**. A run now records that share with each violation.
+- **A repairable layer gave the final error `corruption`.** In seed 2 a rebuild from the log took 21 s. A read waited 2 s for it, and the client asked once more. Any layer that takes over about 4 s to
+  rebuild would do that, also on an idle machine. Since 99597a85 the primary answers `unavailable` until an attempt has found no source. `ReadThatOutlastsItsWaitForRepairHasTransientError` failed before. No later run had that error.
+- In seed 5, reads of one database took 6 to 9 s for 20 s, after a kill and a restart of one shard server, while its secondary dropped tails of 75 to 80 MB. That resembles the
+  [stall of rolling restarts](main-job-steps.md#regressions-and-open-stalls). The cause was not established, and that run did not measure the servers' wait for a CPU.
+- My first rule for replicas allowed a lag of 10 s, and seed 6 reported 92 reads. In the two episodes that I read, replay stood still exactly during the replica's first snapshot query,
+  as a stock standby's does for a pinned page. The rule now adds the time of those queries, which have their own limit. Nobody else has reviewed that change.
+- `scripts/check-rolling-upgrade.sh` passed its 11 tests with 99597a85's change.
+
+Earlier scripted cases, one run each:
+
+| Commit | Case | Result |
+|---|---|---|
+| 892c3b64 | A stale route during an outage of etcd; a slow disk of the leader; one `SlowDown` before a failover; a restart during an outage of the store | Pass |
+| 892c3b64 | A power loss after which one log server stays down | Fails: appends and reads wait for it, which is [known](bugs/bug-restarted-leader-needs-third-replica.md) |
+| 892c3b64 | An empty first page of a listing; an error of `CopyObject`; a mount's file descriptors | Pass |
+| 892c3b64, 3406a9fd | Temporary S3 credentials | Fails, passes |
+| 892c3b64, 3406a9fd | 32 workers that upload at once | Fails: 230 and 275 markers for 96 and 99 uploads |
+| 892c3b64 | One listing for each upload | Fails: 236 for 125 |
