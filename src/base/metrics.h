@@ -1,6 +1,6 @@
 // Prometheus metrics of the process. Updates are thread-safe. Define a metric at namespace scope or
 // when its worker starts: rate() misses the first increment of a series that appears with it. Label
-// values come from a fixed set. docs/monitoring.md lists every metric, and a test enforces that.
+// values come from a fixed set. deploy/metrics.md lists every metric, and a test enforces that.
 #pragma once
 
 #include <prometheus/counter.h>

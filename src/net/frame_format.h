@@ -1,4 +1,4 @@
-// The encoding of frames in a byte stream. See docs/protocol.md for the layout.
+// The encoding of frames in a byte stream. See src/protocol/wire-protocol.md for the layout.
 #pragma once
 
 #include <array>

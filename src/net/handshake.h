@@ -1,5 +1,5 @@
 // The start of a connection: the TLS handshake, then the client's token and the server's verdict.
-// docs/protocol.md describes the messages.
+// src/protocol/wire-protocol.md describes the messages.
 #pragma once
 
 #include <atomic>

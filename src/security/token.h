@@ -1,4 +1,4 @@
-// Bearer tokens: JSON Web Tokens signed with Ed25519. docs/security.md lists the claims.
+// Bearer tokens: JSON Web Tokens signed with Ed25519. src/security/connections.md lists the claims.
 #pragma once
 
 #include <map>

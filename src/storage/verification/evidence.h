@@ -1,5 +1,5 @@
 // Comparison of replayed values with what the writer's digests and the WAL's images say about them.
-// All functions are thread-safe. docs/integrity.md describes the sources of evidence.
+// All functions are thread-safe. src/integrity/behavior.md describes the sources of evidence.
 #pragma once
 
 #include "storage/format/quarantine.h"
