@@ -8,7 +8,6 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Baseline](baseline.md)
 - [Benchmark runs](benchmark-runs.md)
 - [The main job after one durable write, cheaper reads and partitions](main-job-steps.md)
-- [The commit tail of the main job, and three suspected regressions](commit-tail.md)
 - [Read latency in the main job](read-latency.md)
 - [Read latency during the split](split-latency.md)
 - [Reads of a shard that takes the whole log](hot-shard-reads.md)
@@ -27,6 +26,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Scaling out on separate machines](scale-out.md)
 - [The system runtime](system-runtime.md)
 - [What the allocator's extent hooks gain](extent-hooks.md)
+- [The commit tail of the main job, and three suspected regressions](commit-tail.md)
 - [Figures of earlier code](earlier-figures.md)
 
 ## The log
@@ -78,6 +78,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [The memory budget of a shard server](memory-budget.md)
 - [Long runs on data larger than memory](long-run-collapse.md)
 - [Failed reads on data larger than memory](larger-than-memory-overload.md)
+- [The pace of the cache's builds](build-pacing.md)
 
 ## Overload
 
@@ -95,9 +96,9 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [New replicas and the failover of streams](new-replicas.md)
 - [Restarting a server with thousands of active shards](dense-restarts.md)
 - [Restarting shards from a local spool](tail-spool.md)
-- [Restarts of shard servers under load](rolling-restarts.md)
 - [Ingest while etcd or the object store is down](outages.md)
 - [Batching the calls to etcd](etcd-batching.md)
+- [Restarts of shard servers under load](rolling-restarts.md)
 
 ## Integrity and recovery
 
@@ -146,7 +147,6 @@ The files describe the code of their time. The [manual](../README.md#documentati
 ## Operation, clients and upgrades
 
 - [The HTTP port, the admin API and metrics](admin-api.md)
-- [Usage and limits of tenants](tenants.md)
 - [Live writers, restorable times, health and the follower service](operator-safety.md)
 - [Transport security](transport-security.md)
 - [Installed client libraries](client-libraries.md)
@@ -155,6 +155,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Rolling upgrades](rolling-upgrades.md)
 - [Data of a later release](later-formats.md)
 - [Temporary S3 credentials, versioned buckets and etcd users](cloud-access.md)
+- [Usage and limits of tenants](tenants.md)
 - [The layout of the manual](manual-layout.md)
 
 ## Testing
@@ -171,3 +172,4 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [A test took a migration's second replica for a warm replica](transient-replica-in-test.md)
 - [Bugs of 0.2.0 in the records of unreleased work](unreleased-work.md)
 - [Gaps between the brief, the manual and the product](gaps-and-contradictions.md)
+- [Sanitizers in CI, and a program without planted defects](sanitizers.md)
