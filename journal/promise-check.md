@@ -433,6 +433,7 @@ All had 16 cores of a machine with 100 to 160 runnable threads. **None reached h
 | 6 | The same; the next version of `scripts/check-rolling-upgrade.sh` | 0.3 | 21 | 3,619 | 31 | 1,203,960 | 14,149 | 0 | No failed call; longest read in the upgrade 1.4 s |
 | 7 | 3406a9fd, the whole schedule | 1 | 31 | 6,828 | 82 | 5,123,052 | 16,928 | 0 | 712,000 failed reads, and reads of up to 35 s. No failed append; longest 3.5 s |
 | 8 | 3406a9fd | 0.25 | 18 | 3,160 | 17 | Not counted | Not judged | 0 | No failed call for 80 s; longest read 1.1 s. Then the memory for the disk images was full and two etcd members exited, so the rest is void |
+| 9 | 71fd7f15; the forced cache and the upgrade | 0.25 | 18 | 2,728 | 20 | 1,006,567 | 9,913 | 0 | No failed page read, but some took 10 s, and a replica cancelled 3 queries, while a server waited 89% of the time for a CPU |
 
 - In seed 7 the most delayed server thread was runnable without a CPU for 72% of the time. Runs at 0.25 and 0.3 of the load had no failed read, apart from the forced cache and the void part of seed 8. So I attribute
   the failures to the machine, but **availability at half of the main job's load is not shown**. A run now records that share with each violation.
@@ -452,5 +453,5 @@ Earlier scripted cases, one run each:
 | 892c3b64 | A power loss after which one log server stays down | Fails: appends and reads wait for it, which is [known](bugs/bug-restarted-leader-needs-third-replica.md) |
 | 892c3b64 | An empty first page of a listing; an error of `CopyObject`; a mount's file descriptors | Pass |
 | 892c3b64, 3406a9fd | Temporary S3 credentials | Fails, passes |
-| 892c3b64, 3406a9fd | 32 workers that upload at once | Fails: 230 and 275 markers for 96 and 99 uploads |
+| 892c3b64, 3406a9fd, 71fd7f15 | 32 workers that upload at once | Fails twice, with 230 and 275 markers for 96 and 99 uploads; passes |
 | 892c3b64 | One listing for each upload | Fails: 236 for 125 |
