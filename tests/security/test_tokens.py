@@ -11,7 +11,7 @@ from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
 
 ROLES = ["controller", "log-server", "shard-server"]
 GET_ROUTE, SPLIT_SHARD = 51, 52
-ORDERED_REQUESTS = [1050, 1054, 1074, 1075, 1081, 1082]
+ORDERED_REQUESTS = [1050, 1054, 1074, 1075, 1081, 1082, 1085]
 PAGE = ["--relation=1663/5/1259", "--block=0"]
 # The requests that start with a database ID, by type: the server and the scopes that allow them.
 DATABASE_REQUESTS = {
@@ -20,6 +20,9 @@ DATABASE_REQUESTS = {
     80: ("controller", {"read", "write", "admin"}),
     81: ("controller", {"admin"}),
     82: ("controller", {"admin"}),
+    83: ("controller", {"read", "write", "admin"}),
+    84: ("controller", {"read", "write", "admin"}),
+    85: ("controller", set()),
     100: ("log-server", {"write"}),
     101: ("log-server", {"write"}),
     103: ("log-server", {"read", "write", "admin"}),
@@ -42,6 +45,7 @@ DATABASE_REQUESTS = {
     1054: ("controller", {"read"}),
     1081: ("controller", {"admin"}),
     1082: ("controller", {"admin"}),
+    1085: ("controller", set()),
 }
 DENIED, MALFORMED, SERVED = "denied", "malformed", "served"
 
