@@ -122,6 +122,19 @@ TEST_F(UsageTest, WriterThatIgnoresAcknowledgementsIsRefusedAndLosesNothing) {
             get_end_lsn());
 }
 
+// The debt of the first writer delays the parts of the second beyond the timeout of an attempt.
+TEST_F(UsageTest, SuccessorOfLimitedWriterCompletesChunkInParts) {
+  set_limits({.max_log_bytes_per_second = kMiB});
+  const auto chunk = compute_.generate_nonempty_append(20 * kMiB).chunk;
+  ASSERT_GT(chunk.bytes.size(), 16 * kMiB);
+  const TimePoint start_time = simulator_.get_time();
+  std::ignore = writer_->append(chunk);
+  simulator_.run_for(2s);
+  writer_ = simulator_.run_task(database_->open_writer()).value();
+  EXPECT_SUCCESS(simulator_.run_task(writer_->append(chunk)));
+  EXPECT_GT(simulator_.get_time() - start_time, 30s);
+}
+
 TEST_F(UsageTest, SizeLimitFollowsTheMeasuredSizeAndAcceptsAppends) {
   const uint64_t logical_bytes = compute_logical_bytes();
   set_limits({.max_logical_bytes = logical_bytes});

@@ -181,13 +181,18 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
   // Unlike the content, this is also held during the wait for the commit.
   environment_.waiting_append_bytes += kAppendOverheadBytes;
   const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= kAppendOverheadBytes; };
+  const LogRateLimiter::ChunkId chunk_id(request.entry.writer_epoch, request.entry.sequence);
   WaitingAppend waiting{{std::move(request.entry), std::move(compressed)}, byte_count, part};
   const Result<LogPosition> position = co_await propose_append(std::move(waiting));
   if (!position) {
     if (!is_transient(position.error().code)) CO_RETURN_IF_ERROR(co_await confirm_tail());
     co_return Failure(position.error());
   }
-  const uint64_t end_offset = is_limited ? rate_limiter_.charge_bytes(byte_count) : 0;
+  uint64_t end_offset = 0;
+  if (is_limited) {
+    end_offset = part ? rate_limiter_.charge_part(chunk_id, part->offset, byte_count)
+                      : rate_limiter_.charge_bytes(byte_count);
+  }
   CO_RETURN_IF_ERROR(co_await wait_for_commit(position->index));
 
   AppendRequest::Response response{position->lsn};
