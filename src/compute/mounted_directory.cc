@@ -44,9 +44,8 @@ Result<std::vector<StartupFile>> take_startup_files(const fs::path& directory) {
                     error.message());
 }
 
-// The files of a compute's base backup already have the directive and its file.
+// The postgresql.conf of a compute's base backup already has the directive.
 void include_size_limit_settings(std::vector<StartupFile>& files) {
-  std::erase_if(files, [](const auto& file) { return file.path == SizeLimitSettings::kPath; });
   const auto file = std::ranges::find(files, "postgresql.conf", &StartupFile::path);
   if (file == files.end() || !file->content) return;
   const std::string directive = fmt::format("include_if_exists '{}'\n", SizeLimitSettings::kPath);

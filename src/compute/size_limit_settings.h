@@ -9,7 +9,8 @@ namespace pagestore::compute {
 // rules out the refusal of single writes; see journal/tenants.md.
 class SizeLimitSettings final : public FileContent {
  public:
-  static constexpr const char* kPath = "pagestore_size_limit.conf";
+  // Base backups omit the files of this directory, so a copy of the server does not stay read-only.
+  static constexpr const char* kPath = "pg_stat_tmp/pagestore_size_limit.conf";
 
   SizeLimitSettings() : FileContent(kSetting.size()) {}
 

@@ -4,6 +4,8 @@ import psycopg2.errors
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.compute import Compute
+from tests.support.postgres import PostgresServer, grant_to_server_user
 
 
 def wait_for_read_only(session, expected_value):
@@ -34,3 +36,39 @@ def test_writes_are_refused_until_the_database_has_shrunk(cluster, create_databa
         session.run_sql("BEGIN READ WRITE", "DROP TABLE large", "COMMIT")
         wait_for_read_only(session, "off")
         assert session.run_sql("INSERT INTO kept VALUES (3)", "TABLE kept") == [(1,), (3,)]
+
+
+def test_copies_of_a_database_above_its_size_limit_are_writable(
+    cluster, create_database, start_compute, scratch_directory
+):
+    create_database()
+    cluster.run("database", "set-limits", "db", "--size-mib=1")
+    compute = start_compute()
+    with compute.open_session() as session:
+        wait_for_read_only(session, "on")
+        session.run_sql("BEGIN READ WRITE", "CREATE TABLE kept AS SELECT 1 AS id", "COMMIT")
+    backup_directory, restore_directory = scratch_directory / "backup", scratch_directory / "copy"
+    compute.run_client("pg_basebackup", "--checkpoint=fast", "--no-sync", "-D", backup_directory)
+    lsn = cluster.show_database("db")["commit_lsn"]
+    cluster.run("restore", "db", f"--lsn={lsn}", f"--output-directory={restore_directory}")
+    grant_to_server_user(restore_directory)
+    for directory in (restore_directory, backup_directory):
+        with PostgresServer(directory) as server:
+            server.start()
+            assert server.run_sql("SHOW default_transaction_read_only") == "off"
+            assert server.run_sql("TABLE kept") == "1"
+
+
+def test_branch_has_a_size_limit_of_its_own(
+    cluster, create_database, start_compute, scratch_directory
+):
+    create_database()
+    cluster.run("database", "set-limits", "db", "--size-mib=1")
+    cluster.run("database", "branch", "child", "--from=db")
+    with Compute(cluster, "child", scratch_directory / "child") as child:
+        child.start()
+        with child.open_session() as session:
+            wait_for_read_only(session, "on")
+            cluster.run("database", "set-limits", "child", "--size-mib=0")
+            wait_for_read_only(session, "off")
+    assert start_compute().run_sql("SHOW default_transaction_read_only") == [("on",)]

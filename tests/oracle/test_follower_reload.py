@@ -1,6 +1,7 @@
 """SIGHUP, /health, and the reports of replication slots that stay on the source."""
 
 import signal
+import socket
 
 from tests.oracle.sources import DATABASE_NAME, insert_note
 from tests.support.cluster import wait_until
@@ -63,3 +64,22 @@ def test_command_survives_sighup_and_names_its_slot(sources):
     follower.terminate()
     assert f"pg_drop_replication_slot('{SLOT_NAME}')" in follower.communicate(timeout=120)[1]
     assert follower.returncode == 0
+
+
+def test_reload_does_not_wait_for_an_unresponsive_source(sources, tmp_path):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    sources.cluster.run("database", "create", "silent", "--shards=1")
+    followed = {"name": DATABASE_NAME, "source": primary.conninfo}
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(tmp_path / ".s.PGSQL.5432"))
+        listener.listen()
+        listener.settimeout(60)
+        silent = {"name": "silent", "source": f"host={tmp_path} port=5432 connect_timeout=600"}
+        service = FollowerService(sources.cluster, [silent])
+        with listener.accept()[0]:
+            service.reload([followed])
+            sources.wait_for_log(service.process, insert_note(primary, "first"))
+            wait_for_states(service, 503, {DATABASE_NAME: "streaming", "silent": "stopping"})
+            assert service.fetch_path("/health") == (200, "ok\n")
+    wait_for_states(service, 200, {DATABASE_NAME: "streaming"})
