@@ -127,12 +127,14 @@ TEST_F(UsageTest, SuccessorOfLimitedWriterCompletesChunkInParts) {
   set_limits({.max_log_bytes_per_second = kMiB});
   const auto chunk = compute_.generate_nonempty_append(20 * kMiB).chunk;
   ASSERT_GT(chunk.bytes.size(), 16 * kMiB);
+  const uint64_t log_bytes = get_usage().log_bytes;
   const TimePoint start_time = simulator_.get_time();
   std::ignore = writer_->append(chunk);
   simulator_.run_for(2s);
   writer_ = simulator_.run_task(database_->open_writer()).value();
   EXPECT_SUCCESS(simulator_.run_task(writer_->append(chunk)));
   EXPECT_GT(simulator_.get_time() - start_time, 30s);
+  EXPECT_EQ(get_usage().log_bytes - log_bytes, chunk.bytes.size());
 }
 
 TEST_F(UsageTest, SizeLimitFollowsTheMeasuredSizeAndAcceptsAppends) {

@@ -130,7 +130,9 @@ Status apply_content(LogTail& tail, const WalChunk& chunk) {
     return make_error(ErrorCode::kInvalidWal, "the chunk at lsn={} has no record", chunk.start_lsn);
   }
   tail.cursor = decoder.get_cursor();
-  *tail.appended_bytes += chunk.bytes.size();
+  *tail.appended_bytes += postgres::find_abridged_header(chunk.bytes)
+                              ? tail.cursor.end_lsn - chunk.start_lsn
+                              : chunk.bytes.size();
   return {};
 }
 
