@@ -41,3 +41,23 @@ The factor is a guess. `CREATE DATABASE ... STRATEGY FILE_COPY` exceeds it, and 
 SIGHUP compares the file with the running followers. A stop can take as long as an unanswered append, so the main thread does not wait for it: only the replacement of that database does.
 A removed database keeps its slot, because a table removed by mistake would otherwise cost a new import. Every end of following logs the slot and the statement that drops it.
 `/health` depends on no source, since a restart of the process repairs none and interrupts the other 255 databases.
+
+## Independent test
+
+| Find | Cause | Fix |
+|---|---|---|
+| Under a limit of 1 MiB/s, the successor of a writer could not append a chunk above 16 MiB | Its first part waited behind the predecessor's debt for longer than an attempt (13 s). Each repetition of its 16 parts was charged again, so the debt grew | A part is charged once for each writer epoch and sequence number. Exempting only the staged parts would not do, because staging expires after 10 s |
+| A base backup of a compute above its size limit was read-only for good | It had a copy of the settings file | The file is in `pg_stat_tmp`, whose files a base backup omits |
+| `log_bytes` omitted nearly all of a record of 24 MB | It counted the abridged and compressed chunk | Such a chunk counts with its range of LSNs |
+| `test_no_request_reaches_another_database` failed | Its table lacked the new requests | They are listed, so the test of scopes now also shows that no token of a database sets limits |
+
+These held on real processes:
+
+- A follower of a database above its size limit was killed within a record of 24 MB. Its successor completed it 42 s after the commit, while a split and a branch took about 2 s or less each.
+- A follower whose new slot had delivered nothing kept the slot through a rollback of etcd, and streamed after `metadata recover`, which kept the limits.
+- A reload starts other databases while a removed one waits for an unresponsive source.
+- A database and a branch of 54e35782, killed with their cluster, export the same files, and accept limits.
+
+The status page's test expects `Degraded: this page is not current` in place of `Unknown` during an outage of etcd. That is as strict: it still requires the failed check, and that the page admits its age.
+
+`ALTER SYSTEM` overrides the read-only default, and a compute with `-c config_file` never includes it. Only the rate of 1 MiB/s then applies.
