@@ -63,3 +63,24 @@ With 16 it gained nothing: 400 against 381 replays. Most moves have another caus
 - The controller already repairs active databases first, so elections were not changed. Those of idle logs are not paced.
 - A shard server's planned stop does not wait for the replay of another server's shards that have one replica.
 - `fleet-restart.toml` has not been run at its full size with these changes.
+
+## Independent test
+
+A model that had not written the changes tested them. No loss or wrong answer was found.
+
+**One defect, fixed.** A secondary in its wait of 10 s replayed nothing while its primary was paused and no controller could promote it. A read took 6.5 s in the simulator.
+The secondary now asks the primary for its status every 0.5 s of the longer wait, and starts its replay if that gets no reply in 1 s. The read takes less than 3 s (`SecondaryStopsWaitingForFlushOfSilentPrimary`).
+Ending the wait for any waiting read was not built: the reads of a hot stripe start at a random replica, so the busiest shards would lose the wait.
+
+| Case, in the simulator | Result |
+|---|---|
+| A follower's disk stalls permanently | Every commit takes under 100 ms, and the member is replaced after `log_replacement_delay` |
+| The leader's disk stalls permanently | Every commit takes under 1 s, with one election |
+| Either direction to both followers is blocked after they have answered a probe | A new leader commits within 5 s |
+| The object store is unavailable during the secondary's wait | It is live after 11 s, and its pages are right after the late flush |
+| The primary is paused during that wait, and answers the flush request after the promotion | The read takes under 3 s, and pages are right |
+| The replays of 20 databases stall | 8 more open every 10 s. Expiring tails have their own permits, and the pins of active shards do not expire; this was read, not run |
+
+The replaced `test_journal_is_recycled_after_an_entry_above_its_reserve` is as strict. With uploads left blocked, log-2 wrote 0 bytes in 12 s, so only recycling satisfies its condition.
+
+A planned stop waits 6 s at most for a secondary, which is less than that secondary's wait of 10 s. If a flush takes longer than 6 s, the secondary is promoted before it has replayed anything.

@@ -17,6 +17,18 @@ class SlowDiskTest : public ClusterFixture {
     get_server(name).get_node().get_disk().get_faults() = {min_latency, max_latency};
   }
 
+  std::vector<std::string> list_follower_names() {
+    std::vector<std::string> names = list_member_names();
+    std::erase(names, read_database().log.leader_name);
+    return names;
+  }
+
+  Duration measure_append() {
+    const TimePoint start_time = simulator_.get_time();
+    append_log();
+    return simulator_.get_time() - start_time;
+  }
+
   // Appends every 100 ms. Returns the number of elections.
   uint64_t append_for(Duration duration) {
     const uint64_t epoch = read_database().log.epoch;
@@ -59,6 +71,59 @@ TEST_F(SlowDiskTest, LeaderStaysIfOneFollowerIsSlowToo) {
   EXPECT_EQ(append_for(5s), 0);
   set_disk_latency(name, 1200ms, 1200ms);
   EXPECT_EQ(append_for(30s), 0);
+}
+
+TEST_F(SlowDiskTest, FollowerWithStalledDiskIsReplacedWhileCommitsContinue) {
+  add_server("l4", NodeRole::kLogServer, options_);
+  const std::string name = list_follower_names().front();
+  set_disk_latency(name, 1h, 1h);
+  const TimePoint deadline =
+      simulator_.get_time() + options_.controller.log_replacement_delay + 30s;
+  while (simulator_.get_time() < deadline) {
+    ASSERT_LT(measure_append(), 100ms);
+    simulator_.run_for(1s);
+  }
+  EXPECT_THAT(list_member_names(), testing::Not(testing::Contains(name)));
+  EXPECT_TRUE(read_database().log.leaving_members.empty());
+  kill_node(read_database().log.leader_name);
+  verify_pages();
+}
+
+TEST_F(SlowDiskTest, LeaderWithStalledDiskIsReplaced) {
+  const std::string name = read_database().log.leader_name;
+  set_disk_latency(name, 1h, 1h);
+  const uint64_t epoch = read_database().log.epoch;
+  for (int count = 0; count < 150; ++count) {
+    ASSERT_LT(measure_append() / 1ms, 1000);
+    simulator_.run_for(100ms);
+  }
+  EXPECT_EQ(read_database().log.epoch, epoch + 1);
+  EXPECT_NE(read_database().log.leader_name, name);
+  verify_pages();
+}
+
+// The followers have answered a probe before the cut-off, and the controller reaches all servers.
+TEST_F(SlowDiskTest, LeaderIsReplacedIfCutOffWhileFollowersSync) {
+  for (const bool blocks_replies : {false, true}) {
+    const std::string leader_name = read_database().log.leader_name;
+    const std::vector<std::string> follower_names = list_follower_names();
+    for (const std::string& name : follower_names) set_disk_latency(name, 600ms, 600ms);
+    const TimePoint start_time = simulator_.get_time();
+    auto append = writer_->append(compute_.generate_nonempty_append(kKiB).chunk);
+    simulator_.run_for(400ms);
+    for (const std::string& name : follower_names) {
+      set_disk_latency(name, 100us, 100us);
+      blocks_replies ? simulator_.get_network().block_link(name, leader_name)
+                     : simulator_.get_network().block_link(leader_name, name);
+    }
+    EXPECT_SUCCESS(simulator_.run_task(std::move(append)));
+    append_log();
+    EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 5000);
+    EXPECT_NE(read_database().log.leader_name, leader_name);
+    simulator_.get_network().heal();
+    simulator_.run_for(30s);
+    verify_pages();
+  }
 }
 
 class FailoverReserveTest : public LoadFixture {

@@ -1,4 +1,5 @@
 // The work that the restart of a shard server causes. Times are virtual.
+#include "base/metrics.h"
 #include "controller/testing/cluster_fixture.h"
 #include "tests/hooks/hooks.h"
 
@@ -23,6 +24,15 @@ class RestartTest : public ClusterFixture {
     });
     simulator_.run_for(5s);
     return list_replica_names(1);
+  }
+
+  // Flushes wait until hold_ is reset.
+  std::vector<std::string> create_warm_replica_with_long_tail() {
+    options_.shard.storage.max_unflushed_log_bytes = 4 * kMiB;
+    std::vector<std::string> names = create_warm_replica();
+    hold_.emplace("hold.storage.flush");
+    append_bytes(2 * kMiB);
+    return names;
   }
 
   void append_bytes(size_t byte_count) {
@@ -74,6 +84,8 @@ class RestartTest : public ClusterFixture {
     }
     co_return true;
   }
+
+  std::optional<ScopedTestHook> hold_;
 };
 
 TEST_F(RestartTest, SecondaryAbandonsItsReplayWhenSlowFlushOfPrimaryEnds) {
@@ -100,10 +112,7 @@ TEST_F(RestartTest, SecondaryAbandonsItsReplayWhenSlowFlushOfPrimaryEnds) {
 }
 
 TEST_F(RestartTest, SecondaryReplaysLongTailOnlyIfFlushOfPrimaryTakesTenSeconds) {
-  options_.shard.storage.max_unflushed_log_bytes = 4 * kMiB;
-  const std::vector<std::string> names = create_warm_replica();
-  const ScopedTestHook hold("hold.storage.flush");
-  append_bytes(2 * kMiB);
+  const std::vector<std::string> names = create_warm_replica_with_long_tail();
   kill_node(names[1]);
   get_server(names[1]).start();
   simulator_.run_for(9s);
@@ -116,6 +125,58 @@ TEST_F(RestartTest, SecondaryReplaysLongTailOnlyIfFlushOfPrimaryTakesTenSeconds)
   simulator_.run_for(4s);
   kill_node(names[0]);
   wait_until([&] { return get_replica_status(1).is_caught_up; }, 500ms);
+}
+
+TEST_F(RestartTest, SecondaryReplaysLongTailDuringStoreOutage) {
+  const std::vector<std::string> names = create_warm_replica_with_long_tail();
+  simulator_.get_object_store_state().faults.is_unavailable = true;
+  hold_.reset();
+  kill_node(names[1]);
+  get_server(names[1]).start();
+  simulator_.run_for(11s);
+  EXPECT_TRUE(get_replica_status(1).is_caught_up);
+  // The flush ends after the replay.
+  simulator_.get_object_store_state().faults.is_unavailable = false;
+  for (int count = 0; count < 20; ++count) {
+    verify_pages();
+    simulator_.run_for(500ms);
+  }
+  kill_node(names[0]);
+  verify_pages();
+}
+
+// A pause does not close the connection of the secondary's flush request.
+TEST_F(RestartTest, SecondaryIsPromotedDuringItsWaitForFlushOfSilentPrimary) {
+  const std::vector<std::string> names = create_warm_replica_with_long_tail();
+  kill_node(names[1]);
+  get_server(names[1]).start();
+  simulator_.run_for(3500ms);
+  ASSERT_EQ(get_replica_status(1).ingested_bytes, 0);
+  get_server(names[0]).get_node().pause();
+  const TimePoint start_time = simulator_.get_time();
+  verify_pages();
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 3000);
+  // The former primary answers the flush request after the promotion.
+  hold_.reset();
+  get_server(names[0]).get_node().resume();
+  for (int count = 0; count < 20; ++count) {
+    verify_pages();
+    simulator_.run_for(500ms);
+  }
+}
+
+// No controller can promote the secondary.
+TEST_F(RestartTest, SecondaryStopsWaitingForFlushOfSilentPrimary) {
+  const std::vector<std::string> names = create_warm_replica_with_long_tail();
+  kill_node(names[1]);
+  get_server(names[1]).start();
+  simulator_.run_for(3500ms);
+  kill_node("c1");
+  kill_node("c2");
+  get_server(names[0]).get_node().pause();
+  const TimePoint start_time = simulator_.get_time();
+  verify_pages();
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 3000);
 }
 
 TEST_F(RestartTest, StopOfPrimaryWaitsForRestartOfSecondary) {
@@ -171,6 +232,24 @@ TEST_F(RestartTest, ReadDoesNotWaitForReplayOfOtherDatabases) {
     read_page(idle);
     EXPECT_LT(simulator_.get_time() - read_time, 100ms) << "the tail is replayed without a read";
   }
+}
+
+TEST_F(RestartTest, StalledReplaysDelayThoseOfOtherDatabasesByTheirTimeout) {
+  const ScopedTestHook hook("defect.shard.skip_tail_spool");
+  shard_worker_count_ = 1;
+  start_cluster(3, 1);
+  const std::vector<IdleDatabase> databases = create_idle_databases(20, 40, 2 * kKiB);
+  kill_node("s1");
+  const Gauge& open_replicas = get_gauge("shard_open_replicas", "Replicas that follow their logs");
+  const double initial_count = open_replicas.Value();
+  hold_.emplace("hold.shard.replay.1");
+  get_server("s1").start();
+  for (const int expected_count : {8, 16, 20}) {
+    simulator_.run_for(9s);
+    EXPECT_EQ(open_replicas.Value() - initial_count, expected_count);
+  }
+  hold_.reset();
+  for (const IdleDatabase& idle : databases) read_page(idle);
 }
 
 }  // namespace

@@ -23,6 +23,8 @@ constexpr Duration kPrimaryFlushWait = 3s;
 // The same if it lacks over a quarter of max_unflushed_log_bytes. That replay would end after the
 // flush, and compete with it and with the replays for which reads wait.
 constexpr Duration kLongTailFlushWait = 10s;
+constexpr Duration kPrimaryProbeInterval = 500ms;  // During that longer wait.
+constexpr Duration kPrimaryProbeTimeout = 1s;
 constexpr Duration kPrimaryFlushTimeout = 60s;
 constexpr Duration kPollInterval = 5ms;
 // A replica that needs more than this to become live again is behind because of a fault. Its
@@ -361,9 +363,11 @@ Task<> ShardReplica::wait_for_primary_flush() {
   const ShardPlacement* placement = database_->get_route().find_placement(shard_id_);
   if (placement == nullptr || placement->replicas.empty()) co_return;
   const Address address = placement->replicas.front().address;
-  const TimePoint start_time = context_.worker.runtime.get_time();
-  const Future<Result<ShardStatus>> pending_status = context_.worker.endpoint.call(
-      address, GetShardStatusRequest{database_->get_id(), shard_id_}, kPrimaryFlushTimeout);
+  Runtime& runtime = context_.worker.runtime;
+  const TimePoint start_time = runtime.get_time();
+  const GetShardStatusRequest status_request{database_->get_id(), shard_id_};
+  const Future<Result<ShardStatus>> pending_status =
+      context_.worker.endpoint.call(address, status_request, kPrimaryFlushTimeout);
   skip_task_.spawn(skip_to_primary(address));
   if (skip_task_.get_task_count() == 0 ||
       co_await stream_signal_.wait_until(start_time + kPrimaryFlushWait) ||
@@ -376,8 +380,15 @@ Task<> ShardReplica::wait_for_primary_flush() {
   const Lsn lsn = store_->get_position().lsn;
   const uint64_t tail_bytes =
       lsn == Lsn{} ? status->ingested_bytes : std::max(status->position.lsn, lsn) - lsn;
-  if (tail_bytes > context_.max_unflushed_log_bytes / 4) {
-    co_await stream_signal_.wait_until(start_time + kLongTailFlushWait);
+  if (tail_bytes <= context_.max_unflushed_log_bytes / 4) co_return;
+  // Without a controller, no promotion ends the wait for a paused or unreachable primary.
+  const TimePoint deadline = start_time + kLongTailFlushWait;
+  while (skip_task_.get_task_count() > 0 && runtime.get_time() < deadline) {
+    if (co_await stream_signal_.wait_until(
+            std::min(deadline, runtime.get_time() + kPrimaryProbeInterval)) ||
+        !co_await context_.worker.endpoint.call(address, status_request, kPrimaryProbeTimeout)) {
+      break;
+    }
   }
 }
 
