@@ -84,3 +84,8 @@ Ending the wait for any waiting read was not built: the reads of a hot stripe st
 The replaced `test_journal_is_recycled_after_an_entry_above_its_reserve` is as strict. With uploads left blocked, log-2 wrote 0 bytes in 12 s, so only recycling satisfies its condition.
 
 A planned stop waits 6 s at most for a secondary, which is less than that secondary's wait of 10 s. If a flush takes longer than 6 s, the secondary is promoted before it has replayed anything.
+
+With real processes and a flush that never ends, a primary's planned stop took 9.1 s while its secondary could not replay, and 2.5 s while that was paused or killed. One run each. The process exits after 25 s in any case; the unit allows 30 s.
+
+`FleetTest.WorkIsBatchedAndBalancedAndIdleDatabasesCauseNone` failed for an unrelated reason: 43 etcd transactions in its idle 10 s, against a limit of 41. Those were 39 renewals, and in the first 0.9 s two store markers for the last creations,
+which since b6f9f11a each have a claim. The test now bounds that first second by two markers with claims, and allows no write except at most 40 renewals in the following 10 s.

@@ -131,8 +131,15 @@ class FleetTest : public ClusterFixture {
     for (const ServerSummary& server : servers) {
       if (server.name.starts_with('s')) EXPECT_LT(server.replica_count, mean_count * 11 / 10);
     }
+    // Four renewals of the term, and two store markers with their claims for the last creations.
+    EXPECT_LE(measure_phase("markers", [&] { simulator_.run_for(1s); }), 4 + 2 * 2);
     // Only the renewals of the term remain.
-    EXPECT_LE(measure_phase("idle", [&] { simulator_.run_for(10s); }), 41);
+    const MetadataStoreState& etcd = simulator_.get_metadata_store_state();
+    const uint64_t idle_start_revision = etcd.revision;
+    EXPECT_LE(measure_phase("idle", [&] { simulator_.run_for(10s); }), 40);
+    for (const auto& [key, entry] : etcd.entries) {
+      if (key != kTermKey) EXPECT_LE(entry.revision, idle_start_revision) << key;
+    }
     for (MockServer* victim : {&mocks_.front(), &mocks_.back()}) {
       victim->get_node().pause();
       const std::string& name = victim->get_node().get_name();
