@@ -1,6 +1,7 @@
 """Damaged and outdated files of the newest-version cache, compared with stock recovery."""
 
 import base64
+import itertools
 import random
 import shutil
 
@@ -58,15 +59,18 @@ def insert_cached_rows(database, server, text):
     lsn = server.mark_lsn()
     database.append(lsn)
     relation = "1663/5/" + server.run_sql("SELECT pg_relation_filenode('t')").strip()
+    first_blocks = itertools.cycle(range(200))
 
     def is_served():
-        database.verify(lsn)  # Evicts the page.
         count = cluster.read_metrics("shard-1")[SERVED_READS]
-        for block in range(0, 1000, 200):
+        # Each attempt reads other blocks, because the page cache keeps those of earlier attempts.
+        for block in range(next(first_blocks), 1000, 200):
             database.get_page(relation, "main", block, lsn)
         return cluster.read_metrics("shard-1")[SERVED_READS] > count
 
     wait_until(is_served, "the cache serves the table")
+    # Requests the builds of about 900 stripes, which must not precede those of the table.
+    database.verify(lsn)
     wait_for_markers(cluster)
     return lsn
 
