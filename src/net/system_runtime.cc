@@ -150,7 +150,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     });
     step_start_time_ = get_time();
     run_ready_work();
-    while (!is_stop_requested_.load(std::memory_order_acquire)) run_iteration();
+    while (!is_stop_requested_) run_iteration();
     is_stop_requested_ = false;
     poller_.release_cpu();
   }
