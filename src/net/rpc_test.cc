@@ -2,7 +2,10 @@
 #include "net/rpc.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
+#include <filesystem>
 #include <ranges>
 #include <thread>
 
@@ -48,6 +51,19 @@ Buffer make_content(size_t byte_count) {
   Bytes bytes(byte_count);
   for (size_t index = 0; index < byte_count; ++index) bytes[index] = index * 31 + byte_count;
   return bytes;
+}
+
+// The kernel closes a connection whose receive window stays at zero for TCP_USER_TIMEOUT. That is
+// real time, which also passes while the reading process gets no CPU.
+void disable_tcp_user_timeouts() {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    int timeout_ms = 0;
+    socklen_t size = sizeof(timeout_ms);
+    ::getsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, &size);
+    if (std::exchange(timeout_ms, 0) == 0) continue;
+    ASSERT_EQ(::setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, size), 0);
+  }
 }
 
 class RpcTest : public testing::TestWithParam<std::string> {
@@ -191,10 +207,13 @@ TEST_P(RpcTest, ParallelWritesToManySubscribersKeepOrderOfEach) {
         ++received_count;
       });
   for (RpcChannelPtr& channel : client_channels) {
+    // One handshake at a time, because concurrent ones share the 5 s of kHandshakeTimeout.
     channel = client_->open_channel(address_);
+    ASSERT_TRUE(wait_for(channel->call(ProbeRequest{}, 60s)));
     channel->notify(ManyBuffersNotification{});
   }
   wait_until([&] { return server_channels.size() == kChannelCount; });
+  disable_tcp_user_timeouts();  // The rounds fill the receive windows.
   for (uint32_t round = 0; round < kRoundCount; ++round) {
     for (const RpcChannelPtr& channel : server_channels) {
       // The event loop writes the small frames, and other threads the large ones.
