@@ -1,6 +1,7 @@
 #include "object_store/s3_credential_source.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 #include <absl/time/time.h>
@@ -148,6 +149,12 @@ Task<Result<S3Credentials>> fetch_container_credentials(std::string url, Schedul
   co_return parse_json_credentials(body, url);
 }
 
+bool is_role_name(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, [](char character) {
+    return absl::ascii_isalnum(character) || absl::StrContains("_+=,.@-", character);
+  });
+}
+
 // Version 2 of the instance metadata protocol.
 Task<Result<S3Credentials>> fetch_instance_credentials(std::string endpoint,
                                                        Scheduler& /*scheduler*/,
@@ -159,8 +166,14 @@ Task<Result<S3Credentials>> fetch_instance_credentials(std::string endpoint,
   CO_RETURN_IF_ERROR(check_header_value("the response of url=" + request.url, token));
   request = {.url = endpoint + "/latest/meta-data/iam/security-credentials/",
              .headers = {"X-aws-ec2-metadata-token: " + token}};
-  CO_ASSIGN_OR_RETURN(const std::string role_name, co_await fetch_body(client, request, token));
-  request.url += role_name.substr(0, role_name.find('\n'));
+  CO_ASSIGN_OR_RETURN(const std::string role_names, co_await fetch_body(client, request, token));
+  const std::string role_name = role_names.substr(0, role_names.find_first_of("\r\n"));
+  // Error messages quote the URL, and another kind of endpoint can respond with credentials.
+  if (!is_role_name(role_name)) {
+    co_return make_error(ErrorCode::kUnavailable, "the response of url={} is not a role name",
+                         request.url);
+  }
+  request.url += role_name;
   CO_ASSIGN_OR_RETURN(const std::string body, co_await fetch_body(client, request, token));
   co_return parse_json_credentials(body, request.url);
 }

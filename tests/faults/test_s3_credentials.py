@@ -48,7 +48,7 @@ class CredentialHandler(http.server.BaseHTTPRequestHandler):
         if self.headers[header_name] != service.token:
             return 401, ""
         if self.path == ROLE_PATH:
-            return 200, "pages"
+            return 200, service.role_listing
         assert self.path in ("/container", f"{ROLE_PATH}pages")
         document = dict(fields)
         document["Token"] = document.pop("SessionToken")
@@ -78,6 +78,7 @@ class CredentialService(http.server.ThreadingHTTPServer):
         self._minio = minio
         self.token_path = directory / "identity-token"
         self.profile_path = directory / "aws-credentials"
+        self.role_listing = "pages"
         self.secrets = []
         self.rotate_credentials()
         url = f"http://127.0.0.1:{self.server_port}"
@@ -188,6 +189,17 @@ def test_failing_source_is_an_outage_for_a_known_node(minio, service, new_cluste
     wait_until(lambda: minio.find_paths("**/*.layer"), "the parent has flushed")
     cluster.verify_database("db")
     assert "foreign-secret" not in read_outputs(cluster)
+
+
+def test_credentials_in_place_of_the_role_name_are_not_logged(minio, service, new_cluster):
+    cluster = new_cluster
+    cluster.environment |= service.environments["instance"]
+    cluster.start(f"--object-store={minio.bucket_url}", *SIZE_OPTIONS)
+    service.role_listing = json.dumps(service.credentials)
+    cluster.restart_node("shard-1")
+    log_path = Path(cluster.get_node("shard-1").log_file)
+    wait_until(lambda: "is not a role name" in log_path.read_text(), "the node logs the cause")
+    assert service.credentials["SecretAccessKey"] not in read_outputs(cluster)
 
 
 def test_incomplete_settings_are_refused(minio, new_cluster, tmp_path):
