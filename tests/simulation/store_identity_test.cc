@@ -194,6 +194,17 @@ class ConcurrentUploadTest : public StoreIdentityTest {
            static_cast<double>(worker_count);
   }
 
+  Duration pick_duration(uint64_t max_ms) { return 1ms * (runtime.get_random() % max_ms); }
+
+  Task<> upload_objects(GuardedObjectStore& store, const TimePoint& end_time,
+                        std::vector<std::string>& acknowledged_names) {
+    while (runtime.get_time() < end_time) {
+      const std::string name = fmt::format("o{}", runtime.get_random());
+      if (co_await store.put(name, {})) acknowledged_names.push_back(name);
+      co_await sleep_for(runtime, pick_duration(2000));
+    }
+  }
+
   // As a worker without uploads does, which has only etcd's markers.
   bool is_accepted(Objects copy) {
     std::swap(objects, copy);
@@ -236,6 +247,38 @@ TEST_F(ConcurrentUploadTest, CopyFromJustBeforeAnUploadIsRefusedAtAnyPhaseOfAnot
     ASSERT_TRUE(simulator.run_task(std::move(first_upload)));
     ASSERT_TRUE(is_accepted(objects));
   }
+}
+
+// In each round, a copy replaces the store at a random time, and the workers continue to upload.
+TEST_F(ConcurrentUploadTest, CopyThatLacksAnAcknowledgedUploadIsRefusedUnderLoad) {
+  const Objects first_objects = objects;
+  const auto first_entries = etcd.entries;
+  int incomplete_copy_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    std::vector<std::string> acknowledged_names;
+    TimePoint end_time = TimePoint::max();
+    TaskGroup tasks;
+    for (int index = 0; index <= round % 8; ++index) {
+      tasks.spawn(upload_objects(add_worker(), end_time, acknowledged_names));
+    }
+    simulator.run_for(pick_duration(4000));
+    const Objects copy = objects;
+    simulator.run_for(pick_duration(1000));
+    objects = copy;
+    end_time = runtime.get_time() + pick_duration(3000);
+    simulator.run_for(12s);
+    ASSERT_EQ(tasks.get_task_count(), 0);
+    const auto is_missing = [&](const std::string& name) { return !objects.contains(name); };
+    if (std::ranges::any_of(acknowledged_names, is_missing)) {
+      ++incomplete_copy_count;
+      ASSERT_FALSE(is_accepted(objects)) << "round=" << round;
+    }
+    for (auto& worker : workers) worker.reset();
+    simulator.run_for(1s);
+    objects = first_objects;
+    etcd.entries = first_entries;
+  }
+  EXPECT_GE(incomplete_copy_count, 20);
 }
 
 TEST_F(ConcurrentUploadTest, ClaimOfAStoppedWorkerOnlyDelaysTheMarker) {
