@@ -47,3 +47,15 @@ unless libcurl has already sent it twice. From memory of etcd's source, a simple
 ## Tests
 
 `tests/faults/test_s3_credentials.py`, `tests/faults/test_versioned_bucket.py`, `tests/security/test_etcd_authentication.py`, and `S3CredentialCacheTest` for the schedule, in simulated time.
+
+## Independent test
+
+The first two rows ran under the history checker, which reported no violation.
+
+| Trial | Outcome |
+|---|---|
+| Three members of etcd 3.4.23, with simple tokens of 2 s and with JWTs of 3 s: activation, expiry, a pause and a kill of each member, a new role, a restart of all, deactivation | `database create` succeeded after each step, within 5.6 s on a loaded machine. No log had the password |
+| Credentials of 9 s from a web identity and from an instance endpoint, with a split every 4 s; then 13 s each of status 403, truncated JSON and no reply | S3 got no expired token during the rotation. Uploads resumed after each outage, and a new marker followed within 16 s |
+| A cluster with the certificates of 54e35782 | It works. With authentication, the log names the common name as the cause; after a renewal it works without a restart |
+
+One bug: the instance endpoint's response to the listing of roles became part of the next URL unchecked, and errors quote that URL. A mock that answered with credentials there got them into the log. The role name is now validated.

@@ -46,6 +46,23 @@ The likely cause is the `TCP_USER_TIMEOUT` of 10 s, which a starved reader excee
 34 files are compiled twice, beside the program's 616. `tests/cluster/test_shipped_program.py` searches both binaries for the defects' names. The static C++ library still has the inactive
 `defect.wal.accept_minimal_level`, and the program some inactive `hold.*` hooks. The gain in speed is a few predictable branches, and was not measured.
 
+## Independent test
+
+`ParallelWritesToManySubscribersKeepOrderOfEach` depended on two timeouts in real time. Both were reproduced in the ordinary build, without ThreadSanitizer.
+
+| Starvation | Version of the test | Outcome with TLS |
+|---|---|---|
+| A sleep of 14 s after the last round | Original | `Connection timed out`: the kernel applies `TCP_USER_TIMEOUT` to a receive window of zero too |
+| The same | `TCP_USER_TIMEOUT` cleared on its sockets | Passed |
+| 3 ms of running, then 1.5 s of SIGSTOP, repeatedly | Original | 3 of 3 failed: two by closed connections, one before it had 30 connections |
+| The same | `TCP_USER_TIMEOUT` cleared | 1 of 3 failed, before it had 30 connections. The likely cause is `kHandshakeTimeout`, whose 5 s all 30 handshakes shared |
+| 3 ms of running, then 0.7 s of SIGSTOP | Also one handshake at a time | 4 of 4 passed |
+
+The frames and assertions are unchanged. Waiting for each round's receipt would have avoided the timeout too, but also the blocked writes that the test is for. A single handshake must still finish within 5 s.
+
+`tests/package` passes. The trees for fuzzing and ThreadSanitizer configure and resolve their targets, and the five fuzzers link from uninstrumented objects.
+The second compilation adds nothing to `compile_commands.json` or to `pagestore_next`.
+
 ## The AES provider stays
 
 [Its measurements](transport-security.md) justify it: TLS adds about 2 µs of a server's CPU to a read with it, and 4.5 µs with OpenSSL 3.0's cipher, beside about 2 µs in plaintext.

@@ -49,3 +49,8 @@ In the simulator, which has no receipts, one upload takes 14 calls alone, 14.5 w
 An upload that shares nothing needs the PUT, three requests for its receipt, four for the worker's marker and the lookup, and the checks around them. Each closes a loss that a test reproduces:
 [a foreign server](bug-upload-to-foreign-s3-server.md), or [a copy that replaces the store](bug-nodes-on-two-copies-of-the-store.md). I found no way to three that keeps them.
 `SlowDatabaseTest` counts 323 calls without its markers, so its limit of 250 with every request counted is not restored either. Not built: one receipt for all concurrent uploads under a prefix, and a HEAD in place of the last listing.
+
+## Independent test
+
+No violation was found by reading `await_covering_marker`, nor in 150 simulated rounds in which a copy replaced the store under 1 to 8 uploading workers: each of the 86 copies that lacked an acknowledged upload was refused.
+In 150 further rounds, etcd had a marker that an older copy lacks at most 918 ms after the upload. `CopyThatLacksAnAcknowledgedUploadIsRefusedUnderLoad` repeats the first experiment.
