@@ -128,7 +128,7 @@ of the backup's metadata, so that it does not recommend the option for a known d
 
 ## Why three signs of 0.2.0 stay manual
 
-By a model, from reading. No second reader has checked this section yet.
+By a model, from reading.
 
 | Sign | Why no validation decides it |
 |---|---|
@@ -138,3 +138,15 @@ By a model, from reading. No second reader has checked this section yet.
 
 So the first and the third have no evidence in the cluster, and the second has some only at a cost that the upgrade cannot impose on every database. The earlier guess that `audit` may find the third holds only
 if the copy's record and the source's whole history are still in the log.
+
+**Second reading, by a model.** The argument holds for the first and the third sign, and does not show that the second is undecidable.
+
+- The first has a cheap necessary condition: `first_readable_lsn` is 0/0 in `database show`. Only the operator knows whether that database was meant to be an import.
+- The third has no sign in the cluster once the source's versions are dropped.
+- The second is a choice of cost. The fault model does not exclude it: it lists a replay error against which the log has evidence. `audit` decides it for the retained log, and could run after the first read.
+  So it remains a manual step of the upgrade, and an operator who omits it can be served a page that 0.2.0 had quarantined.
+
+## Independent test of the manifest's requirement
+
+By a model, with plain and tar backups, each with and without `--assume-complete`. A manifest that is empty, cut, converted to CRLF or a directory is refused in both cases. One that is renamed to `backup_manifest.tmp`
+or `.gz`, or is a dangling link, is refused without the option. A manifest inside `base.tar`, where `pg_basebackup -D -` puts it, needs no option. No defect was found.

@@ -117,3 +117,5 @@ With such a path forced, 1 of 8 runs failed in the same assertion; the failed ru
 
 My first guess, which I had already committed, was that the kill preceded a compaction, so that a pointer copy with the whole history made the backup usable. With compaction held, the recovery still refused:
 it checks the backup before it reads any copy. The test therefore no longer deletes copies either.
+
+A second reading, by a model, finds the test stricter than before, since every pointer copy now stays. The pattern `0*`, there and in `test_corruption.py`, matches every object and no `.upload-` file, and no assertion has changed.

@@ -142,3 +142,16 @@ Of several, a read returns the common prefix, and fails with `unavailable` at a 
 a failover can leave; it was not measured. `--from-archive` also reads the end of each overlap, because the abandoned objects can extend beyond the present ones.
 
 The present object can be lost as well, or all log disks before the new history's first upload. Then nothing contradicts the abandoned objects. That takes a second loss after a revert of a log's majority, which is already outside the fault model.
+
+### Independent test of the revert
+
+By a model, on real processes. A paused cluster was copied, took 32 MB, and got its disks back while the copy was written over its store. It started, and took a shorter or a longer history. One run of each:
+
+| Then | Shorter history (0.4 MB) | Longer history (60 MB) |
+|---|---|---|
+| A restart, or the loss of all shard disks | Right pages | Right pages |
+| The loss of etcd, and `metadata recover` | [**Wrong pages**](bugs/bug-recovery-adopts-abandoned-publication.md) | Right pages |
+| The loss of all disks, and `--from-archive` | **The abandoned history, without a warning** | Refused with `different histories` |
+
+So the revert alone gave no wrong page, but a wrong page and a loss are still reachable with a later recovery. By reading, two more steps trust an abandoned object: the read-back accepts it in place of the present one,
+and a release takes its last index and LSN, so it can pass present entries that are still within the retention window.

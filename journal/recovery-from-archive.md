@@ -55,3 +55,6 @@ its parent's successor refused. The recovery now reads the manifests of each fam
 Those include the failures that a relative has released, because a rebuild there does not change the shared layer.
 
 My first test passed without the fix, since the branch's open shard had published the finding. `test_finding_of_a_relative_survives` reverts that publication.
+
+An independent test, by a model, found no defect. A child and a grandchild without a publication of their own refused the page, also after a second recovery, after the parent's deletion, and with the manifests of an earlier
+sibling overwritten. That sibling served its page. The change for a copied FSM key was only read.

@@ -55,6 +55,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [`cluster up` and a local recovery waited for nodes that could not answer](bug-local-cluster-start-and-recovery.md)
 - [A node could create a new cluster UUID during a recovery](bug-new-cluster-uuid-during-recovery.md)
 - [`node wait` returned while a log replica was still recovering](bug-node-wait-ignores-recovery.md)
+- [After a revert, a recovery adopts a publication of the abandoned history (open)](bug-recovery-adopts-abandoned-publication.md)
 - [A recovery adopted a pointer copy of replaced log entries](bug-recovery-adopts-copy-of-replaced-entries.md)
 - [`metadata recover` adopted a pointer whose layers had been overwritten](bug-recovery-adopts-overwritten-layers.md)
 - [One recovery attempt with an outdated store blocked all later ones](bug-recovery-bound-to-first-store.md)

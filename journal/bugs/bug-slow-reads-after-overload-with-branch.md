@@ -68,3 +68,20 @@ With only the first attempt restored, 299 of 300 overloads passed. In the other,
 
 **This is a change of the test, and no change of the product.** Seeds with an overload use the defaults for both counts, and the other 18 of 19 keep the small ones. The load, the slowdown and the limit of 5 s are unchanged. The seed now
 decides whether a run has an overload (1 in 19, where a draw gave 1 in 20), since the options are fixed before it starts. The queues of the lock and of the permits still have no admission control.
+
+## Second reading of that change
+
+By a model. **The old test was wrong about the default options, and no defect of those is shown to be hidden.** A step of 8 to 128 pieces multiplies a long read's rounds of device reads by 4 to 64, while their
+latency and the limit of 5 s stay unscaled. No operator can set either count. The load, the limit and the checks of every answer are unchanged, and the share of overloads is slightly higher.
+
+The replacement covers less in one respect: few simulated chains exceed 1,024 pieces, so an overload now seldom reaches the key's lock and the permits. To see whether that hides a defect of their queues, seeds ran
+with the small first attempt, which sends most misses there, and the default step.
+
+| Overload seeds from 3,800,002 on | Failed |
+|---|---|
+| As committed | 0 of 119 |
+| The small first attempt and the default step | 0 of 125 |
+
+At the former rate of 2%, 125 passes have a probability of 8%, so this supports the explanation without proving it. An overload with many chains of thousands of pieces, under the defaults, is tested neither before nor after the change.
+
+3406a9fd was only read. It changes which cursor waits, not the entries that a shard receives. A secondary that is promoted during its catch-up counts as a secondary until its first report of progress.

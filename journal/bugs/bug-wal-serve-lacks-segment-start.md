@@ -11,3 +11,6 @@ Empty pages in place of the released ones would have given `pg_receivewal` a seg
 A segment whose start an earlier release has removed stays unavailable until the next one begins.
 
 **Test.** `tests/compute/test_released_log.py`.
+
+**Second reading, by a model.** Both changed tests are as strict. The slot's test still has a released segment start, through a hook. The server's test now also requires the first message's LSN, the release of the
+earlier segment, and the survival of this one.

@@ -150,7 +150,9 @@ class PointerAdopter {
   Task<Result<bool>> try_adopt_copy(std::string name, PointerRecord& record) {
     CO_ASSIGN_OR_RETURN(const std::optional<ManifestPointer> copy,
                         co_await read_intact_object(object_store_, name, decode_pointer_copy));
-    if (copy && copy->position.index > get_longest_log().last_position.index) {
+    const LogPosition& log_end = get_longest_log().last_position;
+    // A higher LSN at a lower index is from before a revert of the log's disks.
+    if (copy && (copy->position.index > log_end.index || copy->position.lsn > log_end.lsn)) {
       // New entries will take these indexes, and a later recovery could not tell.
       // A run that was paused can also have listed the copies of the recovered cluster.
       if (has_enough_copies(sources_.copies) && copy->writer_term < record.pointer.writer_term) {

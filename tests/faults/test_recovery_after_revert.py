@@ -1,0 +1,54 @@
+"""All disks are reverted, the object store keeps its later objects, and etcd is then lost."""
+
+import pytest
+
+from tests.faults.recovering import SMALL_CLUSTER, open_client
+from tests.faults.test_archive_recovery import save_directories
+from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.wal_generator import XLOG_MANAGER, WalGenerator, count_wrong_pages
+
+XLOG_NOOP = 0x20
+
+
+@pytest.mark.parametrize(
+    "filler_bytes",
+    [
+        pytest.param(1, id="lower_lsn"),
+        pytest.param(
+            400_000,
+            id="higher_lsn",
+            marks=open_bug("bug-recovery-adopts-abandoned-publication", is_race=True),
+        ),
+    ],
+)
+def test_publication_of_the_abandoned_history_is_not_adopted(start_cluster, tmp_path, filler_bytes):
+    cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256")
+    cluster.run("database", "create", "db", "--shards=1")
+    # A later backup of the metadata would reveal the revert, but need not exist.
+    directories = [cluster.directory / name for name in ("data", "objects/metadata")]
+    revert_cluster = save_directories(cluster, directories, tmp_path)
+    abandoned_wal = WalGenerator(2)
+    with open_client(cluster) as client:
+        writer = client.open_database("db").open_writer()
+        for _ in range(20):
+            writer.append(abandoned_wal.make_chunk(page_count=100))
+    pattern = "objects/databases/1/shards/*.pointer"
+    wait_until(lambda: list(cluster.directory.glob(pattern)), "the shard has published")
+    revert_cluster()
+
+    cluster.start()
+    wal = WalGenerator(3)
+    with open_client(cluster) as client:
+        writer = client.open_database("db").open_writer()
+        writer.append(wal.make_chunk(page_count=10))
+        lsn = wal.end_lsn
+        for _ in range(50):  # The log passes the index of every abandoned object.
+            wal.append_main_data(XLOG_MANAGER, XLOG_NOOP, bytes(filler_bytes))
+            writer.append(wal.take_chunk())
+    cluster.kill_all_nodes()
+    cluster.erase_disk("etcd-1")
+    cluster.run("metadata", "recover")
+    with open_client(cluster) as client:
+        wrong_page_count = count_wrong_pages(client.open_database("db"), wal.pages, lsn)
+    check_promise(wrong_page_count == 0, f"wrong_page_count={wrong_page_count}")
