@@ -108,5 +108,36 @@ These options were estimated, not built:
   Slower builds will raise the blocks for a miss of such a run.
 - Merges, uploads, read-backs and rewrites of runs are not paced by the device's latency, and that latency causes no write pressure until misses queue.
 - The two changes for secondaries in [delta-runs.md](delta-runs.md#other-changes), and the precedence of catch-ups, are not measured alone.
-- `test_reverted_cluster_uses_no_file_of_its_abandoned_history` once waited 60 s in vain for the cache to serve its table, beside the simulator's tests at a load average above 110.
-  The next 33 runs, with probes, needed at most three attempts of a few seconds. The probes refuted my guess that the pages stay in the page cache. A starved thread pool is the remaining guess.
+- `test_reverted_cluster_uses_no_file_of_its_abandoned_history` once waited 60 s in vain for the cache to serve its table, at a load average above 110. The next 33 runs passed. The cause is [below](#independent-test).
+
+## Independent test
+
+By a model that did not write the code, at a load average of 110 to 180. It found no wrong answer.
+
+**The timeout of the reverted cluster's test came from the test's own `verify`.** Each attempt ran it, and its misses requested about 900 stripes of the catalogs. A store queues 256 builds and drops further requests,
+so the table's stripes competed with all of those, at the pace of the disk. The test now waits for the table first, with other pages in each attempt, and runs `verify` afterwards.
+
+| Condition | Former test | Present test |
+|---|---|---|
+| 2 cores, with 6 busy loops and 4 concurrent runs | 4 of 4 passed, in one attempt | |
+| 30 ms added to the I/O of each paced step | 4 of 4 passed, after waits of up to 30 s | 2 of 2 passed |
+| 200 ms added | **3 of 3 timed out** after 21 or 22 attempts | 3 of 3 passed |
+| Files without a marker are adopted (planted) | | Both cases fail, with a wrong chain |
+
+A starved CPU was the wrong guess. The page cache did contribute: in one of three probes, one of the five pages stayed in it through 14 runs of `verify`.
+The disk's latency in the original failure is unknown, so this is a reproduction of its symptom.
+
+The following runs of `bench` had 128 MiB for each one-worker server, `direct-io`, 4 MB/s of log and Zipf exponent 0.5. In 50 s each had a split, a kill, a graceful restart and three moves.
+The moves began with the first builds. Each is one run, and 54e35782 ran the same workload with another seed. No scrub afterwards had a finding.
+
+| Run | Checked reads | Wrong | Failed | Peak memory over budget | 54e35782: failed; memory |
+|---|---|---|---|---|---|
+| 384 MiB on 3 servers, 3,100 reads/s, and 20 of VM and FSM pages | 172,126 | 0 | 27 | 0.98 | 28; 0.91 |
+| 640 MiB on 2 servers, up to 12,000 reads/s, no FSM pages | 311,918 | 0 | 0 | 1.01 | 0; 1.05 |
+| The first without FSM pages, with `force.storage.newest_cache` | 114,908 | 0 | 48,249 | 1.08 | 42,764; 1.16 |
+
+- In the second run, the servers were at 0.78 to 0.89 of their budget when their builds ended, and reached the peaks later. No metric says whether builds are accelerated; those of the moves are by the code.
+  One move there was refused with `conflict`, because its target had just been killed.
+- The failures of the first run are timeouts of 30 s. The five that the report names are FSM reads, and only the classes with such reads took above 1.3 s. The previous version has them too. They were not traced, and have no test.
+- The third run's hook flushes at 1 MiB and reads each chain twice. Both versions fell behind the log before the first fault, so it checks only the answers. One publication there was refused for a missing `.images` object,
+  around a move away from that server. Probably the successor had collected it; that was not traced.

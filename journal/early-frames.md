@@ -123,3 +123,11 @@ With a slow disk at only one follower, the defect showed in none of 20 seeds, pr
 
 A log that cannot commit sends 32 early frames and no more, which `stream_server_test.cc` now checks. So a replica holds at most 16 MiB of early pieces.
 The sum over many stalled databases has no limit of its own, and was not measured.
+
+### The wakeup without a lock
+
+Another model read a4a777bc, and found no lost wakeup of a posted callback. The poster adds to the inbox and then reads `is_sleeping_`; the loop sets that and then reads the inbox, all with sequential consistency.
+A poster that finds a wakeup pending relies on its handler, which ends the sleep, and the loop reads the inbox after each handler.
+
+- `stop` had the same pattern with `is_pending_`, but the loop read the request with an acquire load, for which the memory model allows a lost stop. It is now sequentially consistent. x86-64 has the same instruction for both, so there is no test.
+- A thread that is preempted between setting `is_pending_` and writing the eventfd delays the wakeups of other threads, until it runs or the loop has another event. The window is a few instructions. It was neither observed nor changed.

@@ -60,3 +60,17 @@ These are as strict as before:
 | `test_lost_control_page_fails_no_other_page` | Also removes the cache's intact copy of the page |
 | `ReleaseRepeatsItsReadBackAfterReadsHaveTimedOut` | The same steps, shared with two new cases |
 | `CompactionPolicyTest`, `MergePlannerTest` | The same limits without a newest-version cache. Their bounds on rewritten bytes are not tested with that cache's limits |
+
+### After 54e35782
+
+A model that wrote none of these changes read them. It ran only the manual's tests and the new test of `scrub`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_rolling_upgrade.py` | Scrubs at `--rate-mib=1000` | As strict for upgrades: the same bytes and assertions. **Weaker for scrubs during splits,** whose failure it avoids. [That bug](bugs/bug-scrub-repeats-after-each-split.md) now has an expected failure |
+| `ThrottlingCodesAreRetriedAndCounted` | A third refusal, with status 429 | As strict. The count is exact, and the 400 ms still need each refusal to reach the pacer. `IdleRequestPacerTest` covers the isolated refusal |
+| `test_slot_after_removed_wal.py` | Compares the slots with those before the command, and names the slot | Stricter: two expected failures must now pass, and a slot that existed must stay. The default name takes the same path |
+| `ParallelWritesToManySubscribersKeepOrderOfEach` | Two of three frames have 64 KiB instead of 4 KiB | As strict. Frames of 4 KiB alone would no longer reach the threads. Each connection now alternates between both paths |
+| `test_manual_lists_every_key`, `test_health_and_documented_metrics` | Read one section of another page | As strict: the sets must still be equal, and a missing section raises |
+| `test_manual.py` | Shares its helpers, and has more patterns | Stricter: the patterns include the former ones, and one test is new |
+| `test_debian_packages.py` | Requires `operations.md` instead of a nonempty `runbook.md` | Stricter: an empty page would break the links to its headings, which are now checked, as are the units' links |
