@@ -29,7 +29,8 @@ foreach(defect
     storage.inherit_without_memory_layers storage.publish_inherited_objects
     storage.merge_from_later_position)
   add_test(NAME simulated_defect.${defect}
-           COMMAND simulate_cluster --defect defect.${defect} --seed-count 5000 --jobs 1
+           COMMAND simulate_cluster --defect defect.${defect} --seed-count 5000 --jobs 8
                    --max-failures 1)
-  set_tests_properties(simulated_defect.${defect} PROPERTIES PASS_REGULAR_EXPRESSION " failed=1 ")
+  set_tests_properties(simulated_defect.${defect} PROPERTIES
+                       PASS_REGULAR_EXPRESSION " failed=[1-9]")
 endforeach()
