@@ -61,3 +61,6 @@ These held on real processes:
 The status page's test expects `Degraded: this page is not current` in place of `Unknown` during an outage of etcd. That is as strict: it still requires the failed check, and that the page admits its age.
 
 `ALTER SYSTEM` overrides the read-only default, and a compute with `-c config_file` never includes it. Only the rate of 1 MiB/s then applies.
+
+`test_full_cache_disk_loses_no_commit` timed out in 4 of 83 runs under load. In the two whose logs were kept, its one scan returned the right sum and no server was replaced,
+presumably because the pages were still in memory. The test now repeats the scan, and checks each sum, until the replacement; 48 of 48 runs passed under load.

@@ -135,10 +135,16 @@ def test_full_cache_disk_loses_no_commit(disks, cluster, create_database, scratc
     with Compute(cluster, "db", scratch_directory / "compute") as compute:
         compute.cache_directory = disks.mount_ext4("cache", 8)
         compute.start(cache_mib=64, settings={"shared_buffers": "1MB", "autovacuum": "off"})
-        with contextlib.suppress(psycopg2.Error, OSError):
-            compute.run_sql("create table small as select 1 id", CREATE_TABLE, "checkpoint")
+
+        # A scan is correct, and replaces no server, while it reads the pages from memory.
+        def scan_and_check_replacement():
             compute.drop_kernel_cache()
             assert compute.run_sql(SUM_QUERY) == EXPECTED_SUM
+            return "server_replaced" in compute.read_log()
+
+        with contextlib.suppress(psycopg2.Error, OSError):
+            compute.run_sql("create table small as select 1 id", CREATE_TABLE, "checkpoint")
+            wait_until(scan_and_check_replacement, "a scan reads an unwritten page")
         compute.wait_for_server(2)
         assert "cache_write_failed" in compute.read_log()
         assert compute.run_sql("table small") == [(1,)]
