@@ -89,3 +89,7 @@ With real processes and a flush that never ends, a primary's planned stop took 9
 
 `FleetTest.WorkIsBatchedAndBalancedAndIdleDatabasesCauseNone` failed for an unrelated reason: 43 etcd transactions in its idle 10 s, against a limit of 41. Those were 39 renewals, and in the first 0.9 s two store markers for the last creations,
 which since b6f9f11a each have a claim. The test now bounds that first second by two markers with claims, and allows no write except at most 40 renewals in the following 10 s.
+
+Seed 8 of `CorruptionTest.LayersThatAreReadInPlaceGiveNoWrongPageAndAreAllRepaired` aborted in the test-only comparison of a read with the layers, also unrelated. The size of a visibility map that had never existed was right on both sides,
+but the cached value's `history_start_lsn` came from the drop of its relation, and the layer that a manifest repair had rebuilt from the log lacked that barrier. The first guess was a lost barrier. But the router sends a drop only to the owners of existing forks,
+and broadcasts it if its extents are incomplete, so two replays can differ in barriers that hide nothing. The comparison now ignores `history_start_lsn` if both sides are the size of an absent fork. No second model has checked this or the fleet test's replacement.

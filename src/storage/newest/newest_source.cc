@@ -252,7 +252,14 @@ Task<Result<ValuePtr>> NewestSource::read_compared_value(const LayerSet& layers,
   const Result<ValuePtr> expected = replay_chain(key, *stored);
   if (!expected) co_return value;
   // A cached base can lack an expired barrier, if the merge that dropped it was never published.
-  const Lsn min_start_lsn = std::max(layers.oldest_lsn, (*expected)->history_start_lsn);
+  Lsn min_start_lsn = std::max(layers.oldest_lsn, (*expected)->history_start_lsn);
+  // The drop of a relation reaches the size key of an absent fork only if the router broadcasts it.
+  // So a layer that is rebuilt from the log can lack a barrier that a cached base has.
+  const auto is_absent_fork = [&](const Value& size_value) {
+    return key.is_size_key() && !size_value.size.exists && size_value.size.block_count == 0 &&
+           size_value.candidate_block_count == 0;
+  };
+  if (is_absent_fork(*value) && is_absent_fork(**expected)) min_start_lsn = kMaxLsn;
   CHECK(are_values_equivalent(*value, **expected, min_start_lsn),
         "a read with the newest-version cache differs from the layers: key={} lsn={} "
         "oldest_lsn={} page_crc={:08x} history_start_lsn={} orphan_delta_lsn={} stored={}",
