@@ -34,3 +34,4 @@ None was tried, because each changes all servers for the sake of this case.
 `SlowPublicationTest.ShardAtItsLimitOfUnpublishedBytesCatchesUp` expects the failure. `ShardWithSpareDiskCatchesUp` differs only in that limit, and passes.
 The simulator's check is unchanged, so a long run can still have such seeds.
 Of seeds 1 to 100,000 at 71694f7, only 46,407 failed. It has this symptom, with 9.5 s; its cause was not traced.
+Seed 3012642 of 4dff9b8c has it too, as the only failure of about 14,000 seeds: for 11 s its shard reports a write pressure near 1 and ingests 25 kB/s, while the writer continues.
