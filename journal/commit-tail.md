@@ -93,4 +93,4 @@ One run of 30 s each at commit 3406a9fd, on the VM of the last table. The first 
 That agrees with the known price of [sends from the leader's loop](early-frames.md#who-sends-the-frames): at a quarter of the scale, `sendto` had 766 of 3,218 samples of the log loops, against 335 of 2,208 at 54e35782.
 The next step is therefore a sender that is neither that loop nor a pool thread that waits for a CPU, such as a polling thread with a reserved CPU. It was not built.
 
-Not run: the comparisons with 15caa1a and 058c2c0, `bench.reads` and `bench.branch_speed`.
+[The release's runs](main-job-steps.md#the-release) came later.

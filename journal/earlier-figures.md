@@ -3,6 +3,58 @@
 These measurements stood in the manual until release 0.3.0. None is of that release's final code: they are of release 0.2.0, without partitions, unless they name another
 version, and "present" means commit 271b3e46. The machines are those of [docs/performance.md](../docs/performance.md) unless stated.
 
+## Compute
+
+```sh
+export PYTHONPATH=clients/python
+/usr/bin/python3 -m bench.compute_failover
+/usr/bin/python3 -m bench.compute_speed --seconds 5
+```
+
+The first script is the main job with PostgreSQL as its client: 16 clients of `tpcb-like` and a bulk load, on a database of 2,250 MiB with a cache of 256 MiB. It keeps dropping
+the kernel's cache of the tables, and turns automatic splits off. One run of code between release 0.2.1 and a11b5e12, with 1.1 s of steal and a mean disk write of 0.14 ms. Each phase lasts about 5 s.
+
+| Phase | WAL, MB/s | Transactions/s | Their p99; longest, ms |
+|---|---|---|---|
+| No fault | 105 | 522 | 98; 189 |
+| The hot shard splits | 119 | 471 | 90; 105 |
+| A shard server is killed | 109 | 433 | 92; 141 |
+| The log's leader is killed | 114 | 463 | 101; 154 |
+
+No transaction failed. The compute was then killed under load, and its directories deleted. Its successor had every acknowledged commit, and `pg_amcheck` and `verify` passed.
+
+The second script compares a compute with stock PostgreSQL on a local directory, and with the peer of equal durability: `ANY 1` of two synchronous standbys. The cluster or the standbys
+have 16 CPUs, and the primary and pgbench the other 16. Three alternating runs with 1 GB and 128 MB of shared buffers, at commit 26770488, whose log servers cached 64 MiB. They had 7, 1 and 115 s of steal
+in about 160 s, and mean disk writes of 0.70, 0.95 and 1.1 ms.
+
+| Measure | Compute | Local directory | Peer | Target | Met |
+|---|---|---|---|---|---|
+| First query after a kill, s | 0.23; 0.26; 0.34 | | | 0.3 | In two runs |
+| Cached `select-only`, 8 clients, 1,000/s | 46.6; 47.4; 29.2 | 49.8; 54.0; 52.4 | 47.8; 46.3; 51.0 | 0.9 times local | In one: 0.94; 0.88; 0.56 |
+| Its p99, ms | 0.25; 0.26; 0.97 | 0.22; 0.20; 0.19 | 0.22; 0.26; 0.22 | | |
+| `tpcb-like`, 1 client, 1/s | 723; 753; 478 | 838; 860; 992 | 669; 769; 524 | The peer | In one: 1.08; 0.98; 0.91 |
+| Its p99, ms | 2.7; 2.3; 5.4 | 1.8; 1.6; 1.5 | 2.3; 2.2; 4.3 | | |
+| `tpcb-like`, 32 clients, 1/s | 7,155; 7,297; 3,092 | 12,142; 12,121; 12,171 | 5,974; 7,952; 2,613 | The peer | In two: 1.20; 0.92; 1.18 |
+| Its p99, ms | 11; 10; 28 | 9.5; 10; 9.4 | 23; 22; 44 | | |
+
+One present run with `--seconds 3`, 0.9 s of steal and a mean disk write of 1.0 ms:
+
+| Measure | Compute | Peer | Target | Met |
+|---|---|---|---|---|
+| Cold scan, MB/s | 455 | 3,026 | 500 | **No** |
+| Bulk load of 8 times the cache in one transaction, MB/s of WAL | 127 | 202 | 120 | Yes |
+| Random updates, 32 clients, 1/s | 13,200 | 11,534 | | |
+| Replica lag: p50; p99, ms | 0.6; 4.8 | 0.3; 2.7 | | |
+| Cache miss: p50, ms | 0.24 | | | |
+
+Not measured on an idle machine: the first query with 20 GB (`--scale 1340`) or 10,000 tables (`--extra-tables`).
+
+## 360 MB/s and a light load
+
+`whole_log_360.toml` **misses** its target: one present run held 206 MB/s of 360, at a read p99 of 25 ms and a commit p99 of 16 s, with 0.11 cores of steal and disk writes of 1.4 ms.
+
+With `main.toml --scale 0.01` the servers use 2.4 cores (one short run of earlier code); the target of 0.5 is missed.
+
 ## Variants of the whole log on one shard
 
 This table has one run of each `whole_log_NAME.toml` at commit 3011ca9, before release 0.2.0; no read failed.

@@ -121,3 +121,52 @@ Single runs; the first three are on the VM above, as is each row of New:
 - In `fleet-restart.toml`, commits that were scheduled in the first second already had a p99 of 50 s. Old has no such run.
 - **`fleet.toml` is slower.** One run of 10 s each on another VM, Old and then New: 39 and 35 MB/s, a read p99 of 9.1 and 41, a commit p99 of 217 and 3,506, and 8.5 and 12.5 cores in the shard servers.
   Steal was 0.02 and 0.31, writes took 0.5, and no read failed. I suspected [the spool](tail-spool.md), but [later runs](commit-tail.md#the-regressions) repeated neither the latencies nor that cause.
+
+## The release
+
+Two series, each on its own VM, in the order of execution. No read failed or was wrong.
+
+| Workload | Commit | MB/s | Read p50; p99 | Split p99; longest | Commit p50; p99 | Floors | Split duration | Cores | Steal | Write |
+|---|---|---|---|---|---|---|---|---|---|---|
+| main | 15caa1a | 120 | 0.19; 13 | 10; 14 | 15; 217 | 0.59; 0.84 | 65 | 17.6 | 0.03 | 1.0 |
+| whole_log | 15caa1a | 114 | 2.5; 188 | 129; 139 | 3,342; 5,505 | 0.41; 0.90 | 326 | 13.5 | 0.01 | 0.70 |
+| main | c2c391bc | 120 | 0.29; 2.3 | 3.0; 6.8 | 5.3; 135 | 0.40; 0.93 | 26 | 14.3 | 0.17 | 0.89 |
+| whole_log | c2c391bc | 123 | 0.22; 24 | 2.1; 5.0 | 12; 1,950 | 0.43; 0.88 | 67 | 13.2 | 0.06 | 1.3 |
+| main | 15caa1a | 120 | 0.19; 8.7 | 17; 25 | 13; 221 | 0.40; 0.91 | 47 | 17.0 | 0.07 | 0.86 |
+| whole_log | 15caa1a | 116 | 4.1; 111 | 73; 115 | 2,884; 4,850 | 0.41; 0.86 | 275 | 12.2 | 0.01 | 1.1 |
+| main | c2c391bc | 120 | 0.27; 1.5 | 1.6; 5.9 | 4.5; 34 | 0.37; 0.95 | 22 | 13.7 | 0.09 | 0.87 |
+| whole_log | c2c391bc | 123 | 0.23; 28 | 1.3; 4.5 | 7.0; 1,212 | 0.45; 0.95 | 27 | 13.3 | 0.07 | 1.2 |
+| main | 15caa1a | 118 | 0.17; 23 | 25; 32 | 451; 1,278 | 0.48; 1.0 | 86 | 15.7 | 0.01 | 1.4 |
+| whole_log | 15caa1a | 84 | 2.9; 118 | 42; 244 | 4,522; 9,661 | 0.46; 0.86 | 621 | 12.1 | 0.02 | 0.87 |
+| main | c2c391bc | 120 | 0.28; 1.5 | 1.4; 4.0 | 10; 57 | 0.42; 1.0 | 56 | 12.7 | 0.09 | 1.4 |
+| whole_log | c2c391bc | 123 | 0.24; 4.1 | 1.9; 9.1 | 7.6; 852 | 0.46; 0.87 | 19 | 13.1 | 0.51 | 1.1 |
+| main | 54e35782 | 120 | 0.59; 8.1 | 8.3; 15 | 8.6; 348 | 0.50; 1.0 | 36 | 14.6 | 1.8 | 0.89 |
+| whole_log | 54e35782 | 115 | 0.25; 141 | 6.1; 14 | 6.7; 2,064 | 0.64; 1.1 | 16 | 12.2 | 0.09 | 1.5 |
+| main | feb4559a | 120 | 0.29; 1.7 | 1.5; 4.5 | 4.2; 34 | 0.43; 1.1 | 26 | 13.9 | 0.27 | 0.80 |
+| whole_log | feb4559a | 123 | 0.25; 57 | 2.0; 5.6 | 5.6; 1,262 | 0.54; 1.0 | 19 | 12.6 | 0.03 | 1.0 |
+| main | 54e35782 | 120 | 0.33; 3.3 | 6.1; 15 | 4.4; 180 | 0.44; 1.0 | 26 | 13.7 | 0.33 | 0.93 |
+| whole_log | 54e35782 | 120 | 0.23; 3.8 | 3.4; 7.9 | 6.9; 104 | 0.49; 1.1 | 21 | 12.7 | 0.12 | 1.0 |
+| main | feb4559a | 120 | 0.29; 1.7 | 1.6; 13 | 4.5; 58 | 0.45; 0.80 | 21 | 13.1 | 0.11 | 0.90 |
+| whole_log | feb4559a | 127 | 0.22; 10 | 0.93; 5.0 | 6.9; 2,359 | 0.44; 0.90 | 22 | 12.7 | 0.04 | 1.3 |
+| main | 54e35782 | 120 | 0.29; 2.9 | 2.4; 6.2 | 3.0; 56 | 0.46; 0.86 | 23 | 13.8 | 0.08 | 0.98 |
+| whole_log | 54e35782 | 122 | 0.30; 7.0 | 8.1; 18 | 4.8; 120 | 0.41; 1.4 | 24 | 13.4 | 0.04 | 1.2 |
+| main | feb4559a | 120 | 0.27; 1.2 | 0.99; 2.7 | 5.9; 29 | 0.42; 1.0 | 28 | 13.4 | 0.04 | 1.1 |
+| whole_log | feb4559a | 126 | 0.22; 2.9 | 4.2; 12 | 9.0; 991 | 0.48; 1.1 | 23 | 12.6 | 0.36 | 1.3 |
+
+[The manual](../docs/performance.md) has the single runs of other workloads that followed each series.
+
+### Regressions of the release
+
+None was traced, and none was undone.
+
+- **The commit p99 of `whole_log.toml` is 8 and 23 times that of 54e35782 in two pairs**, and lower in the third. All six new runs exceed 120 MB/s, so they began with a backlog, and the commit p99 of the 5 s from the split was 8 to 219.
+  54e35782 had such a backlog in all three runs of the previous series, so these runs do not show whether the code or the disk causes it. Its read p99 of the whole run was also lower in one pair.
+- **`fleet.toml` is slower than at 54e35782**: a read p99 of 49 against 10, a commit p99 of 1,327 against 238, and 11.9 against 8.2 cores in the shard servers. Of the three pairs so far, two have this result,
+  and [one](commit-tail.md#the-regressions) had equal latencies; the shard servers used more cores in all three. The new code ran second here, and its generators' send delay had a p99 of 10.5 against 1.2, so the machine lacked CPU. A profile of the shard servers is the next step.
+- **Against 15caa1a, the main job's median read is 0.28 instead of 0.19**, and the log servers take 4.4 instead of 1.7 GiB. 54e35782 already has both.
+- `fleet-restart.toml` failed 277 reads, against 51 at a4a777bc, on different VMs. The first errors were timeouts of shards that had not reached the LSN.
+- Cold reads at saturation are 26,000/s on 1.1 cores, against [30,000 for each core](earlier-figures.md#reads-of-one-server) on another VM.
+- `failover.toml` had a longest commit of 1,934 during the restarts of log servers, against 303 at 271b3e46 and 834 at 3406a9fd, each on another VM.
+
+`bench.compute_failover` gave no result at feb4559a: the run's timeout of 130 s ended it, and whether it was slow or stuck is unknown.
+Not run: the comparison with 058c2c0, `bench.compute_speed`, `whole_log_360.toml`, and `larger_than_memory_steady.toml` with paced builds.
