@@ -436,7 +436,7 @@ All had 16 cores of a machine with 100 to 160 runnable threads. **None reached h
 | 9 | 71fd7f15; the forced cache and the upgrade | 0.25 | 18 | 2,728 | 20 | 1,006,567 | 9,913 | 0 | No failed page read, but some took 10 s, and a replica cancelled 3 queries, while a server waited 89% of the time for a CPU |
 
 - In seed 7 the most delayed server thread was runnable without a CPU for 72% of the time. Runs at 0.25 and 0.3 of the load had no failed read, apart from the forced cache and the void part of seed 8. So I attribute
-  the failures to the machine, but **availability at half of the main job's load is not shown**. A run now records that share with each violation.
+  the failures to the machine; those runs do not show availability at half of the main job's load. A run now records that share with each violation.
 - **A repairable layer gave the final error `corruption`.** In seed 2 a rebuild from the log took 21 s. A read waited 2 s for it, and the client asked once more. Any layer that takes over about 4 s to
   rebuild would do that, also on an idle machine. Since 99597a85 the primary answers `unavailable` until an attempt has found no source. `ReadThatOutlastsItsWaitForRepairHasTransientError` failed before. No later run had that error.
 - In seed 5, reads of one database took 6 to 9 s for 20 s, after a kill and a restart of one shard server, while its secondary dropped tails of 75 to 80 MB. That resembles the
@@ -455,3 +455,24 @@ Earlier scripted cases, one run each:
 | 892c3b64, 3406a9fd | Temporary S3 credentials | Fails, passes |
 | 892c3b64, 3406a9fd, 71fd7f15 | 32 workers that upload at once | Fails twice, with 230 and 275 markers for 96 and 99 uploads; passes |
 | 892c3b64 | One listing for each upload | Fails: 236 for 125 |
+
+### After the last change of 0.3.0
+
+One run of feb4559a with seed 41, on 32 cores that ran nothing else. It held 71.9 MB/s of log and 11,775 reads/s for 463 s, over several databases; no single log had 60 MB/s. The most delayed server thread waited
+for a CPU 2% of the time. **It found no violation, and no call failed.**
+
+| Phase | Faults | Longest log call, s | Longest read, s |
+|---|---|---|---|
+| Single faults | 24 | 0.7 | 2.3 |
+| Overlapping faults | 41 | 1.4 | 5.1 |
+| Bit rot | 8 | 0.0 | 0.0 |
+| The newest-version cache forced on | 11 | 0.0 | 1.9 |
+| A rolling upgrade with two downgrades | 15 | 0.0 | 0.0 |
+
+It checked 8.2 million answers, 239,282 appends, 203 splits, 165 merges, 314 divisions, 30 branches, 89 repairs, and 52,239 commits through 48 replacements of a compute. It does not cover S3, the loss of etcd's data,
+`wal follow`, `wal serve`, mounts or restores.
+
+The script's verdict was nevertheless "incomplete": its self-test missed one of 28 planted events, a slow refusal. That event is placed 60 to 100 s before the first call of one database. The chosen database had started
+123 s into the run, so a real fault excused the event. On the same record, with a database that had started before the first fault, all 20 events of that kind of self-test were reported.
+
+`bench.compute_failover` also passed at feb4559a, in 146 s beside 32 simulator processes: no transaction failed, and it wrote 87 to 106 MB/s of WAL. An earlier attempt had been ended after 130 s.
