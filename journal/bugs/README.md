@@ -330,7 +330,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [Queued reads exhaust a shard server's memory](bug-queued-reads-exhaust-memory.md)
 - [One `SlowDown` limits an idle worker until its next failover](bug-rate-limit-never-expires.md)
 - [Slow calls make a fleet collapse](bug-route-polling-overloads-controller.md)
-- [Reads stay slow after an overload, beside a branch](bug-slow-reads-after-overload-with-branch.md)
+- [Reads stay slow after an overload, beside a branch (open)](bug-slow-reads-after-overload-with-branch.md)
 - [FSM reads do not recover after an overload or a failover](bug-slow-recovery-after-overload.md)
 - [Small records that each create a state page exceeded a shard server's memory budget](bug-state-records-exhaust-memory.md)
 - [An outage of the object store stops small appends while the journal has space](bug-unarchived-entries-exhaust-log-memory.md)

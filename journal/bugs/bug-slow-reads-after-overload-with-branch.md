@@ -1,4 +1,4 @@
-# Reads stay slow after an overload, beside a branch
+# Reads stay slow after an overload, beside a branch (open)
 
 At 4067d703, `simulate_cluster --first-seed 535 --seed-count 1` fails: after the overload, reading every key of the parent takes 11,196 ms. Every answer is right. The run has two shard servers that stay 16 times slower
 than normal, a branch with 18 shards, most of them with a warm replica, and one recovery of the metadata. It takes 30 CPU-seconds, where the mean seed takes 0.5.
@@ -85,3 +85,12 @@ with the small first attempt, which sends most misses there, and the default ste
 At the former rate of 2%, 125 passes have a probability of 8%, so this supports the explanation without proving it. An overload with many chains of thousands of pieces, under the defaults, is tested neither before nor after the change.
 
 3406a9fd was only read. It changes which cursor waits, not the entries that a shard receives. A secondary that is promoted during its catch-up counts as a secondary until its first report of progress.
+
+## 100,000 seeds of feb4559a
+
+Seeds 5000001 to 5100000 had 1,409,095 faults, 410,297 splits, 24,617 branches and 96,580,018 answered reads. The history checker reported no loss and no wrong answer. Six seeds failed.
+
+| Seeds | Failure | State |
+|---|---|---|
+| 5005172, 5034831, 5051323, 5070019, 5071330 | Reading every key after an overload failed, or took 5 to 9 s. That is 1 in 1,000 overloads, where release 0.2.1 had 1 in 5,000 | Not traced. Seed 3012642 of an earlier commit was [the lag below 1 MB/s](bug-slow-publications-prolong-lag.md) |
+| 5036578 | The tests' comparison of a read with the layers aborted the run, before its history was checked | Both sides show an absent VM page, and `history_start_lsn` differs. That resembles [the drop of an absent fork](../rolling-restarts.md), which is exempt only for size keys. Not traced further |
