@@ -34,6 +34,7 @@ struct VersionLayouts {
   bool has_checkpoint_redo_record = false;
   bool has_wal_level_in_checkpoint = false;
   bool has_epoch_in_prepared_file_names = false;
+  bool has_frozen_page_count = false;  // The column pg_class.relallfrozen.
   uint8_t slru_page_number_size = 0;
   uint8_t statistics_item_size = 0;  // In a commit or abort record.
   std::string_view origin_limit_setting;
@@ -76,6 +77,7 @@ inline constexpr std::array<VersionLayouts, 4> kVersionLayouts = [] {
   version_18.catalog_version = 202506291;
   version_18.control_crc_offset = 292;
   version_18.btree_vacuum_clears_cycle_id = true;
+  version_18.has_frozen_page_count = true;
   version_18.statistics_item_size = 16;
   version_18.origin_limit_setting = "max_active_replication_origins";
   return std::array{version_15, version_16, version_17, version_18};
