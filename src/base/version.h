@@ -6,7 +6,7 @@
 namespace pagestore {
 
 // The newest version of any field in this source.
-constexpr uint32_t kCurrentVersion = 7;
+constexpr uint32_t kCurrentVersion = 8;
 // The first version whose programs work together with those of the next. Frames that control a
 // connection have it for good, and it is the active version of a cluster that has recorded none.
 constexpr uint32_t kFirstRollingVersion = 7;
