@@ -7,6 +7,7 @@
 #include "admin/controller_directory.h"
 #include "admin/embedded_files.h"
 #include "base/log.h"
+#include "base/quote.h"
 
 namespace pagestore {
 namespace {
@@ -65,8 +66,8 @@ Task<Status> authorize_call(const ApiRoute& route, const Identity& identity, Api
   if (identity.database_id != 0 && identity.database_id != database_id) {
     co_return make_error(
         ErrorCode::kPermissionDenied,
-        "the token is for an earlier database of the name {:?}, with ID {}; issue a new one", *name,
-        identity.database_id);
+        "the token is for an earlier database of the name {}, with ID {}; issue a new one",
+        quote_text(*name), identity.database_id);
   }
   co_return check_scope(identity, route.scopes, database_id);
 }

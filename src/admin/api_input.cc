@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "base/parse_number.h"
+#include "base/quote.h"
 
 namespace pagestore {
 
@@ -79,8 +80,8 @@ std::optional<uint64_t> ApiInput::take_integer(const std::string& key, uint64_t 
 
 void ApiInput::report_error(const std::string& key, const std::string& problem) {
   if (!status_) return;
-  status_ = make_error(ErrorCode::kInvalidArgument, "the {} {:?} {}",
-                       is_query_ ? "parameter" : "member", key, problem);
+  status_ = make_error(ErrorCode::kInvalidArgument, "the {} {} {}",
+                       is_query_ ? "parameter" : "member", quote_text(key), problem);
 }
 
 }  // namespace pagestore

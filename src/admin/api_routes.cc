@@ -10,6 +10,7 @@
 #include "admin/server_operations.h"
 #include "admin/usage_description.h"
 #include "base/parse_number.h"
+#include "base/quote.h"
 
 namespace pagestore {
 namespace {
@@ -43,7 +44,7 @@ Json finish_page(std::vector<T>& elements, const ListDatabasesRequest& request,
 Result<ShardId> get_shard_id(const ApiCall& call) {
   const std::string& text = call.path_values.at("{shard}");
   if (const auto id = parse_number<uint32_t>(text)) return ShardId{*id};
-  return make_error(ErrorCode::kInvalidArgument, "{:?} is not a shard ID", text);
+  return make_error(ErrorCode::kInvalidArgument, "{} is not a shard ID", quote_text(text));
 }
 
 Task<Result<Json>> handle_get_cluster(ApiCall& call) {
@@ -62,7 +63,8 @@ Task<Result<Json>> handle_get_node(ApiCall& call) {
   for (const Json& server : listing["nodes"]) {
     if (server["name"] == name) co_return server;
   }
-  co_return make_error(ErrorCode::kNotFound, "no log or shard server is named {:?}", name);
+  co_return make_error(ErrorCode::kNotFound, "no log or shard server is named {}",
+                       quote_text(name));
 }
 
 template <ServerAction kAction>
@@ -127,7 +129,7 @@ Task<Result<Json>> handle_get_database(ApiCall& call) {
 
 Result<bool> parse_boolean(const std::string& text) {
   if (text == "true" || text == "false") return text == "true";
-  return make_error(ErrorCode::kInvalidArgument, "{:?} is neither true nor false", text);
+  return make_error(ErrorCode::kInvalidArgument, "{} is neither true nor false", quote_text(text));
 }
 
 Task<Result<Json>> handle_delete_database(ApiCall& call) {
@@ -218,7 +220,7 @@ Task<Result<Json>> handle_migrate_shard(ApiCall& call) {
 
 Result<bool> parse_load_order(const std::string& order) {
   if (order == "name" || order == "load") return order == "load";
-  return make_error(ErrorCode::kInvalidArgument, "{:?} is neither name nor load", order);
+  return make_error(ErrorCode::kInvalidArgument, "{} is neither name nor load", quote_text(order));
 }
 
 Task<Result<Json>> handle_list_activity(ApiCall& call) {

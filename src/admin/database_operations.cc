@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/parse_number.h"
+#include "base/quote.h"
 #include "protocol/writer_messages.h"
 #include "sharding/logical_shard.h"
 #include "sharding/piece.h"
@@ -157,7 +158,7 @@ Json describe_stored_bytes(const ShardStatus& status) {
 Result<StripeHash> parse_stripe_hash(std::string_view text) {
   if (const auto hash = parse_number<StripeHash>(text, 16)) return *hash;
   return make_error(ErrorCode::kInvalidArgument,
-                    "{:?} is not a hexadecimal number from 0 to ffffffff", text);
+                    "{} is not a hexadecimal number from 0 to ffffffff", quote_text(text));
 }
 
 Json describe_validation(const Validation& validation, std::string_view database_name) {
@@ -233,13 +234,13 @@ Task<Result<Json>> delete_database(AdminSession session, Database& database, boo
     if (!has_writer) {
       co_return wrap_error(
           has_writer.error(),
-          "cannot check database {:?} for a live writer, so only a forced deletion is possible: {}",
-          route.name, has_writer.error().message);
+          "cannot check database {} for a live writer, so only a forced deletion is possible: {}",
+          quote_text(route.name), has_writer.error().message);
     }
     if (*has_writer) {
       co_return make_error(ErrorCode::kConflict,
-                           "database {:?} has a live writer; stop it, or force the deletion",
-                           route.name);
+                           "database {} has a live writer; stop it, or force the deletion",
+                           quote_text(route.name));
     }
   }
   CO_RETURN_IF_ERROR(
@@ -310,8 +311,8 @@ Result<std::vector<MigrateShardRequest>> list_migrations(const DatabaseRoute& ro
     }
   }
   if (requests.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
-                      route.name, shard_id);
+    return make_error(ErrorCode::kInvalidArgument, "database {} has no placed shard_id={}",
+                      quote_text(route.name), shard_id);
   }
   std::erase_if(requests,
                 [&](const auto& request) { return request.source_node_name == target_name; });

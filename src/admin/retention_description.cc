@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/quote.h"
 #include "postgres/timestamp.h"
 
 namespace pagestore {
@@ -20,10 +21,10 @@ Failure make_missing_lease_error(const RetentionStatus& status,
   std::string alternatives;
   for (const RetentionStatus::Lease& lease : status.leases) {
     if (lease.lsn != request.lsn) continue;
-    alternatives += fmt::format("; there is one of holder={:?}", lease.holder);
+    alternatives += fmt::format("; there is one of holder={}", quote_text(lease.holder));
   }
-  return make_error(ErrorCode::kNotFound, "lsn={} has no lease of holder={:?}{}", request.lsn,
-                    request.holder, alternatives);
+  return make_error(ErrorCode::kNotFound, "lsn={} has no lease of holder={}{}", request.lsn,
+                    quote_text(request.holder), alternatives);
 }
 
 }  // namespace
@@ -48,9 +49,9 @@ Task<Result<RetentionStatus>> send_retention_request(Client& client, ReleaseLeas
   if (lease == nullptr) co_return status;
   co_return make_error(
       ErrorCode::kConflict,
-      "the lease of lsn={} is not released yet, because holder={:?} is running or was killed; it "
+      "the lease of lsn={} is not released yet, because holder={} is running or was killed; it "
       "now ends at {}, unless that holder renews it",
-      request.lsn, request.holder,
+      request.lsn, quote_text(request.holder),
       postgres::make_timestamp(static_cast<int64_t>(lease->expiry_unix_time_ms / 1000)));
 }
 

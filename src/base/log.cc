@@ -5,7 +5,8 @@
 
 #include <algorithm>
 #include <array>
-#include <nlohmann/json.hpp>
+
+#include "base/quote.h"
 
 namespace pagestore {
 namespace {
@@ -14,11 +15,6 @@ constexpr std::array kSpdlogLevels{spdlog::level::debug, spdlog::level::info, sp
                                    spdlog::level::err};
 
 bool is_json_enabled = false;
-
-// Escapes control characters, so that a value cannot end the line, and replaces invalid UTF-8.
-std::string quote_text(std::string_view text) {
-  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
 
 bool needs_quotes(std::string_view text) {
   return text.empty() || std::ranges::any_of(text, [](unsigned char character) {

@@ -9,6 +9,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "base/quote.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/print_text.h"
@@ -149,8 +150,8 @@ class CommandLine {
       if (error.get_exit_code() != 0 && !words.empty() &&
           std::ranges::none_of(commands_,
                                [](const auto& entry) { return entry.parser->parsed(); })) {
-        print_text(stderr, "{:?} is not a command\nRun with --help for more information.\n",
-                   words.front());
+        print_text(stderr, "{} is not a command\nRun with --help for more information.\n",
+                   quote_text(words.front()));
         return kUsageStatus;
       }
       return root_.exit(error) == 0 ? 0 : kUsageStatus;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/server_operations.h"
+#include "base/quote.h"
 #include "cli/client_command.h"
 #include "cli/print_text.h"
 #include "cli/progress.h"
@@ -149,7 +150,8 @@ class ConfirmCommand final : public ClientCommand {
     CO_ASSIGN_OR_RETURN(const auto servers,
                         co_await call_until(context, ListServersRequest{}, deadline));
     if (std::ranges::count(servers, name_, &ServerSummary::name) == 0) {
-      print_text(stderr, "Waiting for a log or shard server to register as {:?}\n", name_);
+      print_text(stderr, "Waiting for a log or shard server to register as {}\n",
+                 quote_text(name_));
     }
     CO_RETURN_IF_ERROR(co_await call_until(context, ChangeServerRequest{name_, kAction}, deadline));
     co_return {};

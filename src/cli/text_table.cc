@@ -13,7 +13,9 @@ std::string format_cell(const Json& value) {
     for (const Json& element : value) elements.push_back(format_cell(element));
     return fmt::format("{}", fmt::join(elements, ","));
   }
-  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  const std::string text = value.is_string()
+                               ? value.get<std::string>()
+                               : value.dump(-1, ' ', false, Json::error_handler_t::replace);
   return value.empty() || text.empty() ? "-" : text;
 }
 

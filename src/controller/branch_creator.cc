@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
+#include "base/quote.h"
 #include "controller/retention_rules.h"
 #include "runtime/concurrency.h"
 #include "storage/format/branch_manifest.h"
@@ -32,9 +33,9 @@ Task<Result<DatabaseRoute>> BranchCreator::create_branch(CreateBranchRequest req
     while (!*outcome) {
       if (co_await outcome_signal_.wait_until(deadline)) continue;
       co_return make_error(ErrorCode::kTimeout,
-                           "the branch {:?} still waits for its parent's log "
+                           "the branch {} still waits for its parent's log "
                            "or shards, or for the object store",
-                           request.name);
+                           quote_text(request.name));
     }
     CO_RETURN_IF_ERROR(**outcome);
   }

@@ -1,5 +1,6 @@
 #include "controller/branch_plan.h"
 
+#include "base/quote.h"
 #include "controller/manifest_repair.h"
 #include "controller/retention_rules.h"
 #include "integrity/finding_log.h"
@@ -26,8 +27,8 @@ Result<DatabaseRecord> copy_database(const TermContext& context, DatabaseId data
 Status check_branch_lsn(const DatabaseRecord& parent, Lsn lsn) {
   RETURN_IF_ERROR(check_readable_at(*parent.validation, parent.name, lsn));
   if (lsn >= parent.retention.lsn) return {};
-  return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={} of database {:?}", lsn,
-                    parent.retention.lsn, parent.name);
+  return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={} of database {}", lsn,
+                    parent.retention.lsn, quote_text(parent.name));
 }
 
 Task<Result<PrepareBranchRequest::Response>> prepare_log(const TermContext& context,
@@ -50,9 +51,9 @@ Task<Result<BranchPoint>> find_inherited_point(const TermContext& context, Datab
     if (log.point) co_return *log.point;
   }
   co_return make_error(ErrorCode::kLsnTooOld,
-                       "neither the log of database {:?} nor that of an ancestor still has lsn={}; "
+                       "neither the log of database {} nor that of an ancestor still has lsn={}; "
                        "a later LSN can be branched, and a retained one restored",
-                       parent.name, lsn);
+                       quote_text(parent.name), lsn);
 }
 
 // Returns the pointers of shards once each has reached min_position's LSN and index.

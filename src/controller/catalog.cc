@@ -1,5 +1,6 @@
 #include "controller/catalog.h"
 
+#include "base/quote.h"
 #include "metadata/worker_catalog.h"
 
 namespace pagestore {
@@ -35,7 +36,7 @@ const DatabaseRecord* Catalog::find_database(const std::string& name,
 
 Status Catalog::check_name_is_free(const std::string& name) const {
   if (find_database(name) == nullptr) return {};
-  return make_error(ErrorCode::kAlreadyExists, "database {:?} already exists", name);
+  return make_error(ErrorCode::kAlreadyExists, "database {} already exists", quote_text(name));
 }
 
 const CatalogServer* Catalog::find_server(const std::string& node_name) const {
@@ -151,7 +152,7 @@ Failure make_missing_database_error(DatabaseId database_id) {
 }
 
 Failure make_missing_database_error(const std::string& name) {
-  return make_error(ErrorCode::kNotFound, "database {:?} does not exist", name);
+  return make_error(ErrorCode::kNotFound, "database {} does not exist", quote_text(name));
 }
 
 }  // namespace pagestore

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/metrics.h"
+#include "base/quote.h"
 
 namespace pagestore {
 namespace {
@@ -94,8 +95,8 @@ Result<bool> CatalogWriter::prepare_database(Batch& batch, const Stored<Database
     if (edit.extra_writes.empty() && value == encode_record(committed.record)) return false;
     if (value->size() > kMaxRecordBytes) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "the record of database {:?} would have byte_count={}; the limit is {}",
-                        edit.record.name, value->size(), kMaxRecordBytes);
+                        "the record of database {} would have byte_count={}; the limit is {}",
+                        quote_text(edit.record.name), value->size(), kMaxRecordBytes);
     }
     batch.byte_count += value->size();
   }

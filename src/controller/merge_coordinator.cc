@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/quote.h"
 #include "controller/manifest_repair.h"
 #include "controller/map_adoption.h"
 #include "controller/retention_rules.h"
@@ -122,8 +123,8 @@ Task<Result<MergeShardsRequest::Response>> MergeCoordinator::merge_shards(
         return Status();
       }));
     } else if (!co_await context_.writer.wait_for_change(deadline)) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "a split or merge of database {:?} is still running", request.name);
+      co_return make_error(ErrorCode::kTimeout, "a split or merge of database {} is still running",
+                           quote_text(request.name));
     }
   }
 }

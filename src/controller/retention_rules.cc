@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/quote.h"
 #include "metadata/backup.h"
 #include "protocol/retention_messages.h"
 
@@ -64,8 +65,8 @@ Status check_lease_duration(const DatabaseRecord& database, const LeaseRecord& n
     return {};
   }
   return make_error(ErrorCode::kConflict,
-                    "duration_seconds={} exceeds max_lease_seconds={}, the limit of database {:?}",
-                    new_lease.max_duration_seconds, limit, database.name);
+                    "duration_seconds={} exceeds max_lease_seconds={}, the limit of database {}",
+                    new_lease.max_duration_seconds, limit, quote_text(database.name));
 }
 
 // Either the sample's clock was ahead, or the present one is behind. Such a sample is kept for the

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/quote.h"
 #include "controller/placement_repair.h"
 
 namespace pagestore {
@@ -80,8 +81,8 @@ Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest re
   }
   if (request.action != ServerAction::kAwaitReady &&
       context_.catalog.find_server(request.node_name) == nullptr) {
-    co_return make_error(ErrorCode::kNotFound, "no log or shard server is named {:?}",
-                         request.node_name);
+    co_return make_error(ErrorCode::kNotFound, "no log or shard server is named {}",
+                         quote_text(request.node_name));
   }
   if (request.action == ServerAction::kHandOver || request.action == ServerAction::kAwaitReady) {
     CO_RETURN_IF_ERROR(co_await wait_for_condition(request));
@@ -202,8 +203,8 @@ Status ServerRegistry::check_handed_over(const std::string& node_name) const {
 Status ServerRegistry::check_ready(const std::string& node_name) const {
   const CatalogServer* server = context_.catalog.find_server(node_name);
   if (server == nullptr) {
-    return make_error(ErrorCode::kTimeout, "no log or shard server has registered as {:?}",
-                      node_name);
+    return make_error(ErrorCode::kTimeout, "no log or shard server has registered as {}",
+                      quote_text(node_name));
   }
   if (monitor_.get_uptime(node_name) < kReadyUptime) {
     return make_error(ErrorCode::kTimeout, "{} has not been up for {} s", node_name,

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/quote.h"
 #include "controller/primary_return.h"
 #include "controller/shard_failback.h"
 #include "metadata/store_identity.h"
@@ -19,8 +20,8 @@ constexpr Duration kRecoveryReportDelay = 3s;
 constexpr Duration kRecoveryPollInterval = 250ms;
 
 Failure make_missing_shard_error(const DatabaseRecord& database, ShardId shard_id) {
-  return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
-                    database.name, shard_id);
+  return make_error(ErrorCode::kInvalidArgument, "database {} has no placed shard_id={}",
+                    quote_text(database.name), shard_id);
 }
 
 void remove_replica(ShardRecord& shard, const std::string& node_name) {
@@ -330,8 +331,8 @@ Status ShardMigrator::record_partition_migration(DatabaseRecord& database, Shard
     const CatalogServer* server = context_.catalog.find_server(target_name);
     if (server == nullptr || server->record.node.role != NodeRole::kShardServer ||
         target_name == source_name) {
-      return make_error(ErrorCode::kInvalidArgument, "{:?} is not a shard server other than {}",
-                        target_name, source_name);
+      return make_error(ErrorCode::kInvalidArgument, "{} is not a shard server other than {}",
+                        quote_text(target_name), source_name);
     }
     if (!context_.placer.accepts_replicas(target_name)) {
       return make_error(

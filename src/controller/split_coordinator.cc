@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/quote.h"
 #include "base/test_hook.h"
 #include "controller/map_adoption.h"
 #include "controller/partitions.h"
@@ -31,8 +32,8 @@ Result<ShardInfo> find_active_shard(const DatabaseRecord& database, ShardId shar
   const ShardMap map = database.map.get_logical_map();
   const ShardInfo* shard = map.find_shard(shard_id);
   if (shard == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument, "database {:?} has no shard_id={}",
-                      database.name, shard_id);
+    return make_error(ErrorCode::kInvalidArgument, "database {} has no shard_id={}",
+                      quote_text(database.name), shard_id);
   }
   if (shard->state != ShardState::kActive) {
     return make_error(ErrorCode::kConflict, "shard_id={} is {}; only an active shard can split",

@@ -7,6 +7,8 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "base/quote.h"
+
 namespace pagestore {
 namespace {
 
@@ -56,7 +58,8 @@ Status HttpServerRequest::set_target(std::string_view text) {
     const std::pair<std::string, std::string> pair =
         absl::StrSplit(parameter, absl::MaxSplits('=', 1));
     if (!query.emplace(decode_percent(pair.first), decode_percent(pair.second)).second) {
-      return make_error(ErrorCode::kInvalidArgument, "the parameter {:?} is repeated", pair.first);
+      return make_error(ErrorCode::kInvalidArgument, "the parameter {} is repeated",
+                        quote_text(pair.first));
     }
   }
   return {};

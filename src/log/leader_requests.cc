@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/metrics.h"
+#include "base/quote.h"
 #include "log/archive_release.h"
 #include "log/finding_requests.h"
 #include "log/follower.h"
@@ -113,8 +114,8 @@ Status Leader::check_rate_limit() {
   if (byte_count <= kMaxUnreleasedBytes) return {};
   const DatabaseRoute& route = *replica_->find_route();
   return make_error(ErrorCode::kOverloaded,
-                    "database {:?} is byte_count={} ahead of max_log_bytes_per_second={}{}",
-                    route.name, byte_count, route.max_log_bytes_per_second,
+                    "database {} is byte_count={} ahead of max_log_bytes_per_second={}{}",
+                    quote_text(route.name), byte_count, route.max_log_bytes_per_second,
                     route.exceeds_size_limit ? ", the rate above its size limit" : "");
 }
 

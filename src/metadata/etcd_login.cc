@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 
 #include "base/environment.h"
+#include "base/quote.h"
 #include "metadata/etcd_messages.h"
 #include "runtime/synchronization.h"
 
@@ -78,9 +79,9 @@ Task<Result<std::string>> EtcdLogin::get_token(Scheduler& scheduler, HttpClient&
   const std::scoped_lock lock(mutex_);
   min_login_time_ = scheduler.get_time() + (is_refused ? kRefusalInterval : 0s);
   if (token) co_return token_.emplace(std::move(*token));
-  Error error =
-      wrap_error(token.error(), "login of user={:?}: {}", user_name_, token.error().message)
-          .value();
+  Error error = wrap_error(token.error(), "login of user={}: {}", quote_text(user_name_),
+                           token.error().message)
+                    .value();
   if (is_refused) {
     error.code = ErrorCode::kUnavailable;
     refusal_ = error;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/quote.h"
 #include "metadata/backup.h"
 #include "metadata/position_file.h"
 #include "metadata/recovery_records.h"
@@ -109,10 +110,9 @@ Task<Status> HistoryGuard::verify_cluster_uuid() {
   CO_RETURN_IF_ERROR(co_await confirm_reads(store_, {{kClusterKey, cluster.revision}}));
   co_return stop_node(
       {ErrorCode::kFenced,
-       fmt::format(
-           "etcd is empty or another cluster's: it has cluster_uuid={:?}, and this node has "
-           "cluster_uuid={:?}; check --etcd, or run `pagestore metadata recover`",
-           cluster.record.uuid, options_.node.cluster_uuid)});
+       fmt::format("etcd is empty or another cluster's: it has cluster_uuid={}, and this node has "
+                   "cluster_uuid={}; check --etcd, or run `pagestore metadata recover`",
+                   quote_text(cluster.record.uuid), quote_text(options_.node.cluster_uuid))});
 }
 
 // An unreadable file is the fault of one log disk, like an empty or rolled-back one: the other

@@ -4,6 +4,7 @@
 #include <cctype>
 
 #include "base/log.h"
+#include "base/quote.h"
 #include "metadata/backup.h"
 #include "metadata/cluster_version.h"
 #include "metadata/generation_objects.h"
@@ -253,8 +254,8 @@ Status validate_identifier(std::string_view kind, std::string_view name) {
   if (name.empty() || name.size() > kMaxIdentifierLength ||
       !std::ranges::all_of(name, is_allowed)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{} {:?} does not consist of 1 to {} letters, digits, '.', '_' or '-'", kind,
-                      name, kMaxIdentifierLength);
+                      "{} {} does not consist of 1 to {} letters, digits, '.', '_' or '-'", kind,
+                      quote_text(name), kMaxIdentifierLength);
   }
   return {};
 }

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/quote.h"
 #include "net/http_transfer.h"
 #include "net/system_runtime.h"
 #include "net/thread_pool.h"
@@ -141,12 +142,13 @@ Status check_url_has_no_secret(std::string_view url) {
 Status check_http_url(const std::string& url) {
   RETURN_IF_ERROR(check_url_has_no_secret(url));
   if (!absl::StartsWithIgnoreCase(url, "http://") && !absl::StartsWithIgnoreCase(url, "https://")) {
-    return make_error(ErrorCode::kInvalidArgument, "url={:?} needs the scheme http or https", url);
+    return make_error(ErrorCode::kInvalidArgument, "url={} needs the scheme http or https",
+                      quote_text(url));
   }
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parser(curl_url(), curl_url_cleanup);
   const CURLUcode code = curl_url_set(parser.get(), CURLUPART_URL, url.c_str(), 0);
   if (code == CURLUE_OK) return {};
-  return make_error(ErrorCode::kInvalidArgument, "url={:?} is invalid: {}", url,
+  return make_error(ErrorCode::kInvalidArgument, "url={} is invalid: {}", quote_text(url),
                     curl_url_strerror(code));
 }
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/quote.h"
 #include "security/token_clock.h"
 
 namespace pagestore {
@@ -71,7 +72,7 @@ Status TlsSession::start_client(SSL_CTX& context, const std::string& host) {
   X509_VERIFY_PARAM_set_time(SSL_get0_param(ssl_.get()), static_cast<time_t>(get_unix_seconds()));
   // An empty host would turn the check off. OpenSSL recognizes an IP address.
   if (!host.empty() && SSL_set1_host(ssl_.get(), host.c_str()) == 1) return {};
-  return make_error(ErrorCode::kInvalidArgument, "host {:?} is not valid for TLS", host);
+  return make_error(ErrorCode::kInvalidArgument, "host {} is not valid for TLS", quote_text(host));
 }
 
 bool TlsSession::is_waiting_for_input() const {

@@ -7,13 +7,15 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/quote.h"
+
 namespace pagestore {
 
 Result<DirectoryLock> DirectoryLock::acquire(const std::string& directory, Duration timeout) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) {
-    return make_error(ErrorCode::kIoError, "cannot create directory {:?}: {}", directory,
+    return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", quote_text(directory),
                       error.message());
   }
   Descriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/quote.h"
 #include "metadata/records.h"
 #include "node/cluster_starter.h"
 #include "node/detached_process.h"
@@ -102,7 +103,8 @@ Status LocalCluster::start_node(const std::string& name) const {
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(directory_, kLockTimeout));
   ASSIGN_OR_RETURN(ClusterLayout layout, ClusterLayout::load(directory_));
   if (std::ranges::count(layout.nodes, name, &LocalNode::name) == 0) {
-    return make_error(ErrorCode::kNotFound, "the cluster in {} has no node {:?}", directory_, name);
+    return make_error(ErrorCode::kNotFound, "the cluster in {} has no node {}", directory_,
+                      quote_text(name));
   }
   if (layout.is_outdated) return make_restart_error("an earlier release has started the cluster");
   return start_nodes(layout, {name}, /*requires_controller=*/false);

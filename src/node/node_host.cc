@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/machine.h"
+#include "base/quote.h"
 #include "metadata/etcd_store.h"
 #include "metadata/node_registration.h"
 #include "net/client_quota.h"
@@ -48,7 +49,8 @@ Status check_advertised_host(const std::string& host) {
   if (parse_error &&
       (host.find_first_of(":/?#") != std::string::npos || !check_http_url("http://" + host))) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the advertised host {:?} is not a host name or an IP address", host);
+                      "the advertised host {} is not a host name or an IP address",
+                      quote_text(host));
   }
   return {};
 }
@@ -58,8 +60,8 @@ Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_co
   ListenPlan plan{.host = address.host, .first_port = address.port};
   if (plan.first_port > 65535 - worker_count) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--listen {:?} needs a port of at most {} for worker_count={}",
-                      options.listen_address, 65535 - worker_count, worker_count);
+                      "--listen {} needs a port of at most {} for worker_count={}",
+                      quote_text(options.listen_address), 65535 - worker_count, worker_count);
   }
   plan.advertised_host = options.advertised_host.empty() ? plan.host : options.advertised_host;
   RETURN_IF_ERROR(check_advertised_host(plan.advertised_host));
@@ -205,7 +207,7 @@ Result<ListenAddress> parse_listen_address(std::string_view text) {
   if (colon_index == std::string::npos || address.host.empty() || error != std::errc() ||
       end != port.end()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{:?} is not HOST:PORT with a port of at most 65535", text);
+                      "{} is not HOST:PORT with a port of at most 65535", quote_text(text));
   }
   return address;
 }

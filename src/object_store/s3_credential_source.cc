@@ -12,6 +12,7 @@
 #include <pugixml.hpp>
 
 #include "base/environment.h"
+#include "base/quote.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
@@ -101,13 +102,14 @@ Task<Result<S3Credentials>> load_profile(std::string path, std::string profile_n
   }
   const auto profile = profiles.find(profile_name);
   if (profile == profiles.not_found()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "{} has no profile={:?}", path, profile_name);
+    co_return make_error(ErrorCode::kInvalidArgument, "{} has no profile={}", path,
+                         quote_text(profile_name));
   }
   const auto get_value = [&](const char* key) { return profile->second.get(key, ""); };
   co_return validate_credentials(
       {get_value("aws_access_key_id"), get_value("aws_secret_access_key"),
        get_value("aws_session_token")},
-      fmt::format("profile={:?} of {}", profile_name, path));
+      fmt::format("profile={} of {}", quote_text(profile_name), path));
 }
 
 // AssumeRoleWithWebIdentity needs no signature.

@@ -10,6 +10,7 @@
 #include "base/error_reason.h"
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/quote.h"
 #include "object_store/request_pacer.h"
 #include "object_store/s3_credential_cache.h"
 #include "object_store/verified_connection_pool.h"
@@ -684,8 +685,8 @@ Result<S3Url> parse_s3_url(const std::string& location) {
   for (const std::string_view component : {"//", "/./", "/../"}) {
     if (url.find(component, bucket_end_index) == std::string::npos) continue;
     return make_error(ErrorCode::kInvalidArgument,
-                      "the PREFIX after the BUCKET must not contain {:?}: url={}", component,
-                      location);
+                      "the PREFIX after the BUCKET must not contain {}: url={}",
+                      quote_text(component), location);
   }
   RETURN_IF_ERROR(check_http_url(url.substr(0, bucket_index)));
   return S3Url{url.substr(0, bucket_end_index), url.substr(bucket_end_index + 1)};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/quote.h"
 #include "object_store/s3_store.h"
 
 namespace pagestore {
@@ -53,10 +54,10 @@ Status check_store_location(const std::string& location) {
   if (is_explicit_path(location) || has_store(location)) return {};
   RETURN_IF_ERROR(check_url_has_no_secret(location));
   return make_error(ErrorCode::kInvalidArgument,
-                    "the object store location={:?} must be s3://BUCKET[/PREFIX], "
+                    "the object store location={} must be s3://BUCKET[/PREFIX], "
                     "http(s)://HOST[:PORT]/BUCKET[/PREFIX], "
                     "or a directory that starts with \"/\" or \"./\" and has no \"$\"",
-                    location);
+                    quote_text(location));
 }
 
 }  // namespace pagestore

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "base/quote.h"
 
 namespace pagestore {
 namespace {
@@ -51,8 +52,8 @@ Result<CertifiedKey> create_certificate(const CertifiedKey* issuer, const std::s
     X509_EXTENSION_free(extension);
   }
   if (is_valid && X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0) return result;
-  return make_error(ErrorCode::kInvalidArgument, "cannot create a certificate for {:?}: {}", name,
-                    take_openssl_error());
+  return make_error(ErrorCode::kInvalidArgument, "cannot create a certificate for {}: {}",
+                    quote_text(name), take_openssl_error());
 }
 
 Result<std::string> format_alternative_name(const std::string& host) {
@@ -68,8 +69,8 @@ Result<std::string> format_alternative_name(const std::string& host) {
   if (!host.empty() && host.size() <= kMaxDnsNameBytes && std::ranges::all_of(host, is_allowed)) {
     return "DNS:" + host;
   }
-  return make_error(ErrorCode::kInvalidArgument, "host {:?} is not a DNS name or an IP address",
-                    host);
+  return make_error(ErrorCode::kInvalidArgument, "host {} is not a DNS name or an IP address",
+                    quote_text(host));
 }
 
 }  // namespace

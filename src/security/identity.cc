@@ -4,6 +4,8 @@
 #include <array>
 #include <vector>
 
+#include "base/quote.h"
+
 namespace pagestore {
 namespace {
 
@@ -26,7 +28,7 @@ std::string_view get_scope_name(Scope scope) { return kScopeNames.at(static_cast
 Result<Scope> parse_scope(std::string_view name) {
   const auto* const entry = std::ranges::find(kScopeNames, name);
   if (entry != kScopeNames.end()) return static_cast<Scope>(entry - kScopeNames.begin());
-  return make_error(ErrorCode::kInvalidArgument, "scope {:?} is not one of {}", name,
+  return make_error(ErrorCode::kInvalidArgument, "scope {} is not one of {}", quote_text(name),
                     fmt::join(kScopeNames, ", "));
 }
 
@@ -44,7 +46,8 @@ Status check_scope(const Identity& identity, ScopeSet required, uint64_t target_
   const std::string database =
       identity.database_id == 0
           ? ""
-          : fmt::format(" for database {:?} (ID {})", identity.database_name, identity.database_id);
+          : fmt::format(" for database {} (ID {})", quote_text(identity.database_name),
+                        identity.database_id);
   return make_error(
       ErrorCode::kPermissionDenied, "the request needs scope {}{}; the token has scope \"{}\"{}",
       fmt::join(list_scope_names(required), " or "),

@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/error_reason.h"
+#include "base/quote.h"
 
 namespace pagestore {
 namespace {
@@ -45,8 +46,8 @@ Status check_database_claims(const Identity& identity) {
   if (is_valid) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "a token has either a database and scopes among read, write and admin, or no "
-                    "database and other scopes: scope=\"{}\" database={:?}",
-                    identity.scopes, identity.database_name);
+                    "database and other scopes: scope=\"{}\" database={}",
+                    identity.scopes, quote_text(identity.database_name));
 }
 
 std::string encode_part(const json& part) {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/quote.h"
 #include "integrity/scrubber.h"
 #include "metadata/name_confirmation.h"
 #include "net/rpc_handlers.h"
@@ -374,11 +375,11 @@ class DefaultShardWorker : public ShardWorker {
     for (Backoff backoff(context_.runtime, 1ms, 50ms); replica.is_primary() && !has_ingested_tail();
          co_await backoff.sleep()) {
       if (context_.runtime.get_time() < deadline) continue;
-      co_return make_error(
-          ErrorCode::kUnavailable,
-          "shard_id={} of database {:?} has not ingested the evidence above lsn={}",
-          replica.get_info().id, replica.get_database().get_route().name,
-          replica.get_store()->get_position().lsn);
+      co_return make_error(ErrorCode::kUnavailable,
+                           "shard_id={} of database {} has not ingested the evidence above lsn={}",
+                           replica.get_info().id,
+                           quote_text(replica.get_database().get_route().name),
+                           replica.get_store()->get_position().lsn);
     }
     co_return {};
   }

@@ -9,6 +9,7 @@
 
 #include <system_error>
 
+#include "base/quote.h"
 #include "net/tcp_connection.h"
 
 namespace pagestore::bench {
@@ -21,7 +22,8 @@ Result<sockaddr> resolve_address(const std::string& address) {
   if (colon_index == std::string::npos ||
       getaddrinfo(address.substr(0, colon_index).c_str(), address.substr(colon_index + 1).c_str(),
                   &hints, &entries) != 0) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot resolve {:?} as HOST:PORT", address);
+    return make_error(ErrorCode::kInvalidArgument, "cannot resolve {} as HOST:PORT",
+                      quote_text(address));
   }
   const sockaddr resolved = *entries->ai_addr;
   freeaddrinfo(entries);

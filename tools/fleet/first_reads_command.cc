@@ -1,6 +1,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "base/quote.h"
 #include "cli/client_command.h"
 #include "cli/log_replay.h"
 
@@ -26,7 +27,7 @@ Task<Result<PlannedRead>> plan_read(ClientContext& context, std::string name) {
   const auto get_size = [&](const ForkId& id) { return replayer.get_fork_size(id).value_or(0); };
   const auto largest = std::ranges::max_element(fork_ids, {}, get_size);
   if (largest == fork_ids.end() || get_size(*largest) == 0) {
-    co_return make_error(ErrorCode::kInvalidArgument, "database {:?} has no page", name);
+    co_return make_error(ErrorCode::kInvalidArgument, "database {} has no page", quote_text(name));
   }
   const PageKey key{largest->relation, largest->fork,
                     static_cast<BlockNumber>(context.runtime.get_random() % get_size(*largest))};
