@@ -59,13 +59,12 @@ Task<Result<ControlState>> advance_past_ended_transactions(SnapshotReader& reade
   if (static_cast<uint32_t>(next_id) <= postgres::kFirstNormalTransactionId) co_return state;
   std::vector<PageData> pages;
   for (uint64_t id = next_id; id % kSlru.ids_per_page != 0; ++id) {
-    const uint32_t slot = id % postgres::kTransactionsPerStatusPage;
-    if (pages.empty() || slot == 0) {
-      const PageKey key = make_state_key(
-          kSlru.kind, static_cast<uint32_t>(id) / postgres::kTransactionsPerStatusPage);
+    if (pages.empty() || id % postgres::kTransactionsPerStatusPage == 0) {
+      const PageKey key = postgres::get_status_key(id);
       CO_ASSIGN_OR_RETURN(pages, co_await reader.get_pages({&key, 1}));
     }
-    if ((pages.front().bytes.data()[slot / 4] >> slot % 4 * 2 & 3) != 0) next_id = id + 1;
+    if (postgres::get_status(pages.front().bytes, id) != postgres::TransactionStatus::kInProgress)
+      next_id = id + 1;
   }
   co_return state;
 }
@@ -101,10 +100,10 @@ Task<Result<std::vector<SlruSegment>>> restore_first_segments(SnapshotReader& re
 
 }  // namespace
 
-Task<Result<uint64_t>> read_first_unfinished_id(SnapshotReader& reader, const ControlState& state,
-                                                std::span<const ForkListing> state_forks) {
-  CO_ASSIGN_OR_RETURN(const auto advanced, co_await advance_past_ended_transactions(reader, state));
-  uint64_t id = advanced.checkpoint.next_transaction_id;
+Task<Result<std::vector<uint32_t>>> read_prepared_ids(SnapshotReader& reader,
+                                                      const ControlState& state,
+                                                      std::span<const ForkListing> state_forks) {
+  std::vector<uint32_t> prepared_ids;
   for (const ForkListing& fork : state_forks) {
     const RelationId& relation = fork.fork_id.relation;
     if (relation != make_state_relation(postgres::StateKind::kPreparedTransaction,
@@ -114,9 +113,20 @@ Task<Result<uint64_t>> read_first_unfinished_id(SnapshotReader& reader, const Co
     }
     CO_ASSIGN_OR_RETURN(const Buffer pages, co_await read_whole_fork(reader, fork));
     CO_ASSIGN_OR_RETURN(const Buffer file, postgres::decode_state_file(pages));
-    CO_ASSIGN_OR_RETURN(const uint32_t last_id, postgres::parse_last_prepared_id(file));
-    id += std::max(static_cast<int32_t>(last_id + 1 - static_cast<uint32_t>(id)), 0);
+    CO_ASSIGN_OR_RETURN(const std::vector<uint32_t> ids, postgres::parse_prepared_ids(file));
+    prepared_ids.insert(prepared_ids.end(), ids.begin(), ids.end());
   }
+  co_return prepared_ids;
+}
+
+Task<Result<uint64_t>> read_first_unfinished_id(SnapshotReader& reader, const ControlState& state,
+                                                std::span<const ForkListing> state_forks) {
+  CO_ASSIGN_OR_RETURN(const auto advanced, co_await advance_past_ended_transactions(reader, state));
+  CO_ASSIGN_OR_RETURN(const auto prepared_ids,
+                      co_await read_prepared_ids(reader, state, state_forks));
+  uint64_t id = advanced.checkpoint.next_transaction_id;
+  for (const uint32_t prepared_id : prepared_ids)
+    id += std::max(static_cast<int32_t>(prepared_id + 1 - static_cast<uint32_t>(id)), 0);
   co_return id;
 }
 
@@ -150,6 +160,9 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
         [&] { return postgres::write_state_relation(writer, state, fork_id.relation, pages); }));
   }
   CO_ASSIGN_OR_RETURN(auto segments, co_await restore_first_segments(reader, writer, state));
+  CO_ASSIGN_OR_RETURN(const auto prepared_ids, co_await read_prepared_ids(reader, state, forks));
+  std::ranges::copy(postgres::list_prepared_timestamp_segments(prepared_ids, segments),
+                    std::back_inserter(segments));
   if (deferred_segments != nullptr) *deferred_segments = std::exchange(segments, {});
   for (const SlruSegment& segment : segments) {
     CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));

@@ -7,6 +7,11 @@
 
 namespace pagestore {
 
+// Returns the IDs of the prepared transactions and their subtransactions.
+Task<Result<std::vector<uint32_t>>> read_prepared_ids(SnapshotReader& reader,
+                                                      const postgres::ControlState& state,
+                                                      std::span<const ForkListing> state_forks);
+
 // Returns a 64-bit ID from which on no transaction has ended or is prepared. It is at most
 // get_unused_transaction_id(state).
 Task<Result<uint64_t>> read_first_unfinished_id(SnapshotReader& reader,

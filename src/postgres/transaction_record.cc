@@ -72,16 +72,18 @@ bool parse_transaction_end(const WalRecord& record, TransactionEnd& end) {
 }
 
 // The name follows the header, and the subtransactions follow that in ascending order.
-Result<uint32_t> parse_last_prepared_id(ByteSpan file) {
+Result<std::vector<uint32_t>> parse_prepared_ids(ByteSpan file) {
   constexpr size_t kSubtransactionCountOffset = 28;
   constexpr size_t kNameSizeOffset = 54;
   if (file.size() >= sizeof(PrepareHeader)) {
     const size_t count = load<uint32_t>(&file[kSubtransactionCountOffset]);
-    if (count == 0) return load<PrepareHeader>(file.data()).transaction_id;
-    const size_t end_offset = sizeof(PrepareHeader) +
-                              align_to_8(load<uint16_t>(&file[kNameSizeOffset])) +
-                              count * sizeof(uint32_t);
-    if (end_offset <= file.size()) return load<uint32_t>(&file[end_offset - sizeof(uint32_t)]);
+    size_t offset = sizeof(PrepareHeader) + align_to_8(load<uint16_t>(&file[kNameSizeOffset]));
+    if (count == 0 || offset + count * sizeof(uint32_t) <= file.size()) {
+      std::vector ids{load<PrepareHeader>(file.data()).transaction_id};
+      for (; ids.size() <= count; offset += sizeof(uint32_t))
+        ids.push_back(load<uint32_t>(&file[offset]));
+      return ids;
+    }
   }
   return make_error(ErrorCode::kCorruption, "a prepared transaction of size={} is incomplete",
                     file.size());

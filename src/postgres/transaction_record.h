@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "postgres/wal_record.h"
 
@@ -65,7 +66,7 @@ struct PrepareHeader {
 };
 static_assert(sizeof(PrepareHeader) == 72);
 
-// Returns the last ID of the transaction and its subtransactions in a file of pg_twophase.
-Result<uint32_t> parse_last_prepared_id(ByteSpan file);
+// Returns the IDs of the transaction and its subtransactions in a file of pg_twophase.
+Result<std::vector<uint32_t>> parse_prepared_ids(ByteSpan file);
 
 }  // namespace pagestore::postgres

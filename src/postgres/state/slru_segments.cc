@@ -1,6 +1,7 @@
 #include "postgres/state/slru_segments.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/blocking_file.h"
 
@@ -84,6 +85,15 @@ Result<std::optional<BlockNumber>> SlruSegment::find_missing_page(
                     get_path(), *missing_index * kPageSize);
 }
 
+PageKey get_status_key(uint32_t transaction_id) {
+  return make_state_key(kTransactionSlru.kind, transaction_id / kTransactionsPerStatusPage);
+}
+
+TransactionStatus get_status(ByteSpan status_page, uint32_t transaction_id) {
+  const uint32_t slot = transaction_id % kTransactionsPerStatusPage;
+  return static_cast<TransactionStatus>(status_page[slot / 4] >> slot % 4 * 2 & 3);
+}
+
 TransactionStatus read_transaction_status(const std::filesystem::path& directory,
                                           uint32_t transaction_id) {
   constexpr uint32_t kIdsPerSegment = kTransactionSlru.ids_per_page * kSlruPagesPerSegment;
@@ -111,6 +121,22 @@ std::vector<SlruSegment> list_transaction_segments(const ControlState& state,
                  {oldest_id, uses_backup ? static_cast<uint32_t>(backup_id) : oldest_id}, segments);
   }
   return segments;
+}
+
+std::vector<SlruSegment> list_prepared_timestamp_segments(std::span<const uint32_t> prepared_ids,
+                                                          std::span<const SlruSegment> segments) {
+  constexpr const Slru& kSlru = kCommitTimestampSlru;
+  std::set<uint32_t> listed_numbers;
+  for (const SlruSegment& segment : segments) {
+    if (segment.slru.kind == kSlru.kind) listed_numbers.insert(segment.number);
+  }
+  std::vector<SlruSegment> added_segments;
+  for (const uint32_t id : prepared_ids) {
+    const uint32_t number = kSlru.get_page_number(id) / kSlruPagesPerSegment;
+    if (listed_numbers.insert(number).second)
+      added_segments.push_back({kSlru, number, kSlruPagesPerSegment});
+  }
+  return added_segments;
 }
 
 std::vector<SlruSegment> list_offset_segments(const ControlState& state) {

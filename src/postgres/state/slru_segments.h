@@ -40,6 +40,10 @@ struct SlruSegment {
 // Returns the segments of pg_xact and, if it is in use, of pg_commit_ts.
 [[nodiscard]] std::vector<SlruSegment> list_transaction_segments(
     const ControlState& state, const Checkpoint& backup_checkpoint);
+// Returns zeroed segments of pg_commit_ts for the prepared_ids that are in none of segments. A
+// server that starts to track commit timestamps creates only the page of its next ID.
+[[nodiscard]] std::vector<SlruSegment> list_prepared_timestamp_segments(
+    std::span<const uint32_t> prepared_ids, std::span<const SlruSegment> segments);
 [[nodiscard]] std::vector<SlruSegment> list_offset_segments(const ControlState& state);
 [[nodiscard]] std::vector<SlruSegment> list_member_segments(const ControlState& state,
                                                             uint32_t oldest_offset);
@@ -55,6 +59,10 @@ void clear_stale_offsets(const ControlState& state, const SlruSegment& segment,
                                                          ByteSpan content);
 
 enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kSubcommitted };
+
+// Returns the key of the status page that has the transaction, and its status in that page.
+[[nodiscard]] PageKey get_status_key(uint32_t transaction_id);
+[[nodiscard]] TransactionStatus get_status(ByteSpan status_page, uint32_t transaction_id);
 
 // Reads pg_xact of a data directory. Returns kInProgress if the entry cannot be read.
 [[nodiscard]] TransactionStatus read_transaction_status(const std::filesystem::path& directory,

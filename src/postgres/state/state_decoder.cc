@@ -151,7 +151,9 @@ void StateDecoder::set_commit_timestamps(const TransactionEnd& end,
                                          std::span<const uint32_t> transaction_ids) {
   constexpr const Slru& kSlru = kCommitTimestampSlru;
   std::array<uint8_t, kCommitTimestampSize> entry;
-  store(entry.data(), end.origin ? end.origin->timestamp : end.timestamp);
+  // Without the origin's timestamp, a primary stores the commit time. Stock redo stores the 0.
+  const bool has_origin_timestamp = end.origin && end.origin->timestamp != 0;
+  store(entry.data(), has_origin_timestamp ? end.origin->timestamp : end.timestamp);
   store(&entry[sizeof(int64_t)], record_.origin_id);
   for (const uint32_t id : transaction_ids) {
     write_bytes(make_state_key(kSlru.kind, kSlru.get_page_number(id)),
