@@ -2,11 +2,13 @@
 #include <sys/utsname.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/log.h"
 #include "cli/blocking_page_reader.h"
 #include "cli/database_command.h"
 #include "cli/overlay_origin.h"
+#include "cli/page_repairs.h"
 #include "cli/restore_content.h"
 #include "cli/restore_target.h"
 #include "cli/stop_signal.h"
@@ -188,15 +190,23 @@ class MountCommand : public DatabaseCommand {
                       overlay_path_, description.target_option, target_.format_option());
   }
 
-  // Restores everything except the pages of permanent relations, and sets description.forks.
+  // Restores everything except the pages of permanent relations that need no repair, and sets
+  // description.forks.
   Task<Status> create_overlay(SnapshotReader& reader, const OverlayDirectory& directory,
                               RestoreContent content, postgres::RestorePoint point,
                               OverlayDescription& description) const {
     description.major_version = content.major_version;
     remove_unlogged_content(content.relation_forks);
+    CO_ASSIGN_OR_RETURN(const auto repairs,
+                        co_await read_page_repairs(reader, content, RepairScope::kDataDirectory));
+    std::set<ForkId> repaired_forks;
+    for (const postgres::PageRepair& repair : repairs)
+      repaired_forks.insert(repair.key.get_fork_id());
     std::vector<ForkListing> inherited_forks;
     for (const ForkListing& fork : std::exchange(content.relation_forks, {})) {
-      (fork.fork_id.fork == Fork::kInit ? content.relation_forks : inherited_forks).push_back(fork);
+      const bool is_local =
+          fork.fork_id.fork == Fork::kInit || repaired_forks.contains(fork.fork_id);
+      (is_local ? content.relation_forks : inherited_forks).push_back(fork);
     }
     for (const auto& [fork_id, block_count] : inherited_forks) {
       description.forks.push_back({fork_id, block_count});
@@ -208,8 +218,10 @@ class MountCommand : public DatabaseCommand {
         co_await reader.run_blocking_work([&] { return create_forks(writer, inherited_forks); }));
     CO_ASSIGN_OR_RETURN(const Bytes control_file,
                         co_await write_restore_content(reader, writer, content, point));
-    co_return co_await reader.run_blocking_work(
-        [&] { return directory.finish_creation(description, control_file, owner_); });
+    co_return co_await reader.run_blocking_work([&]() -> Status {
+      RETURN_IF_ERROR(write_page_repairs(writer, repairs, content.checksums.has_value()));
+      return directory.finish_creation(description, control_file, owner_);
+    });
   }
 
   Result<std::unique_ptr<mount::Overlay>> open_overlay(const OverlayDirectory& directory,

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/database_command.h"
+#include "cli/page_repairs.h"
 #include "cli/restore_content.h"
 #include "cli/restore_target.h"
 
@@ -50,8 +51,11 @@ class RestoreCommand : public DatabaseCommand {
                                                 const DataDirectoryWriter& writer,
                                                 const RestoreContent& content,
                                                 const postgres::RestorePoint& point) {
+    CO_ASSIGN_OR_RETURN(const auto repairs,
+                        co_await read_page_repairs(reader, content, RepairScope::kDataDirectory));
     CO_ASSIGN_OR_RETURN(const Bytes control_file,
                         co_await write_restore_content(reader, writer, content, point));
+    CO_RETURN_IF_ERROR(write_page_repairs(writer, repairs, content.checksums.has_value()));
     CO_RETURN_IF_ERROR(publish_control_file(writer, control_file));
     co_return count_pages(content.relation_forks);
   }

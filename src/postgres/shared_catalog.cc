@@ -1,9 +1,9 @@
 #include "postgres/shared_catalog.h"
 
 #include "base/codec.h"
+#include "base/quote.h"
 #include "postgres/data_directory.h"
 #include "postgres/page.h"
-#include "postgres/redo/heap_format.h"
 #include "postgres/state/slru_segments.h"
 
 namespace pagestore::postgres {
@@ -26,6 +26,8 @@ bool has_committed(const CommitPredicate& is_committed, uint32_t transaction_id,
   return is_committed(transaction_id);
 }
 
+}  // namespace
+
 bool is_row_visible(const CommitPredicate& is_committed, const heap::TupleHeader& header) {
   constexpr uint16_t kXminCommitted = 0x100;
   const auto has_flag = [&](uint16_t flag) { return (header.infomask & flag) != 0; };
@@ -34,8 +36,6 @@ bool is_row_visible(const CommitPredicate& is_committed, const heap::TupleHeader
   return !has_flag(heap::kXmaxIsMulti) &&
          !has_committed(is_committed, header.xmax, has_flag(heap::kXmaxCommitted));
 }
-
-}  // namespace
 
 std::optional<ForkId> find_tablespace_catalog(const fs::path& directory) {
   const Result<Bytes> map = read_whole_file(directory / "global" / kRelationMapFileName);
@@ -63,20 +63,29 @@ CatalogRows read_tablespace_rows(const fs::path& directory, Page page) {
   return rows;
 }
 
-CatalogRows parse_catalog_rows(Page page, const CommitPredicate& is_committed) {
-  CatalogRows rows;
+std::vector<CatalogTuple> list_catalog_tuples(Page& page) {
+  std::vector<CatalogTuple> tuples;
   PageView view(page);
   for (size_t number = 1; number <= view.get_item_count(); ++number) {
     if (view.get_line_pointer(number).state != ItemState::kNormal) continue;
     const ByteSpan tuple = view.get_item(number, sizeof(heap::TupleHeader));
     if (tuple.empty()) continue;
     const auto header = load<heap::TupleHeader>(tuple.data());
-    if (tuple.size() < header.data_offset + sizeof(RowPrefix)) continue;
-    auto row = load<RowPrefix>(&tuple[header.data_offset]);
+    if (header.data_offset <= tuple.size())
+      tuples.push_back({header, tuple.subspan(header.data_offset)});
+  }
+  return tuples;
+}
+
+CatalogRows parse_catalog_rows(Page page, const CommitPredicate& is_committed) {
+  CatalogRows rows;
+  for (const auto& [header, data] : list_catalog_tuples(page)) {
+    if (data.size() < sizeof(RowPrefix)) continue;
+    auto row = load<RowPrefix>(data.data());
     row.name.back() = '\0';
     if (is_row_visible(is_committed, header)) {
       rows[row.oid] = {row.name.data(), (header.infomask2 & heap::kKeysUpdated) != 0,
-                       std::string(to_text(tuple.subspan(header.data_offset + sizeof(RowPrefix))))};
+                       std::string(to_text(data.subspan(sizeof(RowPrefix))))};
     }
   }
   return rows;
@@ -91,15 +100,15 @@ bool is_invalid_database(const CatalogRow& row) {
 }
 
 std::string describe_missing_tablespace(uint32_t oid, std::string_view name) {
-  return fmt::format("the base backup lacks pg_tblspc/{} of the tablespace {:?}. {}", oid, name,
-                     kRemedy);
+  return fmt::format("the base backup lacks pg_tblspc/{} of the tablespace {}. {}", oid,
+                     quote_text(name), kRemedy);
 }
 
 std::string describe_missing_database(uint32_t oid, std::string_view name) {
   return fmt::format(
-      "recovery of the base backup leaves no files of the database {:?} with oid={}, as after a "
+      "recovery of the base backup leaves no files of the database {} with oid={}, as after a "
       "copy from a tablespace that the backup lacks. {}",
-      name, oid, kRemedy);
+      quote_text(name), oid, kRemedy);
 }
 
 }  // namespace pagestore::postgres

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/page_key.h"
 #include "base/result.h"
+#include "postgres/redo/heap_format.h"
 
 namespace pagestore::postgres {
 
@@ -32,8 +33,19 @@ using CatalogRows = std::map<uint32_t, CatalogRow>;  // By OID.
 // The same for pg_tablespace of the data directory.
 [[nodiscard]] std::optional<ForkId> find_tablespace_catalog(const std::filesystem::path& directory);
 
-// Returns the committed rows in page of either catalog.
+struct CatalogTuple {
+  heap::TupleHeader header{};
+  ByteSpan data;  // Borrows from the page.
+};
+
+// Returns every version of every row in a page of any catalog.
+[[nodiscard]] std::vector<CatalogTuple> list_catalog_tuples(Page& page);
+
 using CommitPredicate = std::function<bool(uint32_t transaction_id)>;
+[[nodiscard]] bool is_row_visible(const CommitPredicate& is_committed,
+                                  const heap::TupleHeader& header);
+
+// Returns the committed rows in page of either catalog.
 [[nodiscard]] CatalogRows parse_catalog_rows(Page page, const CommitPredicate& is_committed);
 // Returns the rows of users' tablespaces that are committed according to pg_xact of directory.
 [[nodiscard]] CatalogRows read_tablespace_rows(const std::filesystem::path& directory, Page page);

@@ -160,19 +160,27 @@ Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::Fork
   if (forks || !omits_failed_fsm_keys_ || !storage::is_verification_failure(forks.error())) {
     co_return forks;
   }
-  const auto list_ids = [this, scope](TimePoint /*deadline*/) {
-    return database_.list_fork_ids(lsn_, scope);
-  };
   const auto read_sizes = [this](std::span<const ForkId> fork_ids) {
     return read_under_lease([this, fork_ids](TimePoint deadline) {
       return database_.get_sizes({fork_ids.begin(), fork_ids.end()}, lsn_, {}, deadline);
     });
   };
-  CO_ASSIGN_OR_RETURN(const std::vector<ForkId> fork_ids, co_await read_under_lease(list_ids));
+  CO_ASSIGN_OR_RETURN(const std::vector<ForkId> fork_ids, co_await list_fork_ids(scope));
   CO_ASSIGN_OR_RETURN(const auto sizes,
                       co_await read_without_failed_keys(std::span(fork_ids), ForkSize(), read_sizes,
                                                         accept_fsm_failure<ForkId>));
   co_return select_existing_forks(fork_ids, sizes);
+}
+
+Task<Result<std::vector<ForkId>>> SnapshotReader::list_fork_ids(postgres::ForkScope scope) {
+  return read_under_lease(
+      [this, scope](TimePoint /*deadline*/) { return database_.list_fork_ids(lsn_, scope); });
+}
+
+Task<Result<ForkSize>> SnapshotReader::get_size(ForkId fork_id) {
+  return read_under_lease([this, fork_id](TimePoint deadline) {
+    return database_.get_size(fork_id, lsn_, {}, deadline);
+  });
 }
 
 Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const PageKey> keys) {

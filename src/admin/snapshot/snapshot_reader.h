@@ -52,6 +52,9 @@ class SnapshotReader {
 
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
+  // Returns a superset of those forks.
+  Task<Result<std::vector<ForkId>>> list_fork_ids(postgres::ForkScope scope);
+  Task<Result<ForkSize>> get_size(ForkId fork_id);
   // Large concurrent calls are throttled on a slow link. Only the reader's destruction may
   // follow the cancellation of a call.
   Task<Result<std::vector<PageData>>> get_pages(std::span<const PageKey> keys);
@@ -60,6 +63,8 @@ class SnapshotReader {
   // Returns when no call of consume_batch is running, also after a failure.
   Task<Status> read_pages(std::span<const ForkListing> forks, BatchConsumer consume_batch,
                           ProgressHandler on_progress);
+
+  [[nodiscard]] Scheduler& get_scheduler() const { return session_.runtime; }
 
   // Runs work on the thread pool, so that a slow disk does not delay the renewal of the lease.
   // work may borrow from the calling task, which must not be cancelled.

@@ -1,0 +1,61 @@
+// Replaces pages whose state PostgreSQL has left to a checkpoint instead of the WAL. A server that
+// starts on the results of redo would otherwise return wrong results. See page-repairs.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/page_key.h"
+#include "postgres/database_catalog.h"
+#include "postgres/wal_writer.h"
+
+namespace pagestore::postgres {
+
+struct PageRepair {
+  PageKey key;
+  Buffer page;
+};
+
+// Appends a full-page image.
+void append_page_repair(WalWriter& writer, const PageRepair& repair);
+
+// Returns true if page is a sequence whose next calls of nextval write no WAL.
+[[nodiscard]] bool allows_unlogged_values(Page page);
+// Returns page after those calls.
+[[nodiscard]] Page skip_unlogged_values(Page page, const SequenceOptions& options);
+
+// Returns the metapage with a pd_lower that makes its images complete, if it is intact and has the
+// pd_lower of PostgreSQL 10.
+[[nodiscard]] std::optional<Page> include_metadata_in_images(Page metapage);
+
+// Repairs a BRIN, GIN or SP-GiST index whose images have omitted the metadata or the range map.
+class IndexRepair {
+ public:
+  IndexRepair(const ForkId& fork_id, const Page& metapage);
+
+  [[nodiscard]] const ForkId& get_fork_id() const { return fork_id_; }
+  // If this is true, add_page must receive each page, in ascending order.
+  [[nodiscard]] bool can_be_damaged() const { return method_ == Method::kBrin || lacks_metadata_; }
+  void add_page(BlockNumber block, Page page);
+  // Is empty for an intact index. After any prefix of the result, a new IndexRepair completes it.
+  [[nodiscard]] std::vector<PageRepair> list_repairs() const;
+
+ private:
+  enum class Method : uint8_t { kOther, kBrin, kGin, kSpgist };
+
+  [[nodiscard]] PageRepair make_repair(BlockNumber block, const Page& page) const;
+  [[nodiscard]] std::vector<PageRepair> list_brin_repairs() const;
+  [[nodiscard]] std::vector<PageRepair> list_gin_repairs() const;
+
+  ForkId fork_id_;
+  Method method_ = Method::kOther;
+  bool lacks_metadata_ = false;
+  std::vector<BlockNumber> range_map_blocks_;
+  std::vector<BlockNumber> summary_blocks_;
+  uint64_t mapped_summary_count_ = 0;
+  uint64_t summary_count_ = 0;
+  std::map<BlockNumber, Page> pending_pages_;
+};
+
+}  // namespace pagestore::postgres
