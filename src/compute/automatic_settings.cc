@@ -44,6 +44,11 @@ std::string AutomaticSettings::make_initial_content(std::string_view restored_co
         set_value(content, name, value);
       }
     }
+    // postgresql.conf has this line too, but a config_file after -- replaces that file.
+    if (constexpr std::string_view kName = postgres::kSubscriptionWorkerSetting;
+        find_value(restored_content, kName) == "0" && !find_value(content, kName)) {
+      set_value(content, kName, "0");
+    }
     // PostgreSQL does not start without it.
     if (has_slots) set_value(content, "wal_level", "logical");
   }

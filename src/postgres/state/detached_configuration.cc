@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/log.h"
@@ -17,6 +18,20 @@ bool is_external_location(const ConfigurationLine& line) {
   if (line.name == "log_directory") return leaves_directory(line.value);
   return line.name == "data_directory" || line.name == "config_file" || line.name == "hba_file" ||
          line.name == "ident_file" || line.name == "external_pid_file";
+}
+
+// Returns true if the setting ties the server to the source's archive, primary, standbys or past
+// recovery. Release 0.2.1 and earlier have stored shell commands, also those of modules.
+bool is_role_of_source(std::string_view name) {
+  constexpr auto kPrefixes = std::to_array<std::string_view>({"primary_", "recovery_target"});
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"archive_library", "archive_mode", "promote_trigger_file", "recovery_min_apply_delay",
+       "sync_replication_slots", "synchronized_standby_slots", "synchronous_standby_names"});
+  const bool is_custom = name.find('.') != std::string_view::npos;
+  const auto is_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
+  if (is_custom) return name == "basebackup_to_shell.command";
+  return name.ends_with("_command") || std::ranges::any_of(kPrefixes, is_prefix) ||
+         std::ranges::count(kNames, name) != 0;
 }
 
 // Returns the value that replaces that of line, if line names a socket directory that may be within
@@ -42,7 +57,7 @@ std::optional<std::string> replace_socket_directories(const ConfigurationLine& l
 struct Traversal {
   const DataDirectoryWriter& writer;
   std::set<fs::path> visited_paths;
-  SettingValues values;
+  DetachedSettings settings;
 };
 
 // NOLINTNEXTLINE(misc-no-recursion): kMaxIncludeDepth bounds the depth.
@@ -59,8 +74,12 @@ Status detach_file(Traversal& traversal, const fs::path& path, int depth) {
       log_warning("setting_disabled",
                   {{"file", path.string()}, {"name", line.name}, {"value", line.value}});
       result += kDisabledPrefix;
+    } else if (is_role_of_source(line.name)) {
+      // The value can be a secret, so it is not logged.
+      traversal.settings.disabled_values[line.name] = line.value;
+      result += kDisabledPrefix;
     } else {
-      traversal.values[line.name] = line.value;
+      traversal.settings.values[line.name] = line.value;
       for (const fs::path& included_path : *included_paths) {
         RETURN_IF_ERROR(detach_file(traversal, included_path.lexically_normal(), depth + 1));
       }
@@ -111,11 +130,11 @@ std::string disable_data_directory_setting(std::string_view content) {
   return result;
 }
 
-Result<SettingValues> detach_configuration(const DataDirectoryWriter& writer) {
+Result<DetachedSettings> detach_configuration(const DataDirectoryWriter& writer) {
   Traversal traversal{writer};
   RETURN_IF_ERROR(detach_file(traversal, "postgresql.conf", 0));
   RETURN_IF_ERROR(detach_file(traversal, "postgresql.auto.conf", 0));
-  return std::move(traversal.values);
+  return std::move(traversal.settings);
 }
 
 }  // namespace pagestore::postgres

@@ -1,4 +1,4 @@
-// Removes the references to the source's files from a restored configuration.
+// Removes the references to the source's files and peers from a restored configuration.
 #pragma once
 
 #include <map>
@@ -27,9 +27,14 @@ using SettingValues = std::map<std::string, std::string, std::less<>>;
 // make the restored server run on the files of the source.
 [[nodiscard]] std::string disable_data_directory_setting(std::string_view content);
 
+struct DetachedSettings {
+  SettingValues values;           // Of the lines that remain.
+  SettingValues disabled_values;  // Of shell commands and the other settings of the source's role.
+};
+
 // In postgresql.conf, postgresql.auto.conf and the files that they include, comments out each line
-// that includes a file which the directory lacks, or that moves a file of the server out of the
-// directory. Returns the settings that remain.
-Result<SettingValues> detach_configuration(const DataDirectoryWriter& writer);
+// that includes a file which the directory lacks, moves a file of the server out of the directory,
+// is a shell command, or configures the source's archive, recovery or synchronous standbys.
+Result<DetachedSettings> detach_configuration(const DataDirectoryWriter& writer);
 
 }  // namespace pagestore::postgres

@@ -8,6 +8,9 @@
 namespace pagestore::postgres {
 namespace {
 
+constexpr std::string_view kMainName = "postgresql.conf";
+constexpr std::string_view kAutomaticName = "postgresql.auto.conf";
+
 constexpr std::array kLimitNames{"max_connections", "max_worker_processes", "max_wal_senders",
                                  "max_prepared_transactions", "max_locks_per_transaction"};
 constexpr std::array kDefaultLimits{"100", "8", "10", "0", "64"};
@@ -41,28 +44,44 @@ double parse_mebibytes(const std::string& value) {
   return value.ends_with('B') && !value.ends_with("MB") ? number / kMiB : number;
 }
 
+std::string get_value(const SettingValues& values, std::string_view name,
+                      const std::string& default_value) {
+  const auto entry = values.find(name);
+  return entry != values.end() ? entry->second : default_value;
+}
+
 // The source can have had these settings on its command line, or in files outside its data
 // directory.
-std::string format_missing_settings(const SettingValues& values, const RequiredSettings& required,
-                                    uint16_t major_version) {
-  const auto get_value = [&](std::string_view name, const std::string& default_value) {
-    const auto entry = values.find(name);
-    return entry != values.end() ? entry->second : default_value;
-  };
+std::string format_missing_parameters(const SettingValues& values,
+                                      const ServerParameters& parameters) {
   std::string text;
-  for (const auto& [name, value, default_value] : list_parameters(required.parameters)) {
-    if (get_value(name, default_value) != value) text += fmt::format("{} = {}\n", name, value);
+  for (const auto& [name, value, default_value] : list_parameters(parameters)) {
+    if (get_value(values, name, default_value) != value)
+      text += fmt::format("{} = {}\n", name, value);
   }
+  return text;
+}
+
+std::string format_overrides(const DetachedSettings& settings, const RequiredSettings& required,
+                             uint16_t major_version) {
+  const SettingValues& values = settings.values;
+  std::string text =
+      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n";
+  if (!required.replaces_source) text += fmt::format("{} = 0\n", kSubscriptionWorkerSetting);
+  // The server cannot decrypt its key without the command.
+  if (!get_value(settings.disabled_values, "ssl_passphrase_command", "").empty())
+    text += "ssl = off\n";
   const uint32_t segment_mib = required.wal_segment_size / kMiB;
   // The server requires two segments. The new values are those of initdb.
-  if (parse_mebibytes(get_value("min_wal_size", "80MB")) < 2 * segment_mib) {
+  if (parse_mebibytes(get_value(values, "min_wal_size", "80MB")) < 2 * segment_mib) {
     text += fmt::format("min_wal_size = {}MB\n", 5 * segment_mib);
   }
-  if (parse_mebibytes(get_value("max_wal_size", "1GB")) < 2 * segment_mib) {
+  if (parse_mebibytes(get_value(values, "max_wal_size", "1GB")) < 2 * segment_mib) {
     text += fmt::format("max_wal_size = {}MB\n", 64 * segment_mib);
   }
   const std::string_view origin_setting = get_layouts(major_version).origin_limit_setting;
-  if (std::strtoull(get_value(origin_setting, "10").c_str(), nullptr, 0) < required.origin_count) {
+  if (std::strtoull(get_value(values, origin_setting, "10").c_str(), nullptr, 0) <
+      required.origin_count) {
     text += fmt::format("{} = {}\n", origin_setting, required.origin_count);
   }
   if (required.has_tablespaces) text += "allow_in_place_tablespaces = on\n";
@@ -77,11 +96,10 @@ Status write_if_missing(const DataDirectoryWriter& writer, std::string_view name
                                  name, content)));
 }
 
-Status append_automatic_settings(const DataDirectoryWriter& writer, std::string_view settings) {
-  constexpr std::string_view kName = "postgresql.auto.conf";
-  RETURN_IF_ERROR(write_if_missing(writer, kName, ""));
-  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(writer.get_directory() / kName));
-  return writer.write_file(kName, to_bytes(settings), content.size());
+Status append_settings(const DataDirectoryWriter& writer, std::string_view name,
+                       std::string_view settings) {
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(writer.get_directory() / name));
+  return writer.write_file(name, to_bytes(settings), content.size());
 }
 
 }  // namespace
@@ -97,23 +115,17 @@ SettingValues list_logged_settings(const ServerParameters& parameters) {
 Status write_restored_settings(const DataDirectoryWriter& writer,
                                const RequiredSettings& required) {
   RETURN_IF_ERROR(
-      write_if_missing(writer, "postgresql.conf",
-                       format_missing_settings({}, required, writer.get_major_version())));
+      write_if_missing(writer, kMainName, format_missing_parameters({}, required.parameters)));
+  RETURN_IF_ERROR(write_if_missing(writer, kAutomaticName, ""));
   RETURN_IF_ERROR(write_if_missing(writer, "pg_hba.conf", "local all all peer\n"));
   RETURN_IF_ERROR(write_if_missing(writer, "pg_ident.conf", ""));
-  RETURN_IF_ERROR(append_automatic_settings(
-      writer,
-      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n"));
-  if (!required.replaces_source) {
-    RETURN_IF_ERROR(append_automatic_settings(writer, "max_logical_replication_workers = 0\n"));
-  }
-  ASSIGN_OR_RETURN(const SettingValues values, detach_configuration(writer));
-  // Versions before 17 do not know this setting.
-  if (values.contains("synchronized_standby_slots")) {
-    RETURN_IF_ERROR(append_automatic_settings(writer, "synchronized_standby_slots = ''\n"));
-  }
-  return append_automatic_settings(
-      writer, format_missing_settings(values, required, writer.get_major_version()));
+  ASSIGN_OR_RETURN(const DetachedSettings settings, detach_configuration(writer));
+  // ALTER SYSTEM RESET ALL empties postgresql.auto.conf, and config_file replaces postgresql.conf.
+  const std::string overrides = format_overrides(settings, required, writer.get_major_version());
+  RETURN_IF_ERROR(append_settings(writer, kMainName, overrides));
+  return append_settings(
+      writer, kAutomaticName,
+      overrides + format_missing_parameters(settings.values, required.parameters));
 }
 
 }  // namespace pagestore::postgres

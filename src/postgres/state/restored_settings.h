@@ -7,6 +7,9 @@
 
 namespace pagestore::postgres {
 
+// Is 0 in a server that does not replace its source.
+constexpr std::string_view kSubscriptionWorkerSetting = "max_logical_replication_workers";
+
 // What the restored data requires of the configuration.
 struct RequiredSettings {
   ServerParameters parameters;
@@ -20,8 +23,8 @@ struct RequiredSettings {
 [[nodiscard]] SettingValues list_logged_settings(const ServerParameters& parameters);
 
 // Completes the configuration files that have been copied from the base backup: creates the missing
-// ones, and calls detach_configuration. Adds to postgresql.auto.conf the required settings that the
-// files lack, and those that detach the server from the source's archive and standbys.
+// ones, calls detach_configuration, and adds the required settings that the files lack. A restore,
+// a mount, a compute and a replica all get their settings from this function.
 Status write_restored_settings(const DataDirectoryWriter& writer, const RequiredSettings& required);
 
 }  // namespace pagestore::postgres
