@@ -5,6 +5,7 @@
 #include "cli/restore_state.h"
 #include "cli/stop_signal.h"
 #include "compute/compute.h"
+#include "net/cluster_binding.h"
 
 namespace pagestore {
 namespace {
@@ -155,6 +156,7 @@ class ComputeCommand : public DatabaseCommand {
  protected:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     install_stop_handlers();
+    options_.cluster_uuid = get_cluster_uuid(context.endpoint);
     CommandHost host(context, database, options_);
     co_return co_await compute::run_compute(
         {context.system_runtime, context.client, database, host, options_});

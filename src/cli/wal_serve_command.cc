@@ -4,6 +4,7 @@
 #include "cli/database_command.h"
 #include "cli/stop_signal.h"
 #include "client/retention_lease.h"
+#include "protocol/admin_messages.h"
 #include "security/tls_context.h"
 #include "wal_server/socket_address.h"
 #include "wal_server/wal_server.h"
@@ -37,6 +38,18 @@ Result<OpenSslPtr<SSL_CTX>> load_tls_context(const std::string& certificate_path
   ASSIGN_OR_RETURN(const Certificates chain, parse_certificates(to_text(certificate_text)));
   ASSIGN_OR_RETURN(const Key key, parse_private_key(to_text(key_text)));
   return create_server_context(chain, key);
+}
+
+// Needs a token with the scopes `monitor` and `read` for all databases.
+Task<Result<std::unique_ptr<Database>>> open_database_by_id(Client& client, DatabaseId id) {
+  for (ListDatabasesRequest request;;) {
+    CO_ASSIGN_OR_RETURN(const auto summaries, co_await client.call_controller(request));
+    if (summaries.empty())
+      co_return make_error(ErrorCode::kNotFound, "database_id={} has been deleted", id);
+    const auto summary = std::ranges::find(summaries, id, &DatabaseSummary::database_id);
+    if (summary != summaries.end()) co_return co_await client.open_database(summary->name, id);
+    request.after_name = summaries.back().name;
+  }
 }
 
 class WalServeCommand : public DatabaseCommand {
@@ -83,7 +96,8 @@ class WalServeCommand : public DatabaseCommand {
     server.spawn(wal_server::serve_wal(
         context.system_runtime, database, std::move(listener),
         {.access = {verifier, tls_context.get()},
-         .request_lease = make_lease_requester(context.client, database, "wal-serve")}));
+         .request_lease = make_lease_requester(context.client, database, "wal-serve"),
+         .open_ancestor = std::bind_front(open_database_by_id, std::ref(context.client))}));
     context.options.print_result({{"host", host_}, {"port", port}},
                                  fmt::format("Serving WAL on host={} port={}", host_, port));
     while (!is_stop_requested()) co_await sleep_for(context.runtime, 50ms);

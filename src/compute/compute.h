@@ -26,6 +26,7 @@ struct ComputeOptions {
   std::optional<uint16_t> http_port;
   std::optional<std::string> bin_directory;
   std::vector<std::string> postgres_options;
+  std::string cluster_uuid;
 };
 
 // Sets pd_checksum in a page from the store. Empty if the cluster has no data checksums.

@@ -78,14 +78,15 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       directory_(
           {tree_, catalog_, cache_, state_blocks_, wal, saved_files, context.options.owner}) {
   local_space_.set_min_base_lsn(start_lsn_);
+  const postgres::WalCursor& cursor = wal.get_start_cursor();
+  // pg_basebackup and a WAL receiver request this file. It is empty because every segment in pg_wal
+  // has the name of this timeline.
+  if (cursor.timeline > 1)
+    add_local_file("pg_wal/" + postgres::get_history_file_name(cursor.timeline));
   if (saved_files == nullptr) {
     add_local_file("standby.signal");
     return;
   }
-  const postgres::WalCursor& cursor = wal.get_start_cursor();
-  // pg_basebackup requests this file. It is empty because the log does not record ancestors.
-  if (cursor.timeline > 1)
-    add_local_file("pg_wal/" + postgres::get_history_file_name(cursor.timeline));
   for (Lsn lsn = std::min(saved_files->get_first_needed_lsn(),
                           start_lsn_ - start_lsn_.value % cursor.segment_size);
        lsn <= start_lsn_; lsn = lsn + cursor.segment_size) {

@@ -1,8 +1,10 @@
+#include "base/log.h"
 #include "compute/listener_check.h"
 #include "compute/role.h"
 #include "compute/wal_appender.h"
 #include "compute/writer_lease.h"
 #include "postgres/redo/resource_manager.h"
+#include "wal_server/timelines.h"
 
 namespace pagestore::compute {
 namespace {
@@ -21,10 +23,9 @@ class PrimaryRole final : public Role {
                                ? open_first_writer(database, context_.options.replaces_other_writer)
                                : reopen_writer(context_.runtime, database, writer_epoch_)));
     writer_epoch_ = writer_->get_epoch();
-    startup_wal_ = postgres::WalWriter(writer_->get_initial_cursor());
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     // Only an append shows the predecessor that it has been replaced, so one precedes any read.
-    startup_wal_.append_record({.resource_manager = postgres::kXlogId, .info = kXlogNoOperation});
+    CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor()));
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
     lease_.emplace(context_.runtime, database, writer_epoch_, send_time, on_failure_);
@@ -42,10 +43,11 @@ class PrimaryRole final : public Role {
   // A shutdown checkpoint continues the log on the same timeline, so PostgreSQL needs no recovery.
   Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer) override {
     // A restore puts its checkpoint into the segment after that of the point.
-    const postgres::RestorePoint point{.lsn = appended_lsn_ - 1,
-                                       .new_timeline = startup_wal_.get_cursor().timeline,
-                                       .unix_time = std::time(nullptr),
-                                       .replaces_source = true};
+    const postgres::RestorePoint point{
+        .lsn = appended_lsn_ - 1,
+        .new_timeline = startup_wal_.get_cursor().timeline,
+        .unix_time = std::time(nullptr),
+        .replaces_source = !wal_server::is_copy(context_.database.get_route())};
     CO_ASSIGN_OR_RETURN(StartupState state,
                         co_await context_.host.restore_state(writer, appended_lsn_, point));
     CO_ASSIGN_OR_RETURN(const postgres::ControlFile control,
@@ -87,6 +89,24 @@ class PrimaryRole final : public Role {
   }
 
  private:
+  // A copy leaves the timeline of its origin before any other record of its own.
+  Status write_first_record(const postgres::WalCursor& cursor) {
+    const DatabaseRoute& route = context_.database.get_route();
+    uint32_t timeline = cursor.timeline;
+    if (wal_server::is_copy(route)) {
+      ASSIGN_OR_RETURN(timeline, wal_server::select_own_timeline(context_.options.cluster_uuid,
+                                                                 route.database_id, timeline));
+    }
+    if (timeline != cursor.timeline) {
+      log_info("timeline_started", {{"timeline", timeline}, {"lsn", cursor.end_lsn}});
+      startup_wal_ = wal_server::write_timeline_switch(cursor, timeline);
+    } else {
+      startup_wal_ = postgres::WalWriter(cursor);
+      startup_wal_.append_record({.resource_manager = postgres::kXlogId, .info = kXlogNoOperation});
+    }
+    return {};
+  }
+
   // Returns the appended chunk.
   Task<Result<Buffer>> append_startup_wal() {
     const Buffer chunk = startup_wal_.take_chunk();

@@ -135,6 +135,9 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
   if (const std::optional<BranchRecord>& branch = *record.branch) {
     route.parent_id = branch->ancestors.back().database_id;
     route.branch_lsn = branch->ancestors.back().lsn;
+  } else if (*record.archive_end) {
+    // The database continues a lost one, but inherits no layer: this LSN is below all WAL.
+    route.branch_lsn = Lsn{1};
   }
   const auto locate_worker = [&](const WorkerId& worker) {
     WorkerLocation location{worker.node_name, worker.worker_index};

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/parse_number.h"
 #include "postgres/wal_files.h"
+#include "wal_server/timelines.h"
 #include "wal_server/wal_stream.h"
 
 namespace pagestore::wal_server {
@@ -101,16 +102,39 @@ class Session {
              {"xlogpos", to_string(log_end.end_lsn)},
              {"dbname"}};
     } else if (words == Words{"SHOW", "WAL_SEGMENT_SIZE"}) {
+      is_standby_ = false;
       row = {{"wal_segment_size", fmt::format("{}MB", log_end.segment_size / kMiB)}};
     } else if (words == Words{"SHOW", "DATA_DIRECTORY_MODE"}) {
       row = {{"data_directory_mode", "0700"}};
-    } else if (words == Words{"TIMELINE_HISTORY", timeline}) {
-      row = {{"filename", postgres::get_history_file_name(log_end.timeline)},
-             {"content", "# pagestore does not record the ancestors of a timeline.\n"}};
+    } else if (words.size() == 2 && words[0] == "TIMELINE_HISTORY") {
+      const uint32_t requested_timeline = parse_number<uint32_t>(words[1]).value_or(0);
+      CO_ASSIGN_OR_RETURN(std::string content, co_await read_history_file(requested_timeline));
+      row = {{"filename", postgres::get_history_file_name(requested_timeline)},
+             {"content", std::move(content)}};
     } else {
       co_return co_await start_replication(std::move(words), log_end);
     }
     co_return co_await send_row(std::move(row));
+  }
+
+  // A standby stores the file for good, and cannot restart unless the file lists its timeline.
+  // Other clients request it only for the timeline that they stream.
+  Task<Result<std::string>> read_history_file(uint32_t timeline) {
+    CO_ASSIGN_OR_RETURN(const auto history, co_await read_timeline_history(database_));
+    const auto range = std::ranges::find(history, timeline, &postgres::TimelineRange::timeline);
+    if (range == history.end() ||
+        (range == history.begin() && is_standby_ && !follows_unused_timeline(timeline))) {
+      co_return make_error(ErrorCode::kNotFound,
+                           "the log is on timeline={}, and has no switch to timeline={}; a standby "
+                           "on another timeline needs a new base backup with its WAL",
+                           history.back().timeline, timeline);
+    }
+    std::string content;
+    if (const uint32_t first_timeline = history.front().timeline; first_timeline > 1)
+      content = fmt::format("# The log starts on timeline {}.\n", first_timeline);
+    for (const postgres::TimelineRange& ancestor : std::span(history.begin(), range))
+      content += fmt::format("{}\t{}\tpagestore\n", ancestor.timeline, ancestor.end_lsn);
+    co_return content;
   }
 
   Task<Status> start_replication(Words words, postgres::WalCursor log_end) {
@@ -122,7 +146,8 @@ class Session {
     if (words.size() != 2 || words[0] != "START_REPLICATION") {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "unsupported command; this server streams only the WAL of timeline={}, "
-                           "without replication slots or base backups",
+                           "without replication slots or base backups. An archive or a standby on "
+                           "another timeline needs a new base backup",
                            log_end.timeline);
     }
     CO_ASSIGN_OR_RETURN(const Lsn lsn, parse_lsn(words[1]));
@@ -152,6 +177,7 @@ class Session {
   Database& database_;
   const ServerOptions& options_;
   Connection connection_;
+  bool is_standby_ = true;  // Every other client requests wal_segment_size first.
 };
 
 Task<> serve_connection(SystemRuntime& runtime, Database& database, Descriptor socket,

@@ -15,6 +15,8 @@ struct ServerOptions {
   // The functions may be empty.
   // Is called to retain the WAL that a connected client would request after a restart.
   std::function<Task<Status>(Lsn lsn, Duration duration)> request_lease;
+  // Opens an ancestor of a branch, whose log has the WAL before the branch point.
+  std::function<Task<Result<std::unique_ptr<Database>>>(DatabaseId)> open_ancestor;
   std::function<void(Lsn replayed_lsn)> on_feedback;
   // The log has answered a request that was sent at request_time.
   std::function<void(TimePoint request_time)> on_log_response;

@@ -20,6 +20,7 @@ class WalStream {
   WalStream(Scheduler& scheduler, Database& database, Connection& connection,
             const ServerOptions& options, const postgres::WalCursor& log_end, Lsn start_lsn)
       : scheduler_(scheduler),
+        database_(database),
         connection_(connection),
         options_(options),
         reader_(scheduler, database),
@@ -75,12 +76,46 @@ class WalStream {
   }
 
   Task<Status> send_wal() {
-    while (true) {
+    if (options_.open_ancestor) CO_RETURN_IF_ERROR(co_await send_inherited_wal());
+    co_return co_await send_wal_before(reader_, kMaxLsn);
+  }
+
+  // Clients start at the first byte of a segment, and the log of a branch at its branch point.
+  Task<Status> send_inherited_wal() {
+    struct Ancestor {
+      std::unique_ptr<Database> database;
+      Lsn end_lsn;  // Of the WAL that the branch has inherited from it.
+    };
+    std::vector<Ancestor> ancestors;
+    Lsn end_lsn = kMaxLsn;
+    for (const Database* child = &database_; child->get_route().parent_id != DatabaseId::kNone &&
+                                             sent_lsn_ < child->get_route().branch_lsn;
+         child = ancestors.back().database.get()) {
+      end_lsn = std::min(end_lsn, child->get_route().branch_lsn);
+      auto parent = co_await options_.open_ancestor(child->get_route().parent_id);
+      if (!parent) {
+        co_return wrap_error(parent.error(),
+                             "lsn={} precedes branch_lsn={}, and the parent cannot be opened: {}",
+                             sent_lsn_, end_lsn, parent.error().message);
+      }
+      ancestors.push_back({std::move(*parent), end_lsn});
+    }
+    for (; !ancestors.empty(); ancestors.pop_back()) {
+      LogReader reader(scheduler_, *ancestors.back().database);
+      CO_RETURN_IF_ERROR(co_await send_wal_before(reader, ancestors.back().end_lsn));
+    }
+    co_return {};
+  }
+
+  Task<Status> send_wal_before(LogReader& reader, Lsn end_lsn) {
+    while (sent_lsn_ < end_lsn) {
       TimePoint request_time;
       // A standby requires that a message ends with a record or a page.
+      const size_t max_bytes =
+          std::min(kMaxMessageBytes - sent_lsn_.value % kPageSize, end_lsn - sent_lsn_);
       const Result<Bytes> bytes = co_await retry(scheduler_, {}, [&] {
         request_time = scheduler_.get_time();
-        return reader_.wait_for_wal(sent_lsn_, kMaxMessageBytes - sent_lsn_.value % kPageSize);
+        return reader.wait_for_wal(sent_lsn_, max_bytes);
       });
       if (!bytes) {
         if (options_.on_missing_wal) options_.on_missing_wal(bytes.error());
@@ -95,6 +130,7 @@ class WalStream {
       CO_RETURN_IF_ERROR(co_await send_message(std::move(message)));
       if (bytes->size() > kMaxMessageBytes / 2) co_await yield_to_io(scheduler_);
     }
+    co_return {};
   }
 
   Task<Status> request_feedback() {
@@ -127,6 +163,7 @@ class WalStream {
   }
 
   Scheduler& scheduler_;
+  Database& database_;
   Connection& connection_;
   const ServerOptions& options_;
   LogReader reader_;

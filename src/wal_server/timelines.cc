@@ -1,0 +1,117 @@
+#include "wal_server/timelines.h"
+
+#include "postgres/control_file.h"
+#include "postgres/redo/resource_manager.h"
+#include "postgres/timestamp.h"
+#include "postgres/version_layouts.h"
+#include "postgres/wal_decoder.h"
+#include "postgres/wal_format.h"
+
+namespace pagestore::wal_server {
+namespace {
+
+// Is above the timeline of any source, which grows by 1 at each promotion.
+constexpr uint32_t kMinOwnTimeline = 1 << 16;
+// Leaves the next timelines to restores and promoted standbys.
+constexpr uint32_t kTimelineSpacing = 16;
+// A prime, because the IDs of two generations differ by a multiple of a power of two.
+constexpr uint64_t kResidueCount = 1'048'573;
+constexpr uint64_t kTimelinePeriod = kResidueCount * kTimelineSpacing;
+
+Task<Result<LogEntry>> read_entry(Database& database, uint64_t index) {
+  CO_ASSIGN_OR_RETURN(auto entries, co_await database.await_log(index, 1));
+  if (!entries.empty()) co_return std::move(entries.front());
+  co_return make_error(ErrorCode::kUnavailable, "the log has not committed index={}", index);
+}
+
+// Returns the last entry from first_index to before end_index that starts below timeline.
+Task<Result<std::optional<LogEntry>>> find_entry_below(Database& database, uint32_t timeline,
+                                                       uint64_t first_index, uint64_t end_index) {
+  std::optional<LogEntry> result;
+  while (first_index < end_index) {
+    const uint64_t index = first_index + (end_index - first_index) / 2;
+    CO_ASSIGN_OR_RETURN(LogEntry entry, co_await read_entry(database, index));
+    if (entry.start_cursor.timeline < timeline) {
+      first_index = index + 1;
+      result = std::move(entry);
+    } else {
+      end_index = index;
+    }
+  }
+  co_return result;
+}
+
+// Returns the timelines that end within entry, without their start_lsn.
+Result<postgres::TimelineHistory> list_ended_timelines(const LogEntry& entry) {
+  postgres::TimelineHistory ranges;
+  const WalChunk* chunk = entry.find_content<WalChunk>();
+  if (chunk == nullptr) return ranges;
+  postgres::WalDecoder decoder(postgres::WalDecoder::CrcCheck::kSkip);
+  decoder.skip_large_state_effects();
+  decoder.start_chunk(entry.start_cursor, chunk->bytes);
+  for (postgres::WalCursor cursor = entry.start_cursor;; cursor = decoder.get_cursor()) {
+    ASSIGN_OR_RETURN(const postgres::DecodedRecord* record, decoder.read_record());
+    if (record == nullptr) return ranges;
+    if (cursor.timeline != 0 && cursor.timeline != decoder.get_cursor().timeline)
+      ranges.push_back({.timeline = cursor.timeline, .end_lsn = cursor.end_lsn});
+  }
+}
+
+}  // namespace
+
+Result<uint32_t> select_own_timeline(std::string_view cluster_uuid, DatabaseId database_id,
+                                     uint32_t current_timeline) {
+  // The IDs of a cluster repeat those of another, from which a database can have been imported.
+  const uint64_t residue =
+      (compute_crc32c(to_bytes(cluster_uuid)) + static_cast<uint64_t>(database_id)) % kResidueCount;
+  uint64_t timeline = kMinOwnTimeline + residue * kTimelineSpacing;
+  while (timeline != current_timeline && timeline <= uint64_t{current_timeline} + 1)
+    timeline += kTimelinePeriod;
+  // PostgreSQL's WAL receiver parses a timeline as a signed number.
+  if (timeline <= INT32_MAX) return static_cast<uint32_t>(timeline);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "no timeline above timeline={} is left for database_id={}; restore the "
+                    "database, and load its pg_dump into a new one",
+                    current_timeline, database_id);
+}
+
+bool follows_unused_timeline(uint32_t timeline) {
+  return timeline >= kMinOwnTimeline && timeline % kTimelineSpacing == 0;
+}
+
+postgres::WalWriter write_timeline_switch(postgres::WalCursor cursor, uint32_t timeline) {
+  constexpr uint64_t kReplicaWalLevel = 1;  // With its padding. Only `minimal` affects a reader.
+  Bytes main_data;
+  append_fixed(main_data, postgres::make_timestamp(std::time(nullptr)).microseconds);
+  append_fixed(main_data, timeline);
+  append_fixed(main_data, cursor.timeline);
+  if (postgres::get_layouts(cursor.major_version).has_wal_level_in_checkpoint)
+    append_fixed(main_data, kReplicaWalLevel);
+  cursor.timeline = timeline;  // Of a page that the record starts.
+  postgres::WalWriter writer(cursor);
+  writer.append_record({.resource_manager = postgres::kXlogId,
+                        .info = postgres::kXlogEndOfRecovery,
+                        .main_data = main_data});
+  return writer;
+}
+
+Task<Result<postgres::TimelineHistory>> read_timeline_history(Database& database) {
+  CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
+  postgres::TimelineHistory history{{.timeline = status.cursor.timeline}};
+  for (uint64_t end_index = status.commit_position.index + 1; history.front().timeline > 1;) {
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<LogEntry> entry,
+        co_await find_entry_below(database, history.front().timeline,
+                                  std::max<uint64_t>(status.first_index, 1), end_index));
+    if (!entry) break;
+    CO_ASSIGN_OR_RETURN(const auto ranges, list_ended_timelines(*entry));
+    if (ranges.empty()) break;  // The entry has bound the log to its first timeline.
+    history.insert(history.begin(), ranges.begin(), ranges.end());
+    end_index = entry->position.index;
+  }
+  for (size_t index = 1; index < history.size(); ++index)
+    history[index].start_lsn = history[index - 1].end_lsn;
+  co_return history;
+}
+
+}  // namespace pagestore::wal_server
