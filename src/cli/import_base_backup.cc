@@ -189,7 +189,6 @@ Task<Status> import_from_server(Runtime& runtime, Database& database, std::strin
     return wal_source::start_server_backup(conninfo, check_stop_request);
   });
   Status status = reader.map([](const auto& /*value*/) {});
-  if (status) status = slot.retain_backup_start(reader->get_label().start_lsn);
   if (status) {
     status = co_await import_base_backup(
         runtime, database,

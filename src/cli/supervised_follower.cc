@@ -97,10 +97,11 @@ Task<Status> SupervisedFollower::run_with_client(ClientContext& context) {
   const Status status = co_await follower.follow_source(kStartupTimeout, stop_source_.get_token());
   may_await_successor_ = identity_ && !follower.has_opened_writer();
   identity_ = follower.get_identity();
+  has_seen_wal_ |= follower.get_acknowledged_lsn() != Lsn{};
   if (const Database* database = follower.find_database()) {
     last_route_ = database->get_route();
-  } else if (!status && !is_transient(status.error().code)) {
-    last_route_.reset();  // A later database can have the name.
+  } else if (!has_seen_wal_ && !status && !is_transient(status.error().code)) {
+    last_route_.reset();  // A failed import can be repeated under the same name.
   }
   cluster_uuid_ = get_cluster_uuid(context.endpoint);
   co_return status;

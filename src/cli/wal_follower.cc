@@ -148,6 +148,8 @@ Task<Status> WalFollower::run_until_stop_or_deadline(Task<Status> task) {
 Task<Status> WalFollower::load_log_position() {
   if (database_ == nullptr) {
     CO_ASSIGN_OR_RETURN(database_, co_await client_.open_database(database_name_, database_id_));
+    // A name can have passed to a branch since the last run.
+    source_.branch_lsn = database_->get_route().branch_lsn;
     announcements_.spawn(announce_periodically());
     announcements_.spawn(log_failed_validation(runtime_, *database_));
   }

@@ -135,22 +135,16 @@ Status BackupSlot::create_slot() {
   ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
   endpoint_ = connection->get_endpoint();
   RETURN_IF_ERROR(open_slot(*connection));
-  if (is_created_ || restart_lsn_) return {};
-  RETURN_IF_ERROR(drop_slot(*connection, name_));
-  return open_slot(*connection);
-}
-
-Status BackupSlot::retain_backup_start(Lsn start_lsn) {
-  const Lsn existing_lsn = restart_lsn_.value_or(Lsn{});
-  if (is_created_ || existing_lsn <= start_lsn) return {};
-  ASSIGN_OR_RETURN(const auto connection, reconnect_to_endpoint(conninfo_, endpoint_));
-  if (const Status status = drop_unchanged_slot(*connection); !status) {
-    return wrap_error(status.error(),
-                      "slot={} at {} does not retain the WAL from the backup's start_lsn={}, and "
-                      "cannot be replaced: {}",
-                      name_, existing_lsn, start_lsn, status.error().message);
+  if (!is_created_ && !restart_lsn_) {
+    RETURN_IF_ERROR(drop_slot(*connection, name_));
+    RETURN_IF_ERROR(open_slot(*connection));
   }
-  return open_slot(*connection);
+  if (is_created_) return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    "the source already has slot={0} at restart_lsn={1}, which can belong to a "
+                    "renamed database or to another cluster. Import under another name, or, if no "
+                    "follower needs that slot, run SELECT pg_drop_replication_slot('{0}')",
+                    name_, restart_lsn_.value_or(Lsn{}));
 }
 
 void BackupSlot::drop_created_slot() const {

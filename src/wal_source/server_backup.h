@@ -12,10 +12,9 @@ class BackupSlot {
   BackupSlot(std::string conninfo, std::string name)
       : conninfo_(std::move(conninfo)), name_(std::move(name)) {}
 
-  // Succeeds also if the slot exists. Replaces one that retains no WAL.
+  // Replaces a slot that retains no WAL. Returns kAlreadyExists for any other, because its follower
+  // would release the WAL of this backup, or lose its own.
   Status create_slot();
-  // Replaces a slot that is ahead of start_lsn, as one on a standby can be.
-  Status retain_backup_start(Lsn start_lsn);
   // Drops the slot if create_slot has created it, and logs a failure.
   void drop_created_slot() const;
 

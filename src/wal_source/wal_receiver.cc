@@ -33,6 +33,21 @@ Status drop_created_slot(ReplicationConnection& connection, const std::string& n
   return lsn && lsn == created_slot.restart_lsn ? drop_slot(connection, name) : Status();
 }
 
+// The WAL after the branch point is what the branch was created to exclude.
+Status check_slot_owner(const WalReceiver::Options& options, Lsn slot_lsn, const WalCursor& cursor,
+                        const SourceState& source) {
+  if (options.branch_lsn == Lsn{} || cursor.end_lsn != options.branch_lsn ||
+      slot_lsn <= cursor.end_lsn ||
+      postgres::find_timeline(source.history, cursor.end_lsn) != cursor.timeline) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the database is a branch at lsn={}, but slot={} is at restart_lsn={}, so it "
+                    "belongs to another database, such as one that had this name. To append the "
+                    "source's later WAL to the branch, use a new slot",
+                    cursor.end_lsn, options.slot_name, slot_lsn);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
@@ -64,6 +79,8 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
       is_slot_created = *created_slot == slot;
     }
   }
+  if (slot_lsn && !is_slot_created)
+    RETURN_IF_ERROR(check_slot_owner(options, *slot_lsn, cursor, source));
   auto receiver = std::make_shared<WalReceiver>(std::move(connection), std::move(source));
   // The first flush report covers all earlier WAL, so an empty log starts as early as it can.
   if (slot_lsn) receiver->unbound_start_lsn_ = *slot_lsn;

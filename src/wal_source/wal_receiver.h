@@ -15,6 +15,9 @@ class WalReceiver {
   struct Options {
     std::string conninfo;
     std::string slot_name;  // A physical slot, created if it is missing; empty for none.
+    // If the log ends here, an existing slot beyond it is refused, unless the source's timeline
+    // ends here too. Such a slot belongs to the parent of a branch that starts at this LSN.
+    Lsn branch_lsn;
   };
 
   // Identifies a slot that has not advanced.

@@ -22,8 +22,10 @@ def test_second_import_of_a_standby_retains_its_wal(sources, keeps_slot):
     assert follower.wait(60) == 0
     wait_for_result(standby, "SELECT active FROM pg_replication_slots", "f")
     sources.run_command("database delete", "--force")
-    if not keeps_slot:
-        standby.run_sql("SELECT pg_drop_replication_slot('pagestore_shop')")
+    if keeps_slot:
+        options = ["--shards=2", f"--source={standby.conninfo}"]
+        assert "pg_drop_replication_slot" in sources.read_refusal("database create", *options)
+    standby.run_sql("SELECT pg_drop_replication_slot('pagestore_shop')")
 
     sources.import_server(standby)
     primary.run_sql("CHECKPOINT")

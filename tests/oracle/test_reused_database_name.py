@@ -1,0 +1,68 @@
+"""A follower and a slot stay with their database when another one takes its name."""
+
+import pytest
+
+from tests.oracle.sources import DATABASE_NAME, insert_note, read_failure, wait_for_result
+from tests.support.cluster import wait_until
+from tests.support.follower import FollowerService
+
+SLOT_QUERY = "SELECT restart_lsn FROM pg_replication_slots"
+
+
+def replace_by_earlier_branch(sources, primary, follower):
+    """Returns the LSN of the branch, which lacks a note that the slot has passed."""
+    lsn = insert_note(primary, "kept")
+    end_lsn = insert_note(primary, "undone")
+    sources.wait_for_log(follower, end_lsn)
+    wait_for_result(primary, f"SELECT ({SLOT_QUERY}) >= '{end_lsn}'", "t")
+    sources.cluster.run("database", "branch", "new", f"--from={DATABASE_NAME}", f"--lsn={lsn}")
+    sources.cluster.run("database", "rename", DATABASE_NAME, "old")
+    sources.cluster.run("database", "rename", "new", DATABASE_NAME)
+    return sources.get_commit_lsn()
+
+
+def test_service_does_not_move_from_a_deleted_database_to_its_branch(sources):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    service = FollowerService(
+        sources.cluster, [{"name": DATABASE_NAME, "source": primary.conninfo}]
+    )
+    branch_lsn = replace_by_earlier_branch(sources, primary, service.process)
+    sources.cluster.run("database", "delete", "old", "--force")
+    insert_note(primary, "later")
+    service.wait_for_failure(DATABASE_NAME)
+    # The slot alone must not be what protects the branch.
+    wait_for_result(primary, "SELECT active FROM pg_replication_slots", "f")
+    primary.run_sql(f"SELECT pg_drop_replication_slot('pagestore_{DATABASE_NAME}')")
+
+    def has_failed_repeatedly():
+        assert sources.get_commit_lsn() == branch_lsn
+        return service.read_metric("failures_total", DATABASE_NAME) >= 4
+
+    wait_until(has_failed_repeatedly, "the follower has restarted three times")
+
+
+def test_new_follower_of_a_branch_refuses_the_slot_of_the_parent(sources):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    with sources.start_follower(primary) as follower:
+        branch_lsn = replace_by_earlier_branch(sources, primary, follower)
+        follower.terminate()
+    assert "belongs to another database" in read_failure(sources.start_follower(primary))
+    assert sources.get_commit_lsn() == branch_lsn
+    follower = sources.start_follower(primary, "--slot=branch")
+    sources.wait_for_log(follower, insert_note(primary, "later"))
+
+
+@pytest.mark.parametrize("is_slot_active", [True, False])
+def test_import_refuses_the_slot_of_a_renamed_database(sources, is_slot_active):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    if is_slot_active:
+        sources.wait_for_log(sources.start_follower(primary), insert_note(primary, "first"))
+    sources.cluster.run("database", "rename", DATABASE_NAME, "old")
+    errors = sources.read_refusal("database create", "--shards=1", f"--source={primary.conninfo}")
+    assert f"already has slot=pagestore_{DATABASE_NAME}" in errors
+    assert primary.run_sql(SLOT_QUERY)
+    databases = sources.cluster.run_json("database", "list")["databases"]
+    assert [database["name"] for database in databases] == ["old"]
