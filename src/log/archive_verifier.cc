@@ -1,5 +1,6 @@
 #include "log/archive_verifier.h"
 
+#include "log/entry_reader.h"
 #include "log/journal_cleaner.h"
 #include "metadata/worker_catalog.h"
 #include "runtime/concurrency.h"
@@ -14,6 +15,8 @@ using ObjectRange = Archive::ObjectRange;
 constexpr Duration kReadBackValidity = 15s;
 // After a failure, a worker leaves all read-backs to the leaders for this long.
 constexpr Duration kDelegationDuration = 5min;
+// An I/O error can end, and the journal can have the last copy of the entry.
+constexpr Duration kIoErrorTimeout = 1min;
 
 // Returns the object with `index` that extends furthest, or null.
 const ObjectRange* find_covering_object(std::span<const ObjectRange> objects, uint64_t index) {
@@ -54,6 +57,33 @@ Task<Status> ArchiveVerifier::verify_entries(ReplicaPtr replica, uint64_t last_i
     }
     progress->verified_index = *new_index;
   }
+}
+
+void ArchiveVerifier::request_trim(ReplicaPtr replica, LogPosition position, bool has_io_error) {
+  std::shared_ptr<LogProgress> progress = get_progress(replica->get_database_id());
+  const bool is_running = progress->lost_position.has_value();
+  if (is_running && progress->lost_position->index <= position.index) return;
+  progress->lost_position = position;
+  progress->min_trim_time = environment_.runtime.get_time() + (has_io_error ? kIoErrorTimeout : 0s);
+  if (is_running) return;
+  environment_.tasks.spawn(trim_lost_entry(std::move(replica), std::move(progress)));
+}
+
+// After a failure, the next read of the entry requests the trim again.
+Task<> ArchiveVerifier::trim_lost_entry(ReplicaPtr replica, std::shared_ptr<LogProgress> progress) {
+  for (LogPosition position; position != progress->lost_position;) {
+    position = progress->lost_position.value();
+    co_await sleep_for(environment_.runtime,
+                       progress->min_trim_time - environment_.runtime.get_time());
+    if (!replica->has_entry(position) || !co_await verify_entries(replica, position.index - 1) ||
+        co_await read_payload_for_peer(replica, position) || !replica->has_entry(position)) {
+      continue;
+    }
+    // The replica can have left the log meanwhile.
+    replica->trim(std::min(position.index, replica->get_archived_index()));
+    replica->write_checkpoint();
+  }
+  progress->lost_position.reset();
 }
 
 Task<> ArchiveVerifier::request_read_back(const Replica& replica, uint64_t last_index) {
@@ -179,24 +209,31 @@ Task<Result<uint64_t>> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogP
   const uint64_t released_index = replica->get_committed_state().tail.first_index - 1;
   if (needed_index <= released_index) co_return released_index;
   uint64_t last_index = std::min(damaged.last_index, replica->get_commit_index());
+  if (progress.lost_position && progress.lost_position->index > needed_index) {
+    last_index = std::min(last_index, progress.lost_position->index - 1);
+  }
   if (needed_index <= replica->get_base_index() || needed_index > last_index) {
     co_return make_error(ErrorCode::kUnavailable, "the journal no longer has index={}",
                          needed_index);
   }
   const uint64_t first_index = std::max(damaged.first_index, replica->get_base_index() + 1);
+  // Before a deletion, the controller also asks for entries that have not been archived yet.
+  const bool is_finding = !damaged.name.empty() || first_index <= replica->get_archived_index();
   if (damaged.name.empty()) {
     last_index =
         replica->find_batch_end(first_index, last_index, environment_.options.archive_object_bytes);
     damaged = {fmt::format("entries {} to {}", first_index, last_index), first_index, last_index};
   }
-  environment_.findings.report_damage(FindingTarget::kArchive, database_id, damaged.name,
-                                      std::move(cause));
+  if (is_finding) {
+    environment_.findings.report_damage(FindingTarget::kArchive, database_id, damaged.name,
+                                        std::move(cause));
+  }
   const ObjectRange restored = environment_.archive.make_range(
       database_id, first_index, replica->get_state(last_index).tail.position);
   CO_RETURN_IF_ERROR(co_await upload_object(replica, first_index, last_index));
   CO_RETURN_IF_ERROR(co_await read_back_object(database_id, restored));
   record_read_back(progress, restored);
-  if (first_index == damaged.first_index && last_index == damaged.last_index) {
+  if (is_finding && first_index == damaged.first_index && last_index == damaged.last_index) {
     environment_.findings.report_repair(FindingTarget::kArchive, database_id, damaged.name,
                                         "journal");
   }

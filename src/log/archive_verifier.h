@@ -24,6 +24,9 @@ class ArchiveVerifier {
   Task<Status> verify_entries(ReplicaPtr replica, uint64_t last_index);
   // Implements ReadBackArchiveRequest.
   Task<Result<uint64_t>> read_back_entries(ReplicaPtr replica, ReadBackArchiveRequest request);
+  // For an archived entry that neither the journal, a peer nor the archive has returned. Trims the
+  // journal through it, once the earlier entries have been read back, if it stays unreadable.
+  void request_trim(ReplicaPtr replica, LogPosition position, bool has_io_error);
   // For a log that the worker has left.
   void remove_log(DatabaseId database_id) { logs_.erase(database_id); }
 
@@ -38,13 +41,16 @@ class ArchiveVerifier {
     explicit LogProgress(Scheduler& scheduler) : mutex(scheduler, 1) {}
 
     Semaphore mutex;
-    uint64_t verified_index = 0;  // For the trims of this worker.
+    uint64_t verified_index = 0;               // For the trims of this worker.
+    std::optional<LogPosition> lost_position;  // The lowest one while trim_lost_entry runs.
+    TimePoint min_trim_time;                   // For lost_position.
     std::vector<ReadBack> recent_read_backs;
     // The unread objects of the last listing, sorted by first index.
     std::vector<Archive::ObjectRange> objects;
   };
 
   std::shared_ptr<LogProgress> get_progress(DatabaseId database_id);
+  Task<> trim_lost_entry(ReplicaPtr replica, std::shared_ptr<LogProgress> progress);
   Task<> request_read_back(const Replica& replica, uint64_t last_index);
   void record_read_back(LogProgress& progress, const Archive::ObjectRange& range) const;
   // Returns the last index that has been read back, which is at least first_index.

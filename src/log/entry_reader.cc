@@ -83,8 +83,10 @@ Task<Result<Buffer>> read_archived_payload(Replica& replica, LogPosition positio
                        entry->position, position);
 }
 
-// Returns kNotFound if every peer has said that its log lacks the entry.
-Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_t byte_count) {
+// Returns kNotFound if every peer has said that its log lacks the entry. Sets
+// archive_lacks_entry if the object store has answered without an intact copy.
+Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_t byte_count,
+                                   bool& archive_lacks_entry) {
   LogEnvironment& environment = replica.get_environment();
   const FetchPayloadRequest request{replica.get_database_id(), summary.get_position()};
   const std::vector<LogMember> peers = get_peers(replica);
@@ -101,6 +103,7 @@ Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_
   if (const auto copy = co_await verify_copy(environment, payload, summary.payload_crc)) {
     co_return *copy;
   }
+  archive_lacks_entry = payload || is_damage(payload.error());
   co_return make_error(is_absent ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                        "no readable copy of database_id={} position={}", request.database_id,
                        request.position);
@@ -118,7 +121,9 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
       co_await read_local_entries(replica, position.index, position.index);
   if (!entries.front().payload.empty()) co_return entries.front().payload;
 
-  const Result<Buffer> payload = co_await fetch_payload(replica, summary, byte_count);
+  bool archive_lacks_entry = false;
+  const Result<Buffer> payload =
+      co_await fetch_payload(replica, summary, byte_count, archive_lacks_entry);
   if (payload) {
     replica.get_environment().findings.report_repaired_damage(
         FindingTarget::kJournal, replica.get_database_id(), to_string(position),
@@ -130,9 +135,13 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
   log_error("journal_entry_unreadable", {{"error", payload.error().message}});
   if (replica.has_entry(position)) {
     if (position.index <= replica.get_archived_index()) {
-      // It may have been released. Without it, a follower that needs it gets a snapshot.
-      replica.trim(position.index);
-      replica.write_checkpoint();
+      // Without the entry, a follower that needs it gets a snapshot.
+      if (position.index < replica.get_committed_state().tail.first_index) {
+        replica.trim(position.index);
+        replica.write_checkpoint();
+      } else if (archive_lacks_entry) {
+        replica.get_environment().on_lost_entry(replica.get_database_id(), position, has_io_error);
+      }
     } else if (payload.error().code == ErrorCode::kNotFound &&
                position.index > replica.get_commit_index()) {
       // An I/O error may end, and dropping makes the replica count as a lost disk for good.

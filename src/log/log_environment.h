@@ -92,6 +92,8 @@ struct LogEnvironment {
   absl::AnyInvocable<void(DatabaseId)> on_new_instance;
   // Called when the worker has ceased to be a member of a log, also by its deletion.
   absl::AnyInvocable<void(DatabaseId)> on_log_left;
+  // Implements ArchiveVerifier::request_trim.
+  absl::AnyInvocable<void(DatabaseId, LogPosition, bool has_io_error)> on_lost_entry;
   FindingLog findings{runtime};
   Journal journal;
   Archive archive;

@@ -61,6 +61,11 @@ class LogWorkerImpl final : public LogWorker {
       archive_verifier_.remove_log(database_id);
       eraser_.request_erasure();
     };
+    environment_.on_lost_entry = [this](DatabaseId id, LogPosition position, bool has_io_error) {
+      if (const ReplicaPtr replica = table_.find_stored_replica(id)) {
+        archive_verifier_.request_trim(replica, position, has_io_error);
+      }
+    };
     environment_.tasks.spawn(run());
   }
 
