@@ -133,7 +133,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
                                   lifecycle_.on_references_released(database_id);
                                   retention_.on_references_released(database_id);
                                 }};
-  DatabaseLifecycle lifecycle_{context_, backups_, shared_objects_};
+  DatabaseLifecycle lifecycle_{context_, backups_, families_, shared_objects_};
   BranchCreator branches_{context_, families_, lifecycle_};
   FindingSharer finding_sharer_{context_, families_};
   DatabaseValidator validator_{context_, backups_};

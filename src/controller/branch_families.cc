@@ -68,6 +68,21 @@ Task<Status> BranchFamilies::visit_new_members(DatabaseId root_id,
                                       [&](size_t index) { return visit(ids[index]); });
 }
 
+std::vector<const DatabaseRecord*> BranchFamilies::list_descendants(
+    const DatabaseRecord& database) const {
+  const DatabaseId root_id = get_root_id(database);
+  std::vector<const DatabaseRecord*> descendants;
+  for (auto entry = branches_.lower_bound({root_id, DatabaseId::kNone});
+       entry != branches_.end() && entry->first == root_id; ++entry) {
+    const DatabaseRecord* const branch = context_.catalog.find_database(entry->second);
+    if (branch != nullptr && std::ranges::count((*branch->branch)->ancestors, database.id,
+                                                &BranchRecord::Ancestor::database_id) > 0) {
+      descendants.push_back(branch);
+    }
+  }
+  return descendants;
+}
+
 Lsn BranchFamilies::get_retention_limit(DatabaseId database_id) const {
   const auto entry = retention_limits_.find(database_id);
   return entry != retention_limits_.end() ? entry->second : kMaxLsn;

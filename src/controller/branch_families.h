@@ -36,6 +36,10 @@ class BranchFamilies {
   // read its parent's state after the last of those calls.
   Task<Status> visit_relatives(DatabaseId database_id, Visitor visit);
 
+  // Returns the descendants of database that are not deleted. It may be deleted itself.
+  [[nodiscard]] std::vector<const DatabaseRecord*> list_descendants(
+      const DatabaseRecord& database) const;
+
   // While a branch of the database is being created, its retention LSN stays at or below this.
   [[nodiscard]] Lsn get_retention_limit(DatabaseId database_id) const;
   // kMaxLsn removes the limit.

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/quote.h"
+#include "controller/layer_read_back.h"
+#include "controller/log_archiving.h"
 #include "controller/placement_repair.h"
 #include "controller/retention_rules.h"
 #include "runtime/concurrency.h"
@@ -17,7 +20,7 @@ constexpr size_t kMaxFormerNameCount = 16;
 
 // Returns true if it has spared an object.
 Task<Result<bool>> delete_objects(const TermContext& context, DatabaseId database_id,
-                                  const SharedObjects::NameSet& shared_names) {
+                                  const SharedObjects::NameSet& shared_names, bool keeps_log) {
   size_t shared_count = 0;
   const std::string prefix = fmt::format("databases/{}/", database_id);
   CO_RETURN_IF_ERROR(co_await context.object_store.remove_partial_uploads(prefix));
@@ -25,8 +28,10 @@ Task<Result<bool>> delete_objects(const TermContext& context, DatabaseId databas
   for (const auto list : std::array{&ObjectStore::list_unconfirmed, &ObjectStore::list}) {
     CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
                         co_await (context.object_store.*list)(prefix));
-    shared_count = std::erase_if(
-        objects, [&](const ObjectInfo& object) { return shared_names.contains(object.name); });
+    shared_count = std::erase_if(objects, [&](const ObjectInfo& object) {
+      return shared_names.contains(object.name) ||
+             (keeps_log && object.name.starts_with(prefix + "log/"));
+    });
     CO_RETURN_IF_ERROR(co_await run_concurrently(
         context.runtime, objects.size(), kConcurrentRemovalCount,
         [&](size_t index) { return context.object_store.remove(objects[index].name); }));
@@ -61,8 +66,8 @@ Status validate_database_name(std::string_view name) {
                       name.size(), kMaxDatabaseNameBytes);
   }
   if (std::ranges::any_of(name, [](unsigned char byte) { return byte < 0x20 || byte == 0x7F; })) {
-    return make_error(ErrorCode::kInvalidArgument, "database name {:?} has a control character",
-                      name);
+    return make_error(ErrorCode::kInvalidArgument, "database name {} has a control character",
+                      quote_text(name));
   }
   return {};
 }
@@ -160,7 +165,27 @@ Task<Status> DatabaseLifecycle::check_shards_attached(DatabaseId database_id) co
   co_return {};
 }
 
+// The deletion ends the log's replicas, so the descendants can then repair only from the archive.
+// If that cannot be completed, their layers are read back while the replicas exist.
+Task<Status> DatabaseLifecycle::prepare_deletion(DatabaseId database_id) {
+  const DatabaseRecord* const database = context_.catalog.find_database(database_id);
+  if (database == nullptr) co_return {};
+  const bool is_creating_branch = families_.get_retention_limit(database_id) != kMaxLsn;
+  if (!is_creating_branch && families_.list_descendants(*database).empty()) co_return {};
+  if (list_replaced_ids(context_.catalog).contains(database_id)) co_return {};
+  const Status archived = co_await archive_journal_entries(context_, database_id);
+  if (archived) co_return {};
+  LayerReadBack read_back(context_, backups_, families_, database_id);
+  const Status status = co_await read_back.check_loss_of_journals();
+  if (status || context_.catalog.find_database(database_id) == nullptr) co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the branches of database_id={} may still need its log, which cannot be "
+                       "archived: {}; their layers have not been read back: {}",
+                       database_id, archived.error(), status.error());
+}
+
 Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DeleteDatabaseRequest request) {
+  CO_RETURN_IF_ERROR(co_await prepare_deletion(request.database_id));
   Status status = co_await context_.writer.update_database(
       request.database_id, [](CatalogWriter::DatabaseEdit& edit) -> Status {
         edit.record.is_deleted = true;
@@ -205,6 +230,8 @@ void DatabaseLifecycle::start_purge(const DatabaseRecord& database) {
   CHECK(database.is_deleted);
   unsaved_deletions_.emplace(database.name, database.id);
   tasks_.spawn(stop_deleted_log(database.id, database.log));
+  retained_log_ids_.insert(database.id);
+  tasks_.spawn(release_deleted_log(database.id));
   tasks_.spawn(purge_database(database.name, database.id));
 }
 
@@ -215,8 +242,8 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::rename_database(RenameDatabaseReq
   const DatabaseRecord* const database = context_.catalog.find_database(database_id);
   if (database == nullptr) co_return make_missing_database_error(database_id);
   if (!database->log.is_created) {
-    co_return make_error(ErrorCode::kUnavailable, "database {:?} is still being created",
-                         database->name);
+    co_return make_error(ErrorCode::kUnavailable, "database {} is still being created",
+                         quote_text(database->name));
   }
   const auto set_name = [this, request](CatalogWriter::DatabaseEdit& edit) -> Status {
     if (edit.record.name == request.new_name) return {};
@@ -282,13 +309,26 @@ Task<Status> DatabaseLifecycle::delete_stored_data(DatabaseId database_id) {
   CO_ASSIGN_OR_RETURN(const auto shared_names,
                       co_await shared_objects_.list_shared_names(database_id));
   CO_ASSIGN_OR_RETURN(const bool is_shared,
-                      co_await delete_objects(context_, database_id, shared_names));
+                      co_await delete_objects(context_, database_id, shared_names,
+                                              retained_log_ids_.contains(database_id)));
   if (is_shared) {
     shared_ids_.insert(database_id);
   } else {
     shared_ids_.erase(database_id);
   }
   co_return {};
+}
+
+Task<> DatabaseLifecycle::release_deleted_log(DatabaseId database_id) {
+  co_await yield_to_io(context_.runtime);  // A new term has yet to register the later databases.
+  LayerReadBack read_back(context_, backups_, families_, database_id);
+  co_await retry_until_success(
+      context_.runtime, 1s, 60s, [&] { return read_back.check_erasure(); },
+      [database_id](const Error& error) {
+        log_warning("log_release_delayed", {{"database_id", database_id}, {"error", error}});
+      });
+  retained_log_ids_.erase(database_id);
+  on_references_released(database_id);
 }
 
 void DatabaseLifecycle::on_references_released(DatabaseId database_id) {
@@ -343,7 +383,7 @@ Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_i
   }
   unsaved_deletions_.erase({name, database_id});
   // The record stays meanwhile, so that a later controller continues.
-  while (shared_ids_.contains(database_id)) {
+  while (shared_ids_.contains(database_id) || retained_log_ids_.contains(database_id)) {
     while (!released_ids_.contains(database_id)) co_await release_signal_.wait();
     co_await sleep_for(context_.runtime, 500ms);
     co_await run_pass();

@@ -14,9 +14,12 @@ Status validate_database_name(std::string_view name);
 // Creates and deletes databases, and completes what an earlier controller began.
 class DatabaseLifecycle {
  public:
-  DatabaseLifecycle(const TermContext& context, BackupWriter& backups,
+  DatabaseLifecycle(const TermContext& context, BackupWriter& backups, BranchFamilies& families,
                     SharedObjects& shared_objects)
-      : context_(context), backups_(backups), shared_objects_(shared_objects) {}
+      : context_(context),
+        backups_(backups),
+        families_(families),
+        shared_objects_(shared_objects) {}
 
   Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request);
   Task<Result<EmptyResponse>> delete_database(DeleteDatabaseRequest request);
@@ -38,6 +41,8 @@ class DatabaseLifecycle {
   Task<> confirm_log_start(DatabaseId database_id);
   Task<bool> remove_log_replica(DatabaseId database_id, LogMemberRecord member) const;
   Task<> stop_deleted_log(DatabaseId database_id, LogRecord log);
+  Task<Status> prepare_deletion(DatabaseId database_id);
+  Task<> release_deleted_log(DatabaseId database_id);
   Task<Status> persist_deletion(DatabaseId database_id);
   Task<Status> save_deletions(std::string name);
   Task<> purge_database(std::string name, DatabaseId database_id);
@@ -45,11 +50,14 @@ class DatabaseLifecycle {
 
   const TermContext& context_;
   BackupWriter& backups_;
+  BranchFamilies& families_;
   SharedObjects& shared_objects_;
   // The deleted databases whose objects branches referenced at the last pass, and those for which
   // branches have dropped references since its start.
   absl::btree_set<DatabaseId> shared_ids_;
   absl::btree_set<DatabaseId> released_ids_;
+  // The deleted databases whose archive stays until their descendants have read back their layers.
+  absl::btree_set<DatabaseId> retained_log_ids_;
   Signal release_signal_{context_.runtime};
   // The names and IDs of deleted databases whose backup may not show the deletion.
   absl::btree_set<std::pair<std::string, DatabaseId>> unsaved_deletions_;

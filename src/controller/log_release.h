@@ -2,16 +2,15 @@
 #pragma once
 
 #include "controller/backup_writer.h"
+#include "controller/branch_families.h"
 #include "protocol/log_release_messages.h"
 
 namespace pagestore {
 
-// Releases the entries from first_index up to before request.first_index, after the primary of
-// every shard has answered ReadBackLayersRequest for them and the metadata backup is saved. Repeats
-// both if failures and the backup can have outlasted the reads, so the age of the oldest read is at
-// most twice the duration of all reads, plus a tolerance.
+// Releases the entries from first_index up to before request.first_index, after a LayerReadBack.
 Task<Status> read_back_and_release(const TermContext& context, BackupWriter& backups,
-                                   ReleaseLogRequest request, uint64_t first_index);
+                                   BranchFamilies& families, ReleaseLogRequest request,
+                                   uint64_t first_index);
 
 // Has the log's leader execute request, or else removes the archive objects here.
 Task<Status> remove_log_entries(const TermContext& context, ReleaseLogRequest request);

@@ -94,7 +94,7 @@ Lsn get_release_lsn(const DatabaseRecord& database, const postgres::WalCursor& c
 }  // namespace
 
 RetentionManager::RetentionManager(const TermContext& context, BackupWriter& backups,
-                                   const BranchFamilies& families, SharedObjects& shared_objects)
+                                   BranchFamilies& families, SharedObjects& shared_objects)
     : context_(context), backups_(backups), families_(families), shared_objects_(shared_objects) {
   tasks_.spawn(dispatch_rounds());
 }
@@ -371,7 +371,8 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
 Task<> RetentionManager::run_release(ReleaseLogRequest request, uint64_t first_index,
                                      DatabaseState& state) {
   const DatabaseId database_id = request.database_id;
-  const Status status = co_await read_back_and_release(context_, backups_, request, first_index);
+  const Status status =
+      co_await read_back_and_release(context_, backups_, families_, request, first_index);
   state.is_releasing = false;
   const bool needs_round = std::exchange(state.has_deferred_release, false) || !status;
   if (!status) state.released_bound = {};

@@ -13,8 +13,8 @@ namespace pagestore {
 // it changes, and afterwards one round for each sample that leaves its window; then none.
 class RetentionManager {
  public:
-  RetentionManager(const TermContext& context, BackupWriter& backups,
-                   const BranchFamilies& families, SharedObjects& shared_objects);
+  RetentionManager(const TermContext& context, BackupWriter& backups, BranchFamilies& families,
+                   SharedObjects& shared_objects);
 
   Task<Result<EmptyResponse>> lease_lsn(LeaseLsnRequest request);
   Result<RetentionStatus> get_status(DatabaseId database_id) const;
@@ -68,7 +68,7 @@ class RetentionManager {
 
   const TermContext& context_;
   BackupWriter& backups_;
-  const BranchFamilies& families_;
+  BranchFamilies& families_;
   SharedObjects& shared_objects_;
   std::map<DatabaseId, DatabaseState> states_;
   absl::btree_set<std::pair<TimePoint, DatabaseId>> schedule_;

@@ -1,2 +1,3 @@
-add_component(shard LIBRARIES pagestore_audit pagestore_metadata pagestore_router pagestore_storage
+add_component(shard LIBRARIES pagestore_audit pagestore_log pagestore_metadata pagestore_router
+  pagestore_storage
   TEST_LIBRARIES pagestore_simulation)

@@ -1,10 +1,13 @@
 #include "shard/repair_sources.h"
 
 #include <numeric>
+#include <ranges>
 
 #include "metadata/backup.h"
 #include "metadata/worker_catalog.h"
 #include "router/router.h"
+#include "shard/repair_log.h"
+#include "storage/format/branch_manifest.h"
 #include "storage/verification/evidence.h"
 
 namespace pagestore {
@@ -19,60 +22,14 @@ Result<Buffer> route_entries(Router& router, const std::vector<LogEntry>& entrie
   return router.take_batches().front().pieces;
 }
 
-// Returns at least one entry.
-Task<Result<std::vector<LogEntry>>> read_entries(HostedDatabase& database, uint64_t first_index,
-                                                 size_t max_bytes) {
-  CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
-                      co_await database.get_client().read_log(first_index, max_bytes));
-  if (!entries.empty() && entries.front().position.index == first_index) co_return entries;
-  co_return make_error(ErrorCode::kUnavailable, "the log's leader did not return index={}",
-                       first_index);
-}
-
-// Returns the first retained entry that ends at or above lsn, or else the last one.
-Task<Result<LogEntry>> find_entry(HostedDatabase& database, const LogStatus& log, Lsn lsn) {
-  uint64_t high_index = log.commit_position.index;
-  for (uint64_t low_index = log.first_index; low_index < high_index;) {
-    const uint64_t index = std::midpoint(low_index, high_index);
-    CO_ASSIGN_OR_RETURN(const auto entries, co_await read_entries(database, index, 1));
-    if (entries.front().position.lsn >= lsn) {
-      high_index = index;
-    } else {
-      low_index = index + 1;
-    }
-  }
-  CO_ASSIGN_OR_RETURN(auto entries, co_await read_entries(database, high_index, 1));
-  co_return std::move(entries.front());
-}
-
-// Returns the retained part of (start_lsn, last_lsn], or kLsnTooOld if there is none.
-Task<Result<LogSection>> find_section(const WorkerContext& worker, DatabaseRoute route,
-                                      Lsn start_lsn, Lsn last_lsn) {
-  HostedDatabase database(worker, std::move(route));
-  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_client().get_log_status());
-  CO_ASSIGN_OR_RETURN(const LogEntry last, co_await find_entry(database, log, last_lsn));
-  LogSection section{database.get_id(), 0, last.position.index, start_lsn, last_lsn};
-  if (start_lsn == Lsn{} && log.first_index <= 1) co_return section;
-  CO_ASSIGN_OR_RETURN(const LogEntry first, co_await find_entry(database, log, start_lsn + 1));
-  // An entry without a start LSN can end an import, whose other entries have the same LSN.
-  const Lsn cursor_lsn = first.start_cursor.end_lsn;
-  section.start_index = first.position.index - 1;
-  section.start_lsn = std::max(start_lsn, cursor_lsn == Lsn{} ? first.position.lsn : cursor_lsn);
-  if (section.start_lsn < last_lsn) co_return section;
-  co_return make_error(ErrorCode::kLsnTooOld, "the log of database_id={} has released last_lsn={}",
-                       database.get_id(), last_lsn);
-}
-
-}  // namespace
-
-Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, HashRange range,
+Task<Status> replay_entries(Scheduler& scheduler, RepairLog& log, HashRange range,
                             uint64_t first_index, uint64_t last_index,
                             ShardStoreHost::PieceConsumer consume) {
-  const auto router = std::make_shared<Router>(database.get_map().stripe_size_pages);
+  const auto router = std::make_shared<Router>(log.get_stripe_size_pages());
   router->set_targets({&range, 1});
   while (first_index <= last_index) {
     CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
-                        co_await read_entries(database, first_index, kReplayStepBytes));
+                        co_await log.read_entries(first_index, kReplayStepBytes));
     entries.resize(std::min<uint64_t>(entries.size(), last_index - first_index + 1));
     const LogPosition position = entries.back().position;
     CO_ASSIGN_OR_RETURN(Buffer pieces,
@@ -85,58 +42,132 @@ Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, Hash
   co_return {};
 }
 
-Task<Status> replay_other_log(const WorkerContext& worker, DatabaseId database_id, HashRange range,
-                              uint64_t first_index, uint64_t last_index,
-                              ShardStoreHost::PieceConsumer consume) {
-  Result<DatabaseRoute> route = co_await load_route(worker.metadata_store, database_id);
-  if (!route && route.error().code == ErrorCode::kNotFound) {
-    co_return make_error(ErrorCode::kLsnTooOld, "database_id={} has been deleted with its log",
-                         database_id);
+// Returns the first entry within bounds that ends at or above lsn, or else the last one.
+Task<Result<LogEntry>> find_entry(RepairLog& log, RepairLog::Bounds bounds, Lsn lsn) {
+  uint64_t high_index = bounds.last_index;
+  for (uint64_t low_index = bounds.first_index; low_index < high_index;) {
+    const uint64_t index = std::midpoint(low_index, high_index);
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await log.read_entries(index, 1));
+    if (entries.front().position.lsn >= lsn) {
+      high_index = index;
+    } else {
+      low_index = index + 1;
+    }
   }
-  CO_RETURN_IF_ERROR(route);
-  HostedDatabase database(worker, std::move(*route));
-  co_return co_await replay_raw_log(worker.runtime, database, range, first_index, last_index,
+  CO_ASSIGN_OR_RETURN(auto entries, co_await log.read_entries(high_index, 1));
+  co_return std::move(entries.front());
+}
+
+// Returns the retained part of (start_lsn, last_lsn], or kLsnTooOld if there is none.
+Task<Result<LogSection>> find_section(const WorkerContext& worker, DatabaseId database_id,
+                                      Lsn start_lsn, Lsn last_lsn) {
+  CO_ASSIGN_OR_RETURN(const auto log, co_await open_ancestor_log(worker, database_id));
+  CO_ASSIGN_OR_RETURN(const RepairLog::Bounds bounds, co_await log->find_bounds(last_lsn));
+  CO_ASSIGN_OR_RETURN(const LogEntry last, co_await find_entry(*log, bounds, last_lsn));
+  LogSection section{database_id, 0, last.position.index, start_lsn, last_lsn};
+  if (start_lsn == Lsn{} && bounds.first_index <= 1) co_return section;
+  CO_ASSIGN_OR_RETURN(const LogEntry first, co_await find_entry(*log, bounds, start_lsn + 1));
+  // An entry without a start LSN can end an import, whose other entries have the same LSN.
+  const Lsn cursor_lsn = first.start_cursor.end_lsn;
+  section.start_index = first.position.index - 1;
+  section.start_lsn = std::max(start_lsn, cursor_lsn == Lsn{} ? first.position.lsn : cursor_lsn);
+  if (section.start_lsn < last_lsn) co_return section;
+  co_return make_error(ErrorCode::kLsnTooOld, "the log of database_id={} has released last_lsn={}",
+                       database_id, last_lsn);
+}
+
+Task<Result<std::vector<BranchRecord::Ancestor>>> load_ancestors(const WorkerContext& worker,
+                                                                 DatabaseId branch_id) {
+  CO_ASSIGN_OR_RETURN(const auto branch, co_await load_record<DatabaseRecord>(
+                                             worker.metadata_store, make_database_key(branch_id)));
+  if (*branch.record.branch) co_return (*branch.record.branch)->ancestors;
+  co_return make_error(ErrorCode::kUnavailable, "database_id={} has no record of a branch",
+                       branch_id);
+}
+
+void add_findings(storage::Quarantine& findings, const std::vector<LogEntry>& entries,
+                  uint64_t last_index, HashRange range, uint32_t stripe_size_pages) {
+  for (const LogEntry& entry : entries) {
+    if (!entry.has_finding() || entry.position.index > last_index) continue;
+    findings.add_failures(storage::select_failures(entry.get_finding(), range, stripe_size_pages));
+  }
+}
+
+// A finding can follow the branch point, so this reads each log to its end.
+Task<Result<storage::Quarantine>> read_inherited_findings(const WorkerContext& worker,
+                                                          DatabaseId branch_id, HashRange range) {
+  CO_ASSIGN_OR_RETURN(const auto ancestors, co_await load_ancestors(worker, branch_id));
+  storage::Quarantine findings;
+  Lsn shared_lsn = kMaxLsn;
+  for (const auto& [ancestor_id, lsn] : std::views::reverse(ancestors)) {
+    shared_lsn = std::min(shared_lsn, lsn);
+    CO_ASSIGN_OR_RETURN(const auto log, co_await open_ancestor_log(worker, ancestor_id));
+    CO_ASSIGN_OR_RETURN(const RepairLog::Bounds bounds, co_await log->find_bounds(shared_lsn));
+    storage::Quarantine logged;
+    for (uint64_t index = std::min(bounds.first_index, kInheritedLogIndex + 1);
+         index <= bounds.last_index;) {
+      CO_ASSIGN_OR_RETURN(const auto entries, co_await log->read_entries(index, kReplayStepBytes));
+      add_findings(logged, entries, bounds.last_index, range, log->get_stripe_size_pages());
+      index += entries.size();
+    }
+    findings.add_failures(storage::limit_quarantine(std::move(logged), shared_lsn));
+    if (bounds.first_index <= kInheritedLogIndex) break;  // That log has inherited nothing.
+  }
+  co_return findings;
+}
+
+}  // namespace
+
+Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, HashRange range,
+                            uint64_t first_index, uint64_t last_index,
+                            ShardStoreHost::PieceConsumer consume) {
+  ReplicatedLog log(database);
+  co_return co_await replay_entries(scheduler, log, range, first_index, last_index,
                                     std::move(consume));
 }
 
-Task<Result<InheritedLog>> search_ancestor_logs(const WorkerContext& worker, DatabaseId parent_id,
+Task<Status> replay_other_log(const WorkerContext& worker, DatabaseId database_id, HashRange range,
+                              uint64_t first_index, uint64_t last_index,
+                              ShardStoreHost::PieceConsumer consume) {
+  CO_ASSIGN_OR_RETURN(const auto log, co_await open_ancestor_log(worker, database_id));
+  co_return co_await replay_entries(worker.runtime, *log, range, first_index, last_index,
+                                    std::move(consume));
+}
+
+Task<Result<InheritedLog>> search_ancestor_logs(const WorkerContext& worker, DatabaseId branch_id,
                                                 Lsn start_lsn, Lsn last_lsn) {
+  CO_ASSIGN_OR_RETURN(const auto ancestors, co_await load_ancestors(worker, branch_id));
   InheritedLog log{.start_lsn = last_lsn};
-  while (parent_id != DatabaseId::kNone && log.start_lsn > start_lsn) {
-    const Result<DatabaseRoute> route = co_await load_route(worker.metadata_store, parent_id);
-    if (!route && route.error().code == ErrorCode::kNotFound) break;
-    CO_RETURN_IF_ERROR(route);
-    parent_id = route->parent_id;
-    const Lsn section_lsn = std::max(start_lsn, route->branch_lsn);
-    if (section_lsn >= log.start_lsn) continue;
-    const auto section = co_await find_section(worker, *route, section_lsn, log.start_lsn);
-    if (!section && section.error().code == ErrorCode::kLsnTooOld) break;
+  for (const auto& [ancestor_id, shared_lsn] : std::views::reverse(ancestors)) {
+    if (log.start_lsn <= start_lsn || log.start_lsn > shared_lsn) break;
+    const auto section = co_await find_section(worker, ancestor_id, start_lsn, log.start_lsn);
+    if (!section && section.error().code == ErrorCode::kLsnTooOld) continue;
     CO_RETURN_IF_ERROR(section);
     log.sections.insert(log.sections.begin(), *section);
     log.start_lsn = section->start_lsn;
-    if (log.start_lsn > section_lsn) break;
   }
   co_return log;
 }
 
-Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, DatabaseRoute route,
-                                                       HashRange range, uint64_t first_index,
-                                                       uint64_t last_index) {
+Task<Result<storage::Quarantine>> read_logged_findings(const WorkerContext& worker,
+                                                       DatabaseRoute route, HashRange range,
+                                                       uint64_t first_index, uint64_t last_index) {
   storage::Quarantine findings;
+  if (route.parent_id != DatabaseId::kNone && first_index <= kInheritedLogIndex) {
+    CO_ASSIGN_OR_RETURN(findings,
+                        co_await read_inherited_findings(worker, route.database_id, range));
+    first_index = kInheritedLogIndex + 1;
+  }
   std::string cause = "it is not committed";
   for (const LogMember& member : route.log.members) {
     while (first_index <= last_index) {
       const ReadLogRequest request{route.database_id, first_index, kReplayStepBytes,
                                    /*skips_peers=*/true};
       const auto entries =
-          co_await endpoint.call(member.location.address, request, kLogReadTimeout);
+          co_await worker.endpoint.call(member.location.address, request, kLogReadTimeout);
       if (!entries) cause = to_string(entries.error());
       if (!entries || entries->empty() || entries->front().position.index != first_index) break;
-      for (const LogEntry& entry : *entries) {
-        if (!entry.has_finding() || entry.position.index > last_index) continue;
-        findings.add_failures(
-            storage::select_failures(entry.get_finding(), range, route.map.stripe_size_pages));
-      }
+      add_findings(findings, *entries, last_index, range, route.map.stripe_size_pages);
       first_index += entries->size();
     }
   }

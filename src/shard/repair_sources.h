@@ -17,13 +17,14 @@ Task<Status> replay_other_log(const WorkerContext& worker, DatabaseId database_i
                               ShardStoreHost::PieceConsumer consume);
 
 // Implements BranchHost::find_inherited_log. last_lsn is at most the branch point.
-Task<Result<InheritedLog>> search_ancestor_logs(const WorkerContext& worker, DatabaseId parent_id,
+Task<Result<InheritedLog>> search_ancestor_logs(const WorkerContext& worker, DatabaseId branch_id,
                                                 Lsn start_lsn, Lsn last_lsn);
 
-// Implements ShardStoreHost::read_findings.
-Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, DatabaseRoute route,
-                                                       HashRange range, uint64_t first_index,
-                                                       uint64_t last_index);
+// Implements ShardStoreHost::read_findings. The entry that stands for the inherited history of a
+// branch has the findings of all its ancestors.
+Task<Result<storage::Quarantine>> read_logged_findings(const WorkerContext& worker,
+                                                       DatabaseRoute route, HashRange range,
+                                                       uint64_t first_index, uint64_t last_index);
 
 // Implements ShardStoreHost::read_peer_copy.
 Task<Result<Buffer>> read_copy_from_replicas(const WorkerContext& worker, HostedDatabase& database,

@@ -710,13 +710,13 @@ Task<Status> ShardReplica::replay_ancestor_log(DatabaseId ancestor_id, uint64_t 
 
 Task<Result<InheritedLog>> ShardReplica::find_inherited_log(Lsn start_lsn, Lsn last_lsn) {
   const DatabaseRoute& route = database_->get_route();
-  return search_ancestor_logs(context_.worker, route.parent_id, start_lsn,
+  return search_ancestor_logs(context_.worker, route.database_id, start_lsn,
                               std::min(last_lsn, route.branch_lsn));
 }
 
 Task<Result<storage::Quarantine>> ShardReplica::read_findings(uint64_t first_index,
                                                               uint64_t last_index) {
-  return read_logged_findings(context_.worker.endpoint, database_->get_route(), get_info().range,
+  return read_logged_findings(context_.worker, database_->get_route(), get_info().range,
                               first_index, last_index);
 }
 

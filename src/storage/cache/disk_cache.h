@@ -5,6 +5,7 @@
 // until it is unpinned, and its upload is a hard link.
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <map>
 #include <set>
@@ -63,13 +64,22 @@ class LayerFile {
   [[nodiscard]] bool has_completed_fetch() const { return has_completed_fetch_; }
   // Returns null unless a read of the stored object has failed for good.
   [[nodiscard]] const FileDamage* get_damage() const { return damage_.get(); }
-  // Returns the LogRelease::attempt_id of the last successful check of the whole stored object, or
-  // 0 if that check had another purpose.
-  [[nodiscard]] std::optional<uint64_t> get_read_back_id() const { return read_back_id_; }
-  void set_read_back_id(uint64_t id) { read_back_id_ = id; }
+  // Returns true if the whole stored object has passed a check for this LogRelease::attempt_id. Any
+  // check satisfies attempt_id=0.
+  [[nodiscard]] bool is_read_back(uint64_t attempt_id) const {
+    return attempt_id == 0 ? !read_back_ids_.empty()
+                           : std::ranges::count(read_back_ids_, attempt_id) > 0;
+  }
+  void record_read_back(uint64_t attempt_id) {
+    if (read_back_ids_.size() == kMaxReadBackIdCount) read_back_ids_.erase(read_back_ids_.begin());
+    read_back_ids_.push_back(attempt_id);
+  }
 
  private:
   friend class DiskCache;
+
+  // The logs of several relatives can be released at once.
+  static constexpr size_t kMaxReadBackIdCount = 32;
 
   uint64_t id_;
   std::string path_;
@@ -85,7 +95,7 @@ class LayerFile {
   bool has_completed_fetch_ = false;
   TimePoint first_fetch_time_ = TimePoint::max();
   std::unique_ptr<FileDamage> damage_;
-  std::optional<uint64_t> read_back_id_;
+  std::vector<uint64_t> read_back_ids_;
 
   TimePoint check_time_;               // Of the last scrub of the local copy, or write to it.
   bool is_from_previous_run_ = false;  // Any chunk may be present.

@@ -16,9 +16,11 @@ namespace {
 // the collector deletes what other jobs have written.
 constexpr uint64_t kBuilderTerm = 1;
 
-// The host of a shard that has no pointer yet. A compaction calls none of this.
+// The host of a shard that has no pointer yet. A compaction needs no pointer.
 class UnplacedHost final : public ShardStoreHost {
  public:
+  // The plan does not tell. The output is thus read back, in case an ancestor's log is gone.
+  [[nodiscard]] bool is_branch() const override { return true; }
   Task<Status> apply_dependent_pieces(PageKey /*key*/, std::span<const Piece> /*pieces*/,
                                       Lsn /*lsn*/, ReadOptions /*options*/,
                                       Value& /*value*/) override {

@@ -31,23 +31,38 @@ void append_duplicates(std::vector<StoredFile>& files, const LayerPtr& layer, Ls
   }
 }
 
-// Any earlier read-back satisfies attempt_id=0.
-bool is_read_back(const StoredFile& stored, uint64_t attempt_id) {
-  const std::optional<uint64_t> id = stored.file->get_read_back_id();
-  return id && (attempt_id == 0 || id == attempt_id);
+// A repair needs the ancestor's log from the later one of that log's start and the layer's.
+bool starts_in_history(const LayerInfo& layer, const ReleasedHistory& history) {
+  const Lsn first_lsn = std::max(layer.start_lsn, history.log_start_lsn);
+  const bool reaches_log = layer.end_index > kInheritedLogIndex ||
+                           std::max(layer.max_lsn, layer.folded_lsn) >= history.log_start_lsn;
+  return reaches_log && first_lsn >= history.first_lsn && first_lsn <= history.last_lsn;
+}
+
+// Returns true if release deletes the first entry that a repair of layer needs from that log.
+bool loses_first_entry(const LayerInfo& layer, const LogRelease& release, bool is_branch) {
+  const auto is_released = [&](uint64_t index) {
+    return index >= release.first_index && index < release.end_index;
+  };
+  if (is_released(layer.start_index + 1)) {
+    return !*release.inherited_history || starts_in_history(layer, **release.inherited_history);
+  }
+  // A layer that is merged with inherited ones continues at the start of the branch's own log.
+  return is_branch && layer.start_index < kInheritedLogIndex &&
+         layer.end_index > kInheritedLogIndex && is_released(kInheritedLogIndex + 1);
 }
 
 Task<Status> read_back_file(StorageContext& context, StoredFile stored, uint64_t attempt_id) {
   CO_RETURN_IF_ERROR(co_await verify_stored_file(
       context, *stored.file, *stored.info, context.jobs.read_back_pacer, FileCheck::kReadBack));
   context.metrics.read_back_bytes.Increment(static_cast<double>(stored.info->byte_count));
-  stored.file->set_read_back_id(attempt_id);
+  stored.file->record_read_back(attempt_id);
   co_return {};
 }
 
 Task<Status> read_back_or_start_repair(StoreState& state, StoredFile stored, uint64_t attempt_id) {
   // Another shard of the worker can have read a shared file meanwhile.
-  if (!has_layer(state, stored.layer) || is_read_back(stored, attempt_id)) co_return {};
+  if (!has_layer(state, stored.layer) || stored.file->is_read_back(attempt_id)) co_return {};
   const Status status = co_await read_back_file(state.context, stored, attempt_id);
   if (status) co_return {};
   co_return co_await start_file_repair(state, stored.layer, *stored.file, status.error());
@@ -69,7 +84,7 @@ Task<Status> read_back_files(
       append_files(files, entry.layer);
     }
     std::erase_if(files, [&](const StoredFile& stored) {
-      return stored.file->get_damage() == nullptr && is_read_back(stored, attempt_id);
+      return stored.file->get_damage() == nullptr && stored.file->is_read_back(attempt_id);
     });
     if (files.empty()) co_return {};
     const auto is_damaged = [](const StoredFile& stored) {
@@ -112,9 +127,9 @@ Task<Status> read_back_expiring_layers(StoreState& state, LogRelease release) {
   // A primary without a term can have missed the last manifest of its predecessor.
   if (state.versions.get_writer_term() == 0) CO_RETURN_IF_ERROR(co_await state.refresh_pointer());
   const auto append_files = [&](std::vector<StoredFile>& files, const LayerPtr& layer) {
-    const uint64_t first_index = layer->info.start_index + 1;
-    if (first_index < release.first_index || first_index >= release.end_index) return;
-    append_all_files(files, layer);
+    if (loses_first_entry(layer->info, release, state.host.is_branch())) {
+      append_all_files(files, layer);
+    }
   };
   CO_RETURN_IF_ERROR(co_await read_back_files(state, release.attempt_id, append_files));
   CO_RETURN_IF_ERROR(co_await wait_for_publication(state));
@@ -140,7 +155,7 @@ Task<Status> read_back_output(StoreState& state, LayerPtr output) {
     } else if (prepared_lsn != Lsn{}) {
       append_duplicates(files, output, {}, prepared_lsn);
     }
-    std::erase_if(files, [](const StoredFile& stored) { return is_read_back(stored, 0); });
+    std::erase_if(files, [](const StoredFile& stored) { return stored.file->is_read_back(0); });
     if (files.empty()) co_return {};
     CO_RETURN_IF_ERROR(co_await run_concurrently(
         context.runtime, files.size(), JobBudgets::kConcurrentReadBackCount,

@@ -7,7 +7,7 @@
 
 namespace pagestore::storage {
 
-// Reads back the layers that the log can reproduce before release, but not after it. A success
+// Reads back the layers that the logs can reproduce before release, but not after it. A success
 // describes the layers of a published manifest. Starts the repair of a damaged layer, and returns
 // kUnavailable until that has ended.
 Task<Status> read_back_expiring_layers(StoreState& state, LogRelease release);
