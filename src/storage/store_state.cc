@@ -199,10 +199,28 @@ void StoreState::check_damage() {
   notify_change();
 }
 
-size_t StoreState::count_damaged_objects() const {
-  if (!damage.has_damage()) return 0;
-  return (damage.is_manifest_damaged() ? 1 : 0) +
-         std::ranges::count_if(get_layers()->layers, &Layer::is_damaged, &StoredLayerEntry::layer);
+std::vector<std::optional<DamageState::RepairFailure>> StoreState::list_repair_failures() const {
+  if (!damage.has_damage()) return {};
+  if (damage.is_manifest_damaged() || !get_layers()->is_loaded) {
+    return {damage.find_failure(get_pointer().object_name)};
+  }
+  std::vector<std::optional<DamageState::RepairFailure>> failures;
+  for (const StoredLayerEntry& entry : get_layers()->layers) {
+    if (entry.layer->is_damaged())
+      failures.push_back(damage.find_failure(entry.layer->info.get_name()));
+  }
+  return failures;
+}
+
+bool StoreState::has_new_damage() const {
+  return std::ranges::any_of(list_repair_failures(), std::logical_not());
+}
+
+bool StoreState::is_repair_impossible() const {
+  const auto failures = list_repair_failures();
+  return !failures.empty() && std::ranges::all_of(failures, [](const auto& failure) {
+    return failure == DamageState::RepairFailure::kNoSource;
+  });
 }
 
 void StoreState::report_manifest_damage() {
@@ -250,14 +268,13 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
              return entry.layer->is_damaged() && contains_layer(get_layers()->layers, entry);
            });
   };
-  while (versions.is_primary() && damage.has_damage() && !damage.is_repair_failing() &&
-         !is_repaired()) {
+  while (versions.is_primary() && has_new_damage() && !is_repaired()) {
     if (!co_await changed.wait_until(repair_deadline)) break;
   }
   if (!is_unchanged()) co_return true;
   // kCorruption is final for a client, so it requires an attempt that has found no source.
   if (error.code == ErrorCode::kCorruption && !is_verification_failure(error) &&
-      versions.is_primary() && damage.has_damage() && !damage.is_repair_impossible()) {
+      versions.is_primary() && damage.has_damage() && !is_repair_impossible()) {
     co_return make_error(ErrorCode::kUnavailable, "a repair has not finished: {}", error.message);
   }
   co_return false;

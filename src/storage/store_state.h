@@ -93,7 +93,10 @@ class StoreState final : public ReadEventSink {
   void add_failures(const Quarantine& reported);
   // Updates `damage`, which starts a primary's repair, if a read has found a layer to be damaged.
   void check_damage();
-  [[nodiscard]] size_t count_damaged_objects() const;
+  // Returns true if an object is damaged that no repair has examined.
+  [[nodiscard]] bool has_new_damage() const;
+  // Returns true if objects are damaged, and the last repair of each has found no source.
+  [[nodiscard]] bool is_repair_impossible() const;
   // The pointer's manifest or one of its barrier files is corrupt or missing.
   void report_manifest_damage();
 
@@ -147,6 +150,8 @@ class StoreState final : public ReadEventSink {
     uint64_t edit_count = 0;
   };
 
+  // Returns the outcome for each damaged layer, or for the manifest, whose repair precedes theirs.
+  [[nodiscard]] std::vector<std::optional<DamageState::RepairFailure>> list_repair_failures() const;
   // Returns the time from which a new manifest ends the effect of drop_tail.
   [[nodiscard]] TimePoint get_earliest_resume_time() const;
   Task<Result<ValuePtr>> reconstruct_value(PageKey key, Lsn lsn, TimePoint deadline);
@@ -156,8 +161,8 @@ class StoreState final : public ReadEventSink {
   // A client retries kUnavailable until its deadline, and then reports no cause. Requires that
   // refresh_pointer has succeeded after the miss, and that the store still references the object.
   [[nodiscard]] ErrorCode get_missing_object_code() const {
-    return damage.is_repair_impossible() && versions.has_term() ? ErrorCode::kCorruption
-                                                                : ErrorCode::kUnavailable;
+    return is_repair_impossible() && versions.has_term() ? ErrorCode::kCorruption
+                                                         : ErrorCode::kUnavailable;
   }
   // Returns true if the store has rewound below index, and has reached it again by deadline.
   Task<bool> wait_for_reingestion(uint64_t index, TimePoint deadline);
@@ -221,11 +226,17 @@ Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
     if (!repair_deadline)
       repair_deadline = context.runtime.get_time() + context.options.repair_wait;
     ErrorCode missing_object_code = ErrorCode::kUnavailable;
-    if (++failure_count < kAttemptCount) {
+    if (++failure_count < kAttemptCount || is_damage(error)) {
       if (original_layers.lock() == get_layers()) layers = get_layers();
       CO_ASSIGN_OR_RETURN(const bool retries,
                           co_await prepare_retry(layers, error, *repair_deadline));
-      if (co_await wait_for_reingestion(start_index, *repair_deadline) || retries) continue;
+      if (co_await wait_for_reingestion(start_index, *repair_deadline) || retries) {
+        // Each attempt finds one damaged layer.
+        if (failure_count < kAttemptCount || context.runtime.get_time() < *repair_deadline)
+          continue;
+        co_return make_error(ErrorCode::kUnavailable, "a repair has not finished: {}",
+                             error.message);
+      }
       missing_object_code = get_missing_object_code();
     }
     if (error.code != ErrorCode::kNotFound) co_return Failure(error);

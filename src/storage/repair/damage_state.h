@@ -1,17 +1,18 @@
 #pragma once
 
+#include <map>
+#include <optional>
+
 #include "base/result.h"
 
 namespace pagestore::storage {
 
-// Which of a store's objects await a repair, and how the last attempt at one has ended.
+// Which of a store's objects await a repair, and how the last attempt at each has ended.
 class DamageState {
  public:
-  enum class RepairOutcome : uint8_t {
-    kSucceeded,         // Also before the first attempt.
-    kFailed,            // Reads do not wait for the next attempt.
-    kPartlyImpossible,  // One object has no source, and the failure of another is transient.
-    kImpossible,        // The attempt has found no source of the data.
+  enum class RepairFailure : uint8_t {
+    kTransient,  // Reads do not wait for the next attempt.
+    kNoSource,   // The attempt has searched every source of the data.
   };
 
   void report_layer_damage() { scope_ = std::max(scope_, Scope::kLayers); }
@@ -25,30 +26,24 @@ class DamageState {
     CHECK(has_damage());
     if (scope_ == Scope::kLayers) scope_ = Scope::kNone;
   }
-  // unrepaired_count is the number of layers and manifests that the attempt has not repaired.
-  void finish_attempt(RepairOutcome outcome, uint32_t unrepaired_count) {
-    CHECK(outcome != RepairOutcome::kSucceeded || unrepaired_count == 0, "unrepaired_count={}",
-          unrepaired_count);
-    outcome_ = outcome;
-    unrepaired_count_ = unrepaired_count;
-  }
+  // name is that of a layer or a manifest.
+  void record_failure(const std::string& name, RepairFailure failure) { failures_[name] = failure; }
+  void clear_failures() { failures_.clear(); }
 
   [[nodiscard]] bool has_damage() const { return scope_ != Scope::kNone; }
   [[nodiscard]] bool is_manifest_damaged() const { return scope_ == Scope::kManifest; }
-  [[nodiscard]] RepairOutcome get_repair_outcome() const { return outcome_; }
-  [[nodiscard]] bool is_repair_failing() const { return outcome_ != RepairOutcome::kSucceeded; }
-  [[nodiscard]] bool is_repair_impossible() const {
-    return outcome_ >= RepairOutcome::kPartlyImpossible;
+  // Returns nothing before the first attempt at that object has failed.
+  [[nodiscard]] std::optional<RepairFailure> find_failure(const std::string& name) const {
+    const auto entry = failures_.find(name);
+    return entry != failures_.end() ? std::optional(entry->second) : std::nullopt;
   }
-  [[nodiscard]] uint32_t get_unrepaired_count() const { return unrepaired_count_; }
 
  private:
   // The layers of a damaged manifest are checked after its repair.
   enum class Scope : uint8_t { kNone, kLayers, kManifest };
 
   Scope scope_ = Scope::kNone;
-  RepairOutcome outcome_ = RepairOutcome::kSucceeded;
-  uint32_t unrepaired_count_ = 0;
+  std::map<std::string, RepairFailure> failures_;
 };
 
 }  // namespace pagestore::storage

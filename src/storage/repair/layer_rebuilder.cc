@@ -69,7 +69,25 @@ Failure refuse_loss(StorageContext& context, const RebuiltLayer& rebuilt) {
                         : ", and can hold images that the log cannot reproduce");
 }
 
+// Returns the start_lsn of the layer after `layer`, or kMaxLsn. Returns 0 if `layer` is replaced.
+Lsn find_next_start_lsn(const LayerSet& layers, const LayerPtr& layer) {
+  auto entry = std::ranges::find(layers.layers, layer, &StoredLayerEntry::layer);
+  if (entry == layers.layers.end()) return {};
+  return ++entry != layers.layers.end() ? entry->layer->info.start_lsn : kMaxLsn;
+}
+
 }  // namespace
+
+Failure make_output_error(const Error& error) {
+  if (!is_damage(error)) return Failure(error);
+  return make_error(ErrorCode::kUnavailable, "the output of a repair is damaged: {}", error);
+}
+
+Status check_output_is_intact(const LayerPtr& layer) {
+  if (!layer || !layer->is_damaged()) return {};
+  return make_error(ErrorCode::kUnavailable, "the output of a repair is damaged: layer={}",
+                    layer->info.get_name());
+}
 
 LayerRebuilder::~LayerRebuilder() { discard_replayed_layers(); }
 
@@ -85,7 +103,8 @@ MergeJob LayerRebuilder::make_job() {
           .creates_images = false};
 }
 
-Task<Status> LayerRebuilder::replay_log(LayerInfo info, const BarrierSet* stored_barriers) {
+Task<Status> LayerRebuilder::replay_log(LayerInfo info, Lsn next_start_lsn,
+                                        const BarrierSet* stored_barriers) {
   const LayerOrigin origin =
       info.origin->value_or(LayerOrigin{DatabaseId::kNone, info.start_index, info.end_index});
   // The entries of an ancestor can continue after the branch point. Up to folded_lsn, they can have
@@ -99,18 +118,17 @@ Task<Status> LayerRebuilder::replay_log(LayerInfo info, const BarrierSet* stored
     co_return status;
   }
   discard_replayed_layers();
-  co_return co_await replay_inherited_log(*host, std::move(info), stored_barriers);
+  co_return co_await replay_inherited_log(*host, std::move(info), next_start_lsn, stored_barriers);
 }
 
 Task<Status> LayerRebuilder::replay_inherited_log(BranchHost& host, LayerInfo info,
+                                                  Lsn next_start_lsn,
                                                   const BarrierSet* stored_barriers) {
-  const bool has_own_entries = info.end_index > kInheritedLogIndex;
-  if (!has_own_entries && info.folded_lsn > info.max_lsn) {
-    co_return make_error(ErrorCode::kLsnTooOld,
-                         "layer={} ends at an unknown LSN up to folded_lsn={}", info.get_name(),
-                         info.folded_lsn);
-  }
-  const Lsn last_lsn = has_own_entries ? kMaxLsn : info.max_lsn;
+  // Up to folded_lsn, the layer can have had barriers above max_lsn, which a compaction has
+  // dropped.
+  const Lsn last_lsn = info.end_index > kInheritedLogIndex
+                           ? kMaxLsn
+                           : std::max(info.max_lsn, std::min(info.folded_lsn, next_start_lsn));
   CO_ASSIGN_OR_RETURN(InheritedLog log, co_await host.find_inherited_log(info.start_lsn, last_lsn));
   Lsn start_lsn = info.start_lsn;
   if (log.start_lsn > start_lsn) {
@@ -132,6 +150,30 @@ Task<Status> LayerRebuilder::replay_inherited_log(BranchHost& host, LayerInfo in
     start_lsn = std::max(start_lsn, section.last_lsn);
   }
   co_return {};
+}
+
+Task<Result<Lsn>> LayerRebuilder::replay_ancestor_logs() {
+  auto* const host = dynamic_cast<BranchHost*>(&state_.host);
+  InheritedLog log{.start_lsn = kMaxLsn};
+  if (host != nullptr) {
+    CO_ASSIGN_OR_RETURN(log, co_await host->find_inherited_log({}, kMaxLsn));
+  }
+  if (log.start_lsn != Lsn{} || log.sections.empty()) {
+    co_return make_error(ErrorCode::kLsnTooOld, "no ancestor's log has the history up to lsn={}",
+                         log.start_lsn);
+  }
+  for (const LogSection& section : log.sections) {
+    const size_t earlier_count = replayed_layers_.size();
+    CO_RETURN_IF_ERROR(co_await replay_section(section));
+    for (LayerPtr& replayed : std::span(replayed_layers_).subspan(earlier_count)) {
+      const auto layer = std::make_shared<Layer>(*replayed);
+      LayerInfo& info = layer->info;
+      info.origin->emplace(section.ancestor_id, std::exchange(info.start_index, 0),
+                           std::exchange(info.end_index, kInheritedLogIndex));
+      replayed = layer;
+    }
+  }
+  co_return log.sections.back().last_lsn;
 }
 
 Task<Status> LayerRebuilder::replay_section(LogSection section) {
@@ -170,8 +212,9 @@ Task<Status> LayerRebuilder::flush_pieces() {
   MergeJob job = make_job();
   job.memory_input = {std::exchange(memory_layer_, nullptr)};
   job.is_compaction = uploads_replayed_layers_;
-  CO_ASSIGN_OR_RETURN(LayerPtr layer, co_await build_layer(state_, std::move(job)));
-  if (layer) replayed_layers_.push_back(std::move(layer));
+  Result<LayerPtr> layer = co_await build_layer(state_, std::move(job));
+  if (!layer) co_return make_output_error(layer.error());
+  if (*layer) replayed_layers_.push_back(std::move(*layer));
   co_return {};
 }
 
@@ -258,8 +301,10 @@ Task<Result<RebuiltLayer>> LayerRebuilder::merge_layer(LayerPtr layer, bool uses
   if (uses_log && !is_test_hook_active("defect.storage.repair_without_images")) {
     job.duplicate_salvager = &duplicate_salvager;
   }
-  RebuiltLayer rebuilt;
-  CO_ASSIGN_OR_RETURN(rebuilt.layer, co_await build_layer(state_, std::move(job)));
+  // The salvagers skip the damage of the inputs.
+  const Result<LayerPtr> output = co_await build_layer(state_, std::move(job));
+  if (!output) co_return make_output_error(output.error());
+  RebuiltLayer rebuilt{*output};
   const std::vector<LostRange>& ranges = salvager.get_lost_ranges();
   if (!uses_log) {
     rebuilt.lost_ranges = ranges;
@@ -270,8 +315,8 @@ Task<Result<RebuiltLayer>> LayerRebuilder::merge_layer(LayerPtr layer, bool uses
   std::vector<LostRange> unduplicated_ranges =
       layer->info.duplicate_files ? intersect_ranges(ranges, duplicate_salvager.get_lost_ranges())
                                   : ranges;
-  const Status status =
-      co_await find_lost_images(layer, ranges, std::move(unduplicated_ranges), rebuilt);
+  Status status = co_await find_lost_images(layer, ranges, std::move(unduplicated_ranges), rebuilt);
+  if (status) status = check_output_is_intact(rebuilt.layer);
   for (LostRange range : ranges) {
     if (!unreplayed_lsn_ || range.first_lsn > *unreplayed_lsn_) continue;
     range.last_lsn = *unreplayed_lsn_;
@@ -287,7 +332,8 @@ Task<Result<RebuiltLayer>> LayerRebuilder::repair_layer(LayerPtr layer, bool acc
   bool uses_log = false;
   if (needs_log) {
     const Status status =
-        co_await replay_log(layer->info, accepts_loss ? layer->barriers.get() : nullptr);
+        co_await replay_log(layer->info, find_next_start_lsn(*state_.get_layers(), layer),
+                            accepts_loss ? layer->barriers.get() : nullptr);
     const bool is_log_lost = !status && (status.error().code == ErrorCode::kLsnTooOld ||
                                          status.error().code == ErrorCode::kCorruption);
     if (!status && (!accepts_loss || !is_log_lost)) {
@@ -306,7 +352,8 @@ Task<Result<RebuiltLayer>> LayerRebuilder::repair_layer(LayerPtr layer, bool acc
 
 Task<Result<RebuiltLayer>> LayerRebuilder::replace_keys(LayerPtr layer,
                                                         std::vector<FailedKey> failures) {
-  CO_RETURN_IF_ERROR(co_await replay_log(layer->info));
+  CO_RETURN_IF_ERROR(
+      co_await replay_log(layer->info, find_next_start_lsn(*state_.get_layers(), layer)));
   const Lsn prepared_lsn = state_.versions.get_prepared_lsn();
   const Lsn required_lsn = get_last_required_image_lsn(state_);
   absl::flat_hash_map<DirectoryId, bool> has_bases_by_copy;
@@ -339,13 +386,18 @@ Task<Result<std::vector<LayerPtr>>> LayerRebuilder::build_from_log(LogPosition s
                                                                    uint64_t end_index) {
   uploads_replayed_layers_ = true;
   discard_replayed_layers();  // They can remain of a failed call.
-  CO_RETURN_IF_ERROR(co_await replay_log(
-      {.start_lsn = start.lsn, .start_index = start.index, .end_index = end_index}));
+  if (state_.host.is_branch() && start.index < kInheritedLogIndex) {
+    CO_ASSIGN_OR_RETURN(start.lsn, co_await replay_ancestor_logs());
+    start.index = kInheritedLogIndex;
+  }
+  CO_RETURN_IF_ERROR(co_await replay_section(
+      {.start_index = start.index, .end_index = end_index, .start_lsn = start.lsn}));
   co_return std::exchange(replayed_layers_, {});
 }
 
-Task<Result<std::shared_ptr<const BarrierSet>>> LayerRebuilder::replay_barriers(LayerInfo info) {
-  CO_RETURN_IF_ERROR(co_await replay_log(std::move(info)));
+Task<Result<std::shared_ptr<const BarrierSet>>> LayerRebuilder::replay_barriers(
+    LayerInfo info, Lsn next_start_lsn) {
+  CO_RETURN_IF_ERROR(co_await replay_log(std::move(info), next_start_lsn));
   BarrierSet::Builder builder;
   for (const LayerPtr& layer : replayed_layers_) {
     BarrierSet::Reader reader({layer->barriers.get()});

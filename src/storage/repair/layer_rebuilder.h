@@ -16,6 +16,11 @@ struct RebuiltLayer {
   std::optional<Lsn> checked_prepared_lsn;
 };
 
+// Damage to what a repair has written says nothing about its sources, so it becomes kUnavailable.
+[[nodiscard]] Failure make_output_error(const Error& error);
+// layer can be null.
+Status check_output_is_intact(const LayerPtr& layer);
+
 // For one job of a primary in its present writer term. Its outputs have new names, which the
 // collector spares while it exists. It does not change the shard's layers.
 class LayerRebuilder {
@@ -31,20 +36,27 @@ class LayerRebuilder {
   // Takes every piece of the failed keys, which are sorted, from the log, and drops their suspect
   // images. Returns kLsnTooOld if retention can rely on one of those.
   Task<Result<RebuiltLayer>> replace_keys(LayerPtr layer, std::vector<FailedKey> failures);
-  // Returns uploaded layers with the pieces of the entries after start, up to end_index.
+  // Returns uploaded layers with the pieces of the entries after start, up to end_index. For a
+  // branch, those from index 0 on include its inherited history.
   Task<Result<std::vector<LayerPtr>>> build_from_log(LogPosition start, uint64_t end_index);
-  // Returns the barriers of the entries that a layer covers.
-  Task<Result<std::shared_ptr<const BarrierSet>>> replay_barriers(LayerInfo info);
+  // Returns the barriers of the entries that a layer covers. next_start_lsn is that of the
+  // manifest's next layer, or kMaxLsn.
+  Task<Result<std::shared_ptr<const BarrierSet>>> replay_barriers(LayerInfo info,
+                                                                  Lsn next_start_lsn);
 
  private:
   [[nodiscard]] MergeJob make_job();
   // Fills replayed_layers_ with the pieces of the entries that info covers. With the layer's
   // stored_barriers, it accepts that no log has the start of a branch's inherited history, and sets
   // unreplayed_lsn_.
-  Task<Status> replay_log(LayerInfo info, const BarrierSet* stored_barriers = nullptr);
+  Task<Status> replay_log(LayerInfo info, Lsn next_start_lsn,
+                          const BarrierSet* stored_barriers = nullptr);
   // The same for a layer that starts in inherited history at an unknown index.
-  Task<Status> replay_inherited_log(BranchHost& host, LayerInfo info,
+  Task<Status> replay_inherited_log(BranchHost& host, LayerInfo info, Lsn next_start_lsn,
                                     const BarrierSet* stored_barriers);
+  // Fills replayed_layers_ with inherited layers of all history up to the branch point, which it
+  // returns.
+  Task<Result<Lsn>> replay_ancestor_logs();
   Task<Status> replay_section(LogSection section);
   void discard_replayed_layers();
   Task<Status> add_pieces(Lsn start_lsn, Lsn last_lsn, LogPosition position, Buffer pieces);

@@ -45,21 +45,13 @@ Task<Status> mark_missing_files(StorageContext& context, const LayerSet& layers)
   co_return {};
 }
 
-DamageState::RepairOutcome classify_attempt(const Status& status, bool has_transient_failure) {
-  using enum DamageState::RepairOutcome;
-  if (status) return kSucceeded;
-  const ErrorCode code = status.error().code;
-  if (code != ErrorCode::kCorruption && code != ErrorCode::kLsnTooOld) return kFailed;
-  return has_transient_failure ? kPartlyImpossible : kImpossible;
-}
-
 }  // namespace
 
 void Repairer::wait_before_next_attempt(Duration delay) {
   is_waiting_ = true;
   const Duration interval = std::min(delay, kDamagePollInterval);
   retry_timer_.start(interval, [this, remaining_delay = delay - interval] {
-    if (remaining_delay > Duration{} && state_.count_damaged_objects() <= unrepaired_count_) {
+    if (remaining_delay > Duration{} && !state_.has_new_damage()) {
       wait_before_next_attempt(remaining_delay);
       return;
     }
@@ -73,12 +65,9 @@ Task<Status> Repairer::run_repairs() {
   const uint64_t term = state_.versions.get_writer_term();
   const bool has_damage = state_.damage.has_damage();
   has_transient_failure_ = false;
-  unrepaired_count_ = 0;
   const Status status = has_damage ? co_await repair_damage(term) : co_await rebuild_keys(term);
-  state_.damage.finish_attempt(has_damage ? classify_attempt(status, has_transient_failure_)
-                                          : DamageState::RepairOutcome::kSucceeded,
-                               static_cast<uint32_t>(unrepaired_count_));
   if (status) {
+    state_.damage.clear_failures();
     retry_delay_ = {};
   } else {
     retry_delay_ = std::max(kFirstRetryDelay,
@@ -90,11 +79,20 @@ Task<Status> Repairer::run_repairs() {
   co_return status;
 }
 
+void Repairer::record_failure(const std::string& name, const Error& error) {
+  using enum DamageState::RepairFailure;
+  const bool lacks_source =
+      error.code == ErrorCode::kCorruption || error.code == ErrorCode::kLsnTooOld;
+  state_.damage.record_failure(name, lacks_source ? kNoSource : kTransient);
+  has_transient_failure_ |= is_transient(error.code);
+  state_.changed.notify_all();
+}
+
 Task<Status> Repairer::repair_damage(uint64_t term) {
   if (!state_.get_layers()->is_loaded || state_.damage.is_manifest_damaged()) {
+    const std::string name = state_.get_pointer().object_name;
     if (const Status status = co_await repair_manifest(term); !status) {
-      has_transient_failure_ = is_transient(status.error().code);
-      unrepaired_count_ = state_.count_damaged_objects();
+      record_failure(name, status.error());
       co_return status;
     }
   }
@@ -103,8 +101,7 @@ Task<Status> Repairer::repair_damage(uint64_t term) {
     if (!entry.layer->is_damaged()) continue;
     const Status status = co_await repair_layer(entry.layer, term);
     if (status) continue;
-    has_transient_failure_ |= is_transient(status.error().code);
-    ++unrepaired_count_;
+    record_failure(entry.layer->info.get_name(), status.error());
     if (first_failure) first_failure = status;
   }
   state_.damage.finish_layer_repairs();
@@ -208,7 +205,7 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
                           co_await rebuild_layers(rebuilder, saved, pointer.position.index));
       prepared_lsn =
           std::max(saved.prepared_lsn, std::min(state_.retention_lsn, pointer.prepared_lsn));
-      CO_RETURN_IF_ERROR(co_await check_rebuilt_images(layers, saved.prepared_lsn, prepared_lsn));
+      CO_RETURN_IF_ERROR(co_await check_rebuilt_images(layers, saved, prepared_lsn));
     }
     CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
     if (!state_.get_layers()->is_loaded) {
@@ -224,11 +221,18 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
   co_return {};
 }
 
-Task<Status> Repairer::check_rebuilt_images(LayerSet& layers, Lsn after_lsn, Lsn retention_lsn) {
+Task<Status> Repairer::check_rebuilt_images(LayerSet& layers, const SavedManifest& saved,
+                                            Lsn retention_lsn) {
+  const Lsn after_lsn = saved.prepared_lsn;
   if (after_lsn >= retention_lsn) co_return {};
   CO_ASSIGN_OR_RETURN(const bool is_lost,
                       co_await lacks_dependent_image(state_, layers, after_lsn, retention_lsn));
   if (!is_lost) co_return {};
+  for (const StoredLayerEntry& entry : layers.layers) {
+    if (entry.layer->info.end_index > saved.position.index) {
+      CO_RETURN_IF_ERROR(check_output_is_intact(entry.layer));
+    }
+  }
   const ManifestPointer& pointer = state_.get_pointer();
   const TimePoint now = state_.context.runtime.get_time();
   image_loss_time_ = std::min(image_loss_time_, now);
@@ -261,23 +265,26 @@ Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, Saved
                       co_await state_.host.read_findings(saved.position.index + 1, end_index));
   state_.add_failures(findings);
   for (const LayerPtr& layer : *replayed) {
-    CO_RETURN_IF_ERROR(co_await verify_layer(state_, layers, layer));
+    const Status status = co_await verify_layer(state_, layers, layer);
+    if (!status) co_return make_output_error(status.error());
   }
   co_return layers;
 }
 
 Task<Result<LayerSet>> Repairer::recover_listed_layers(Manifest manifest) {
   auto recovered = std::make_shared<LayerSet>();
-  for (const LayerInfo& info : manifest.layers) {
-    if (!info.barrier_file) continue;
-    CO_ASSIGN_OR_RETURN(LayerPtr layer, co_await recover_barriers(info));
+  const std::vector<LayerInfo>& infos = manifest.layers;
+  for (size_t index = 0; index < infos.size(); ++index) {
+    if (!infos[index].barrier_file) continue;
+    const Lsn next_start_lsn = index + 1 < infos.size() ? infos[index + 1].start_lsn : kMaxLsn;
+    CO_ASSIGN_OR_RETURN(LayerPtr layer, co_await recover_barriers(infos[index], next_start_lsn));
     recovered->layers.push_back({std::move(layer)});
   }
   co_return co_await open_layer_set(state_.context, std::move(manifest), std::move(recovered));
 }
 
 // A failed read marks the barrier file as damaged, so the layer is rewritten next.
-Task<Result<LayerPtr>> Repairer::recover_barriers(LayerInfo info) {
+Task<Result<LayerPtr>> Repairer::recover_barriers(LayerInfo info, Lsn next_start_lsn) {
   const std::shared_ptr<Layer> layer = make_unopened_layer(state_.context, info);
   LayerSalvager salvager(state_, layer);
   const Result<Buffer> bytes =
@@ -290,7 +297,7 @@ Task<Result<LayerPtr>> Repairer::recover_barriers(LayerInfo info) {
   state_.context.findings.report_damage(FindingTarget::kStoredLayer, state_.identity.database_id,
                                         info.barrier_file->name, bytes.error().message);
   LayerRebuilder rebuilder(state_, publisher_);
-  CO_ASSIGN_OR_RETURN(layer->barriers, co_await rebuilder.replay_barriers(info));
+  CO_ASSIGN_OR_RETURN(layer->barriers, co_await rebuilder.replay_barriers(info, next_start_lsn));
   co_return LayerPtr(layer);
 }
 

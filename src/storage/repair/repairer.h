@@ -33,18 +33,20 @@ class Repairer {
   // Fails if a flush, compaction or adoption has replaced `layer`.
   Status install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term);
   void wait_before_next_attempt(Duration delay);
+  void record_failure(const std::string& name, const Error& error);
 
   Task<Status> repair_damage(uint64_t term);
   Task<Status> repair_layer(LayerPtr layer, uint64_t term);
   Task<Status> repair_manifest(uint64_t term);
   Task<Result<LayerSet>> rebuild_layers(LayerRebuilder& rebuilder, SavedManifest saved,
                                         uint64_t end_index);
-  // layers, which replace the manifest, are prepared up to after_lsn. If they lack an image that
+  // layers, which replace the manifest, are prepared as far as saved. If they lack an image that
   // retention relies on, this fails for repair_timeout, and then adds a lost range to them.
-  Task<Status> check_rebuilt_images(LayerSet& layers, Lsn after_lsn, Lsn retention_lsn);
+  Task<Status> check_rebuilt_images(LayerSet& layers, const SavedManifest& saved,
+                                    Lsn retention_lsn);
   // Opens the layers of manifest even if a barrier file is damaged.
   Task<Result<LayerSet>> recover_listed_layers(Manifest manifest);
-  Task<Result<LayerPtr>> recover_barriers(LayerInfo info);
+  Task<Result<LayerPtr>> recover_barriers(LayerInfo info, Lsn next_start_lsn);
 
   [[nodiscard]] bool has_key_to_rebuild() const;
   Task<Status> rebuild_keys(uint64_t term);
@@ -60,7 +62,6 @@ class Repairer {
   bool is_waiting_ = false;
   bool is_rebuilding_keys_ = false;
   bool has_transient_failure_ = false;  // In the last attempt, for any damaged object.
-  size_t unrepaired_count_ = 0;  // Layers and manifests that the last attempt has left damaged.
   Duration retry_delay_{};
   TimePoint next_key_rebuild_time_;
   TimePoint next_damage_record_time_;

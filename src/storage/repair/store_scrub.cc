@@ -65,17 +65,11 @@ Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
   co_return {};
 }
 
-// Returns whether an object is damaged that the last repair attempt has not examined.
-bool has_new_damage(const StoreState& state) {
-  return state.count_damaged_objects() > state.damage.get_unrepaired_count();
-}
-
 // Returns when the repairs are published or have failed, so that the report tells which.
 Task<> wait_for_repairs(StoreState& state) {
   if (!state.damage.has_damage()) co_return;
   const TimePoint deadline = state.context.runtime.get_time() + state.context.options.flush_timeout;
-  while (state.versions.is_primary() && state.damage.has_damage() &&
-         (!state.damage.is_repair_failing() || has_new_damage(state))) {
+  while (state.versions.is_primary() && state.has_new_damage()) {
     if (!co_await state.changed.wait_until(deadline)) co_return;
   }
   for (const uint64_t edit_count = state.versions.get_edit_count();
@@ -157,9 +151,7 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
   co_await wait_for_repairs(state);
   const Status evidence_status = co_await verify_evidence(state);
   const bool is_repair_pending =
-      state.versions.is_primary() && state.damage.has_damage() &&
-      (state.damage.get_repair_outcome() != DamageState::RepairOutcome::kImpossible ||
-       has_new_damage(state));
+      state.versions.is_primary() && state.damage.has_damage() && !state.is_repair_impossible();
   co_await wait_for_recheck(state);
   // The pass would otherwise close the recent findings of these entries.
   for (Finding& finding : describe_quarantine(state)) {
