@@ -1,0 +1,30 @@
+# A running follower moved to the branch that had taken its database's name
+
+Found by an independent test of recovery, by a model. Fixed.
+
+## How it showed
+
+A `DROP TABLE` was undone by a branch and two renames, and the old database was deleted. Within seconds the `follower` service appended the source's WAL to the branch, including the `DROP TABLE`.
+
+## Cause
+
+After a final error, the follower forgot the database's ID, and opened the name again. The branch's log is a prefix of the source's WAL, so the check of the history passed.
+A restart of the service had the same effect without any deletion.
+
+## Fix
+
+A follower keeps the ID once it has seen that database's WAL. It still forgets an import that has failed, so that a second attempt under the same name is followed.
+
+A new process knows only the name, but the slot shows what has happened: it is beyond the end of a branch to which nothing has been appended. The follower refuses such a slot. Two cases look the same, and are exempt:
+
+- A branch at the point where the source's timeline has left the log's, which the manual advises after a failover.
+- A database from `metadata recover --from-archive`, which should get its lost WAL again. The route shows only that its ID is of a later generation than its parent's.
+  So a branch whose parent is older than the last `metadata recover` has no such check, and neither has `--no-slot`.
+
+## Tests
+
+`tests/oracle/test_reused_database_name.py`.
+
+## Cost
+
+After a database is deleted and imported again, its follower needs a changed table or a restart of the service.
