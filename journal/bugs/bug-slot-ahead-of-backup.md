@@ -16,6 +16,8 @@ that has a restart LSN.
 
 Once the backup has started, the import replaces a slot that was ahead of its start. A new slot reserves the WAL from the current restartpoint.
 
+That rule has since been replaced: the import [refuses every slot that retains WAL](bug-import-adopts-slot-of-other-follower.md).
+
 ## Test
 
 `tests/oracle/test_slot_ahead_of_backup.py`.

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cli/stop_signal.h"
 #include "cli/validation_report.h"
+#include "metadata/history.h"
 #include "protocol/writer_messages.h"
 
 namespace pagestore {
@@ -33,6 +34,14 @@ Task<Result<Chunks>> read_chunks(SystemRuntime& runtime, std::shared_ptr<WalRece
 Task<> store_result(Task<Status> task, std::optional<Status>& result, Signal& completed) {
   result = co_await task;
   completed.notify_all();
+}
+
+// Returns 0 for a database that has been recovered from its archive, and so should get the WAL that
+// it has lost. Its ID is of a later generation than its parent's.
+Lsn find_requested_branch_lsn(const DatabaseRoute& route) {
+  const bool has_same_generation = get_generation_base(static_cast<uint64_t>(route.database_id)) ==
+                                   get_generation_base(static_cast<uint64_t>(route.parent_id));
+  return has_same_generation ? route.branch_lsn : Lsn{};
 }
 
 // For a function that blocks for as long as the source is unresponsive.
@@ -149,7 +158,7 @@ Task<Status> WalFollower::load_log_position() {
   if (database_ == nullptr) {
     CO_ASSIGN_OR_RETURN(database_, co_await client_.open_database(database_name_, database_id_));
     // A name can have passed to a branch since the last run.
-    source_.branch_lsn = database_->get_route().branch_lsn;
+    source_.branch_lsn = find_requested_branch_lsn(database_->get_route());
     announcements_.spawn(announce_periodically());
     announcements_.spawn(log_failed_validation(runtime_, *database_));
   }
