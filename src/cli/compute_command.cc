@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/database_command.h"
+#include "cli/page_repairs.h"
 #include "cli/restore_content.h"
 #include "cli/restore_state.h"
 #include "cli/stop_signal.h"
@@ -54,13 +55,16 @@ class CommandHost final : public compute::ComputeHost {
     co_return state;
   }
 
-  Task<Result<compute::TransactionIdRange>> read_skipped_ids(Lsn lsn) override {
+  Task<Result<compute::StartupChanges>> read_startup_changes(Lsn lsn) override {
     const std::shared_ptr<SnapshotReader> reader = make_reader(lsn);
     CO_ASSIGN_OR_RETURN(const RestoreContent content,
                         co_await read_restore_content(*reader, postgres::ForkScope::kState));
     CO_ASSIGN_OR_RETURN(const uint64_t first_id, co_await read_first_unfinished_id(
                                                      *reader, content.state, content.state_forks));
-    co_return compute::TransactionIdRange{first_id, get_unused_transaction_id(content.state)};
+    CO_ASSIGN_OR_RETURN(auto repairs,
+                        co_await read_page_repairs(*reader, content, RepairScope::kLog));
+    co_return compute::StartupChanges{{first_id, get_unused_transaction_id(content.state)},
+                                      std::move(repairs)};
   }
 
   void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {

@@ -9,6 +9,7 @@
 #include "compute/skipped_transactions.h"
 #include "fuse/file_owner.h"
 #include "net/system_runtime.h"
+#include "postgres/page_repair.h"
 #include "postgres/state/restored_directory.h"
 
 namespace pagestore::compute {
@@ -47,6 +48,13 @@ struct StartupState {
   ChecksumSetter set_checksum;
 };
 
+// What a primary appends before its server starts.
+struct StartupChanges {
+  // The IDs that a restore skips, after the last that has ended or is prepared.
+  TransactionIdRange skipped_ids;
+  std::vector<postgres::PageRepair> page_repairs;
+};
+
 // The services of the command.
 class ComputeHost {
  public:
@@ -60,8 +68,7 @@ class ComputeHost {
   // The same for a standby, which accepts connections once it has reached start.log_end.
   virtual Task<Result<StartupState>> restore_standby(const postgres::DataDirectoryWriter& writer,
                                                      RecoveryStart start) = 0;
-  // Returns the IDs that a restore at lsn skips, after the last that has ended or is prepared.
-  virtual Task<Result<TransactionIdRange>> read_skipped_ids(Lsn lsn) = 0;
+  virtual Task<Result<StartupChanges>> read_startup_changes(Lsn lsn) = 0;
   // Is called once, when PostgreSQL first accepts connections.
   virtual void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) = 0;
   [[nodiscard]] virtual bool should_stop() const = 0;

@@ -10,6 +10,7 @@ namespace pagestore::compute {
 namespace {
 
 constexpr uint8_t kXlogNoOperation = 0x20;
+constexpr size_t kRepairChunkSize = 512 * kKiB;
 
 class PrimaryRole final : public Role {
  public:
@@ -29,8 +30,14 @@ class PrimaryRole final : public Role {
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
     lease_.emplace(context_.runtime, database, writer_epoch_, send_time, on_failure_);
-    CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.host.read_skipped_ids(appended_lsn_));
-    append_aborts(startup_wal_, ids);
+    CO_ASSIGN_OR_RETURN(const StartupChanges changes,
+                        co_await context_.host.read_startup_changes(appended_lsn_));
+    for (const postgres::PageRepair& repair : changes.page_repairs) {
+      append_page_repair(startup_wal_, repair);
+      if (startup_wal_.get_chunk_size() >= kRepairChunkSize)
+        CO_RETURN_IF_ERROR(co_await append_startup_wal());
+    }
+    append_aborts(startup_wal_, changes.skipped_ids);
     // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
     startup_wal_.append_segment_switch();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
