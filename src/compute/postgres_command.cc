@@ -5,9 +5,10 @@
 namespace pagestore::compute {
 namespace {
 
-// No page is ever torn. A backend that finds the WAL buffers full writes them with one request for
-// each page, so the WAL writer must come first.
-constexpr std::array kDefaultSettings{"full_page_writes=off", "wal_buffers=16MB",
+// Stock standbys need full-page images after a torn write, and the shards verify their replay with
+// them. A backend that finds the WAL buffers full writes them with one request for each page, so
+// the WAL writer must come first.
+constexpr std::array kDefaultSettings{"full_page_writes=on", "wal_buffers=16MB",
                                       "wal_writer_delay=10ms"};
 // Only a sync of a WAL segment waits for the log. Crash recovery would rewrite appended WAL.
 constexpr std::array kRequiredSettings{"fsync=on", "wal_sync_method=fdatasync",
