@@ -1,4 +1,5 @@
 // The leader's staging of a chunk that arrives in parts.
+#include "base/test_hook.h"
 #include "log/append_validation.h"
 #include "log/leader.h"
 #include "postgres/abridged_chunk.h"
@@ -12,6 +13,9 @@ constexpr Duration kStagingIdleTimeout = 10s;
 // Doubles with each revocation, so that slow writers that compete for the permit all complete.
 constexpr Duration kMinBulkPermitDuration = 20s;
 constexpr int kMaxBulkRevocationCount = 4;
+
+// The last part can also have digests, so its raw WAL never causes the refusal of a chunk.
+static_assert(postgres::kMaxSizeWithRawWal + kMaxAppendBytes <= kMaxEntryBytes);
 
 // Returns the abridged chunk after the last part, and an empty buffer before it.
 Result<Buffer> abridge_part(postgres::ChunkAbridger& abridger, ByteSpan bytes, bool is_last) {
@@ -61,9 +65,11 @@ Task<Result<std::shared_ptr<Leader::StagedChunk>>> Leader::stage_part(AppendEntr
       staged_chunk_->sequence != entry.sequence) {
     const LogTail& tail = replica_->get_last_state().tail;
     if (part.offset == 0) CO_RETURN_IF_ERROR(check_chunk_start(tail, chunk));
+    const size_t max_size_with_raw_wal =
+        is_test_hook_active("defect.log.omit_raw_wal") ? 0 : postgres::kMaxSizeWithRawWal;
     staged_chunk_ = std::make_shared<StagedChunk>(
         StagedChunk{entry.writer_epoch, entry.sequence,
-                    std::make_shared<postgres::ChunkAbridger>(tail.cursor)});
+                    std::make_shared<postgres::ChunkAbridger>(tail.cursor, max_size_with_raw_wal)});
   }
   staging_timer_.start(kStagingIdleTimeout, [this] { staged_chunk_ = nullptr; });
   const uint64_t staged_bytes = staged_chunk_->byte_count;

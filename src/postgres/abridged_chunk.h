@@ -1,6 +1,7 @@
 // The form in which the log stores a chunk that is too large for one append. It has the records of
 // the raw chunk without page headers, each as RecordAssembler keeps it, and compressed. WalDecoder
-// reads both forms, and yields the same records. docs/formats.md has the layout.
+// reads both forms, and yields the same records. A trailer has the compressed raw chunk, for
+// PostgreSQL's own readers. docs/formats.md has the layout.
 #pragma once
 
 #include "base/codec.h"
@@ -10,6 +11,8 @@ namespace pagestore::postgres {
 
 // No raw chunk starts with this, which is neither a page's magic nor a record's size.
 constexpr uint32_t kAbridgedChunkMarker = 0xFFFFFFFF;
+// A chunk that would be larger with its raw WAL is stored without it.
+constexpr size_t kMaxSizeWithRawWal = 256 * kMiB;
 
 struct AbridgedChunkHeader {
   uint32_t marker = kAbridgedChunkMarker;
@@ -59,21 +62,44 @@ class AbridgedChunkReader {
   Bytes joined_bytes_;  // Of a read that spans blocks.
 };
 
+// Reads the raw chunk from the trailer of an abridged one. Holds one block. Not thread-safe.
+class RawWalReader {
+ public:
+  // Returns nullopt if the abridged chunk has no trailer.
+  static std::optional<RawWalReader> open_chunk(const Buffer& chunk);
+
+  // Returns the raw chunk from offset to the end of a block, or no bytes beyond its end. They are
+  // valid until the next call. Returns kCorruption if the block fails its CRC.
+  Result<ByteSpan> read_from(size_t offset);
+
+ private:
+  struct StoredBlock {
+    uint32_t crc = 0;
+    Buffer frame;
+  };
+
+  std::vector<StoredBlock> stored_blocks_;
+  std::optional<size_t> block_index_;
+  Buffer block_;
+};
+
 // Is fed a raw chunk in parts of any size, and validates it as WalDecoder does.
 // Is unusable after an error. Not thread-safe.
 class ChunkAbridger {
  public:
-  explicit ChunkAbridger(const WalCursor& cursor);
+  explicit ChunkAbridger(const WalCursor& cursor,
+                         size_t max_size_with_raw_wal = kMaxSizeWithRawWal);
 
   // Returns kInvalidWal with the LSN and the cause.
   Status append_part(ByteSpan part);
   // Returns the abridged chunk, or kInvalidWal unless the parts end with a record.
   Result<Buffer> finish_chunk();
 
+  // Excludes the trailer, which is optional.
   [[nodiscard]] size_t get_compressed_size() const { return output_.size(); }
   // Returns the bytes that a decoder would hold for the records so far, and the incomplete one.
   [[nodiscard]] size_t get_retained_size() const {
-    return header_.content_size + reader_.get_fragment_size();
+    return header_.content_size + reader_.get_fragment_size() + trailer_.size();
   }
   [[nodiscard]] size_t get_size_without_largest_record() const {
     return record_byte_count_ - max_record_size_;
@@ -82,6 +108,9 @@ class ChunkAbridger {
  private:
   void append_content(ByteSpan bytes);
   void compress_block();
+  void append_raw_wal(ByteSpan bytes);
+  void compress_raw_block();
+  void drop_oversized_trailer();
 
   RecordReader reader_{WalDecoder::CrcCheck::kVerify};
   AbridgedChunkHeader header_;
@@ -92,6 +121,9 @@ class ChunkAbridger {
   Lsn record_end_lsn_;  // Of the last record, without the padding of a segment switch.
   Bytes block_;         // Content that is not compressed yet.
   Bytes output_;
+  const size_t max_size_with_raw_wal_;
+  Bytes raw_block_;  // Raw WAL that is not compressed yet.
+  Bytes trailer_;    // Empty once it has been dropped.
 };
 
 }  // namespace pagestore::postgres

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "postgres/record_parser.h"
 #include "postgres/state/state_decoder.h"
 #include "postgres/wal_test_support.h"
@@ -102,6 +104,53 @@ TEST(AbridgedChunkTest, YieldsTheRecordsAndTheCursorOfTheRawChunk) {
       EXPECT_EQ(decoder.get_cursor(), writer.get_cursor());
     }
   }
+}
+
+Result<Bytes> read_raw_wal(const Buffer& abridged) {
+  std::optional<RawWalReader> reader = RawWalReader::open_chunk(abridged);
+  if (!reader) return make_error(ErrorCode::kNotFound, "the chunk has no trailer");
+  Bytes raw_wal;
+  while (true) {
+    ASSIGN_OR_RETURN(const ByteSpan bytes, reader->read_from(raw_wal.size()));
+    if (bytes.empty()) return raw_wal;
+    raw_wal.append(bytes.first(std::min<size_t>(bytes.size(), 300'007)));
+  }
+}
+
+Bytes write_incompressible_chunk(size_t byte_count) {
+  TestRecord record = make_message(byte_count);
+  std::ranges::generate(record.main_data,
+                        std::independent_bits_engine<std::mt19937, 8, uint32_t>());
+  return write_chunk(record);
+}
+
+TEST(AbridgedChunkTest, TrailerHasTheRawChunk) {
+  for (const Bytes& chunk :
+       {write_incompressible_chunk(9 * kMiB), write_chunk(make_prepare(5 * kMiB)),
+        write_chunk(make_insert(0, 1, "row"))}) {
+    for (const size_t part_size : {size_t{4099}, kMiB, 64 * kMiB}) {
+      const Buffer abridged = abridge_chunk(make_initial_cursor(), chunk, part_size).value();
+      EXPECT_TRUE(std::ranges::equal(read_raw_wal(abridged).value(), chunk));
+    }
+  }
+}
+
+TEST(AbridgedChunkTest, DetectsDamageOfTheTrailer) {
+  Bytes abridged(
+      abridge_chunk(make_initial_cursor(), write_incompressible_chunk(6 * kMiB)).value());
+  abridged[3 * kMiB] ^= 1;
+  EXPECT_EQ(read_raw_wal(std::move(abridged)).error().code, ErrorCode::kCorruption);
+}
+
+TEST(AbridgedChunkTest, OmitsATrailerAboveTheLimit) {
+  const Bytes chunk = write_incompressible_chunk(9 * kMiB);
+  ChunkAbridger abridger(make_initial_cursor(), 8 * kMiB);
+  ASSERT_TRUE(abridger.append_part(chunk));
+  const Buffer abridged = abridger.finish_chunk().value();
+  EXPECT_LT(abridged.size(), kMiB);
+  EXPECT_FALSE(RawWalReader::open_chunk(abridged));
+  EXPECT_EQ(validate_chunk(make_initial_cursor(), abridged).value(),
+            validate_chunk(make_initial_cursor(), chunk).value());
 }
 
 TEST(AbridgedChunkTest, RefusesDamageInOmittedBytesAndWrongEnds) {
