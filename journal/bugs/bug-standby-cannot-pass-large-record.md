@@ -1,12 +1,24 @@
-# A standby cannot pass a WAL record above 16 MiB
+# No reader of WAL could pass a record above 16 MiB
 
-**Found by** an independent test of the compute, by a model.
+**Found by** two independent tests of the compute, by models.
 
-**Symptom.** A standby, `pg_receivewal` or a logical slot cannot pass a WAL record above 16 MiB.
+**Symptom.** A standby, a replica, `pg_receivewal` and a logical slot could not pass such a record. A prepared transaction of 24 MB could not be committed, and stopped all checkpoints.
 
-**Cause.** The log [abridges](../large-records.md) such a record, so its raw bytes are stored nowhere.
+**Cause.** The log [abridges](../large-records.md) such a record, so its raw bytes were stored nowhere.
 
-**Test.** `tests/compute/test_wal_serve.py`.
+**Fix.** An abridged chunk has a trailer with the raw chunk, compressed in blocks of 1 MiB that each have a CRC. The shards' decoders skip it, and `LogReader` expands one block at a time.
 
-**Not fixed.** A record of the same length with zeros for the omitted bytes would give a logical slot wrong rows, and `pg_receivewal` WAL that the primary has not written.
-The raw bytes must be stored, as in the second option of that entry.
+| Option | Outcome |
+|---|---|
+| Zeros for the omitted bytes | A slot would get wrong rows |
+| The raw record in several entries | The only form without a limit. Not built, for the [same reasons](../large-records.md#options) as before |
+| Only the compressed raw chunk | Every decoder would expand up to 1 GB that it does not need, and the abridged form is still needed above the limit of an entry |
+| The raw bytes in skippable frames of zstd, which 0.3.0 would ignore | Its frame reader refuses stored bytes that exceed their content |
+| **A trailer whose marker stands in the position of a frame's size** | Kept. Release 0.3.0 stops reading frames there, so it decodes these chunks, and no version must be activated |
+
+**Tests.** `test_every_reader_passes_an_incompressible_record_of_100_mb` in `tests/compute/test_large_records.py`, and the tests of the trailer in `AbridgedChunkTest`.
+
+**Cost.** The log, its archive and the leader's memory hold the compressed record, where they held almost nothing of a logical message or an old row. One that exceeds 16 MiB after
+compression needs the worker's one bulk permit, and its memory is [outside the budget](bug-large-record-exceeds-memory-budget.md).
+
+**What remains.** A chunk that would exceed 256 MiB with its trailer is stored without it, as are those that a log server of 0.3.0 or earlier has received. Readers get an error there.

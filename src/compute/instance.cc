@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "compute/archive_mode.h"
 #include "compute/metrics.h"
 #include "compute/postgres_command.h"
 #include "compute/start_check.h"
@@ -68,6 +69,7 @@ Task<Status> Instance::start_and_supervise(std::vector<std::string> command) {
   CO_RETURN_IF_ERROR(co_await mount_directory(std::move(files), log_end->major_version));
   CO_ASSIGN_OR_RETURN(const auto settings, co_await role_->prepare_server());
   for (const std::string& setting : settings) command.insert(command.end(), {"-c", setting});
+  CO_RETURN_IF_ERROR(co_await check_archive_mode(context_, command));
   update_size_limit_settings();
   for (int attempt_count = 1; status_ && !context_.host.should_stop(); ++attempt_count) {
     CO_ASSIGN_OR_RETURN(process_,

@@ -129,7 +129,7 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
     settings->content = Buffer::copy_from(
         to_bytes(saved_files_->load_settings(to_text(*settings->content), control.parameters)));
     for (const auto& [path, content] : saved_files_->get_files()) {
-      if (path != kAutomaticSettingsPath)
+      if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath)
         files.push_back({path, Buffer::copy_from(to_bytes(content))});
     }
   }
@@ -196,7 +196,6 @@ Lsn MountedDirectory::select_leased_lsn(Lsn max_lsn) {
 Task<> MountedDirectory::release_free_space() {
   while (true) {
     co_await sleep_for(context_.runtime, kSpaceReleaseInterval);
-    wal_.release_pages(directory_.get_oldest_wal_lsn());
     for (BlockFile* blocks : {&local_blocks_, &state_blocks_})
       co_await blocks->release_free_space();
   }

@@ -25,7 +25,10 @@ class PrimaryRole final : public Role {
                                : reopen_writer(context_.runtime, database, writer_epoch_)));
     writer_epoch_ = writer_->get_epoch();
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
-    // Only an append shows the predecessor that it has been replaced, so one precedes any read.
+    CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
+    saved_files_.emplace(context_.runtime, database, writer_epoch_,
+                         writer_->get_initial_cursor().segment_size, std::move(files));
+    // Only an append shows the predecessor that it has been replaced, so one precedes the restore.
     CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor()));
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
@@ -41,9 +44,6 @@ class PrimaryRole final : public Role {
     // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
     startup_wal_.append_segment_switch();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
-    CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
-    saved_files_.emplace(context_.runtime, database, writer_epoch_,
-                         startup_wal_.get_cursor().segment_size, std::move(files));
     co_return writer_->get_initial_cursor();
   }
 
@@ -66,9 +66,8 @@ class PrimaryRole final : public Role {
                                 .main_data = main_data});
     CHECK(startup_wal_.get_cursor().last_record_lsn == control.checkpoint_lsn);
     CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await append_startup_wal());
-    appender_.emplace(context_.runtime, context_.database, *writer_, startup_wal_.get_cursor(),
-                      chunk, on_failure_);
-    appender_->set_slot_lsn_getter([this] { return saved_files_->get_restart_lsn(); });
+    appender_.emplace(context_.runtime, context_.database, *writer_, *saved_files_,
+                      startup_wal_.get_cursor(), chunk, on_failure_);
     co_return state;
   }
 
@@ -109,6 +108,11 @@ class PrimaryRole final : public Role {
       startup_wal_ = wal_server::write_timeline_switch(cursor, timeline);
     } else {
       startup_wal_ = postgres::WalWriter(cursor);
+      if (const auto record = saved_files_->find_incomplete_record();
+          record && record->previous_end_lsn == cursor.end_lsn) {
+        RETURN_IF_ERROR(startup_wal_.append_aborted_record(
+            record->segment_end_lsn, record->missing_size, std::time(nullptr)));
+      }
       startup_wal_.append_record({.resource_manager = postgres::kXlogId, .info = kXlogNoOperation});
     }
     return {};
@@ -129,8 +133,8 @@ class PrimaryRole final : public Role {
   postgres::WalWriter startup_wal_;
   Lsn appended_lsn_;
   std::optional<WriterLease> lease_;
-  std::optional<WalAppender> appender_;
   std::optional<SavedFiles> saved_files_;
+  std::optional<WalAppender> appender_;
   Descriptor port_marker_{-1};
 };
 

@@ -16,18 +16,10 @@ ReceivedWal::ReceivedWal(Scheduler& scheduler, Database& database,
     : start_cursor_(start_cursor),
       reader_(scheduler, database),
       replayed_lsn_(base_lsn),
+      min_recovery_lsn_(base_lsn),
       restart_lsn_(base_lsn),
       read_end_lsn_(start_cursor.end_lsn),
-      written_end_lsn_(start_cursor.end_lsn) {
-  reader_.omit_records_before(start_cursor);
-}
-
-void ReceivedWal::advance_restart_lsn(Lsn redo_lsn) {
-  if (redo_lsn <= restart_lsn_) return;
-  postgres::WalCursor cursor = start_cursor_;
-  cursor.end_lsn = restart_lsn_ = redo_lsn;
-  reader_.omit_records_before(cursor);
-}
+      written_end_lsn_(start_cursor.end_lsn) {}
 
 // A WAL receiver starts by writing its first segment again, with the same records.
 Task<Status> ReceivedWal::write_bytes(Lsn lsn, Buffer bytes) {
@@ -47,7 +39,7 @@ Task<Status> ReceivedWal::write_bytes(Lsn lsn, Buffer bytes) {
   co_return {};
 }
 
-Task<Result<Buffer>> ReceivedWal::read_page(Lsn page_lsn) {
+Task<Result<Buffer>> ReceivedWal::read_page(Lsn page_lsn, bool allows_gaps) {
   // Recovery reads the same page again, the next page, or the first page of the next segment.
   const uint32_t segment_size = start_cursor_.segment_size;
   if (page_lsn <= read_end_lsn_ + (page_lsn.value % segment_size == 0 ? segment_size : 0))
@@ -56,7 +48,10 @@ Task<Result<Buffer>> ReceivedWal::read_page(Lsn page_lsn) {
   Bytes page;
   page.reserve(kWalPageSize);
   if (writes_.empty() || page_lsn < writes_.front().lsn) {
-    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await reader_.read_wal(page_lsn, size));
+    CO_ASSIGN_OR_RETURN(
+        const Buffer bytes,
+        co_await (allows_gaps ? reader_.read_page_with_gaps(start_cursor_, page_lsn, size)
+                              : reader_.read_wal(page_lsn, size)));
     page.append(bytes);
   }
   for (auto write = std::ranges::upper_bound(writes_, page_lsn, {}, &Write::get_end_lsn);
@@ -65,6 +60,11 @@ Task<Result<Buffer>> ReceivedWal::read_page(Lsn page_lsn) {
     page.append(rest.first(std::min(rest.size(), size - page.size())));
   }
   std::fill_n(page.extend(kWalPageSize - size), kWalPageSize - size, 0);
+  // The page of the first record can have started on the previous timeline, which recovery accepts
+  // only if the history file lists it.
+  const Lsn start_lsn = start_cursor_.end_lsn;
+  if (allows_gaps && page_lsn < start_lsn && start_lsn < page_lsn + kWalPageSize)
+    store(page.data() + offsetof(postgres::WalPageHeader, timeline), start_cursor_.timeline);
   co_return Buffer(std::move(page));
 }
 

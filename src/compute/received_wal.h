@@ -17,12 +17,17 @@ class ReceivedWal final : public ServerWal {
   // PostgreSQL has reported that it has replayed every record up to lsn.
   void advance_replayed_lsn(Lsn lsn) { replayed_lsn_ = std::max(replayed_lsn_, lsn); }
   // PostgreSQL has completed a restartpoint, and reads no record before its redo_lsn.
-  void advance_restart_lsn(Lsn redo_lsn);
+  void advance_restart_lsn(Lsn redo_lsn) { restart_lsn_ = std::max(restart_lsn_, redo_lsn); }
+  // PostgreSQL has stored lsn as the minimum recovery point in pg_control.
+  void advance_min_recovery_lsn(Lsn lsn) { min_recovery_lsn_ = std::max(min_recovery_lsn_, lsn); }
 
   [[nodiscard]] const postgres::WalCursor& get_start_cursor() const override {
     return start_cursor_;
   }
-  [[nodiscard]] Lsn get_read_lsn() const override { return replayed_lsn_; }
+  // A base backup of a standby ends at the minimum recovery point, so no file may be ahead of it.
+  [[nodiscard]] Lsn get_read_lsn() const override {
+    return std::min(replayed_lsn_, min_recovery_lsn_);
+  }
   [[nodiscard]] Lsn get_truncation_bound() const override {
     return std::min(read_end_lsn_, written_end_lsn_);
   }
@@ -32,7 +37,7 @@ class ReceivedWal final : public ServerWal {
   [[nodiscard]] Lsn get_oldest_needed_lsn(Lsn /*first_lsn*/) const override { return restart_lsn_; }
   Task<Status> write_bytes(Lsn lsn, Buffer bytes) override;
   Task<Status> sync_writes() override { co_return {}; }
-  Task<Result<Buffer>> read_page(Lsn page_lsn) override;
+  Task<Result<Buffer>> read_page(Lsn page_lsn, bool allows_gaps) override;
 
  private:
   struct Write {
@@ -46,6 +51,7 @@ class ReceivedWal final : public ServerWal {
   const TransactionTracker no_transactions_;
   wal_server::LogReader reader_;
   Lsn replayed_lsn_;
+  Lsn min_recovery_lsn_;
   Lsn restart_lsn_;
   Lsn read_end_lsn_;  // Recovery has read nothing beyond it, except its first checkpoint.
   Lsn written_end_lsn_;

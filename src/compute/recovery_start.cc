@@ -14,7 +14,7 @@ struct Search {
     const WalChunk* chunk = entry.find_content<WalChunk>();
     if (chunk == nullptr) return {};
     first_lsn = std::min(first_lsn, chunk->start_lsn);
-    if (find_abridged_header(chunk->bytes)) {
+    if (find_abridged_header(chunk->bytes) && !RawWalReader::open_chunk(chunk->bytes)) {
       abridged_end_lsn = std::max(abridged_end_lsn, entry.position.lsn);
       return {};
     }
@@ -68,9 +68,10 @@ Task<Result<RecoveryStart>> find_recovery_start(Database& database, WalCursor lo
     }
   }
   if (search.abridged_end_lsn > checkpoint.redo_lsn) {
-    co_return make_error(ErrorCode::kLsnTooOld,
-                         "no checkpoint follows the record above 16 MiB that ends at lsn={}",
-                         search.abridged_end_lsn);
+    co_return make_error(
+        ErrorCode::kLsnTooOld,
+        "no checkpoint follows the large record without raw WAL that ends at lsn={}",
+        search.abridged_end_lsn);
   }
   if (checkpoint.timeline != log_end.timeline) {
     co_return make_error(ErrorCode::kLsnTooOld, "timeline={} has no checkpoint", log_end.timeline);

@@ -28,6 +28,13 @@ RelationFile::RelationFile(PageCache& cache, const postgres::ForkSegment& segmen
       segment_(segment),
       truncation_bound_(cache.get_context().store.get_truncation_bound()) {}
 
+// Redo changes pages of a free space map that PostgreSQL never writes. The kernel caches halves of
+// pages, and could join those of two versions, which fails the data checksum.
+bool RelationFile::needs_direct_writes() const {
+  const bool has_checksums = cache_.get_context().invalidate_content != nullptr;
+  return is_unlogged_ || (has_checksums && segment_.fork_id.fork == Fork::kFsm);
+}
+
 bool RelationFile::exceeds_quota() const {
   // A logged relation can have a few empty pages that are in no record.
   constexpr size_t kMinBuildPageCount = 64;
@@ -36,6 +43,7 @@ bool RelationFile::exceeds_quota() const {
 }
 
 Reply<> RelationFile::check_write(uint64_t offset, ByteSpan bytes) const {
+  if (!is_unlogged_) return {};
   return check_quota(cache_.get_context().local_space, offset, bytes);
 }
 

@@ -21,7 +21,7 @@ class RelationFile final : public MutableContent,
   // Keeps the pages of later writes within the quota instead of the cache.
   void mark_unlogged() { is_unlogged_ = true; }
 
-  [[nodiscard]] bool needs_direct_writes() const override { return is_unlogged_; }
+  [[nodiscard]] bool needs_direct_writes() const override;
   [[nodiscard]] bool exceeds_quota() const override;
   [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override;
 

@@ -1,6 +1,7 @@
 #include "compute/saved_files.h"
 
 #include "base/log.h"
+#include "compute/archive_mode.h"
 #include "compute/path_rules.h"
 #include "compute/slot_state.h"
 #include "runtime/retry.h"
@@ -80,15 +81,19 @@ Reply<> check_size(std::string_view path, uint64_t size, uint64_t max_size) {
   return ErrorReply(std::errc::no_space_on_device);
 }
 
+// PostgreSQL writes the file with one call.
+Reply<> check_settings_write(uint64_t offset, ByteSpan bytes) {
+  if (const Reply<> reply = check_archive_mode_setting(to_text(bytes)); !reply) return reply;
+  return check_size(kAutomaticSettingsPath, offset + bytes.size(), kMaxComputeFileBytes / 8);
+}
+
 }  // namespace
 
 // The two limits leave room for the slots, whose writes a checkpoint cannot do without.
 CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path, bool is_replica) {
   if (is_slot_state_path(path)) return std::bind_front(check_slot_write, is_replica);
   if (path == kNewSettingsPath) {
-    return [](uint64_t offset, ByteSpan bytes) {
-      return check_size(kAutomaticSettingsPath, offset + bytes.size(), kMaxComputeFileBytes / 8);
-    };
+    return check_settings_write;
   }
   if (!path.starts_with(kMappingDirectory) || is_replica) return nullptr;
   return [&tree](uint64_t /*offset*/, ByteSpan bytes) {
@@ -120,7 +125,7 @@ std::string SavedFiles::load_settings(std::string_view restored_content,
 
 Task<Status> SavedFiles::save_changes(FileTree& tree) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
-  ComputeFiles next{.version = saved_.version + 1};
+  ComputeFiles next;
   CO_ASSIGN_OR_RETURN(next.files, co_await collect_slot_files(tree));
   if (includes_settings_) {
     CO_ASSIGN_OR_RETURN(
@@ -128,7 +133,28 @@ Task<Status> SavedFiles::save_changes(FileTree& tree) {
         co_await append_file(tree, std::string(kAutomaticSettingsPath), next.files));
     if (exists) next.files.back().content = settings_.make_saved_content(next.files.back().content);
   }
+  if (const auto record = find_incomplete_record())
+    next.files.push_back({std::string(kIncompleteRecordPath), record->format_text()});
+  co_return co_await save_next_version(std::move(next));
+}
+
+std::optional<IncompleteRecord> SavedFiles::find_incomplete_record() const {
+  const auto file =
+      std::ranges::find(saved_.files, kIncompleteRecordPath, &ComputeFiles::File::path);
+  return file == saved_.files.end() ? std::nullopt : IncompleteRecord::parse_text(file->content);
+}
+
+Task<Status> SavedFiles::save_incomplete_record(IncompleteRecord record) {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  ComputeFiles next{.files = saved_.files};
+  std::erase_if(next.files, [](const auto& file) { return file.path == kIncompleteRecordPath; });
+  next.files.push_back({std::string(kIncompleteRecordPath), record.format_text()});
+  co_return co_await save_next_version(std::move(next));
+}
+
+Task<Status> SavedFiles::save_next_version(ComputeFiles next) {
   if (next.files == saved_.files) co_return {};
+  next.version = saved_.version + 1;
   if (const Lsn lsn = get_segment_start(find_restart_lsn(next.files));
       lsn == get_first_needed_lsn()) {
     next.first_needed_index = saved_.first_needed_index;

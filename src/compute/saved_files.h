@@ -4,6 +4,7 @@
 #include "client/database.h"
 #include "compute/automatic_settings.h"
 #include "compute/file_tree.h"
+#include "compute/incomplete_record.h"
 #include "compute/local_file.h"
 #include "protocol/compute_messages.h"
 
@@ -41,7 +42,12 @@ class SavedFiles {
   // Succeeds when the log has the files of tree. No call may follow a failure.
   Task<Status> save_changes(FileTree& tree);
 
+  // Returns the last saved one, which a later append can have completed.
+  [[nodiscard]] std::optional<IncompleteRecord> find_incomplete_record() const;
+  Task<Status> save_incomplete_record(IncompleteRecord record);
+
  private:
+  Task<Status> save_next_version(ComputeFiles next);
   [[nodiscard]] Lsn get_segment_start(Lsn lsn) const {
     return lsn == kMaxLsn ? lsn : lsn - lsn.value % segment_size_;
   }

@@ -20,13 +20,12 @@ class ServerWal {
   [[nodiscard]] virtual const TransactionTracker& get_transactions() const = 0;
   // Returns the lowest LSN that PostgreSQL still needs, or kMaxLsn. pg_wal starts at first_lsn.
   [[nodiscard]] virtual Lsn get_oldest_needed_lsn(Lsn first_lsn) const = 0;
-  // No page before lsn is read any more.
-  virtual void release_pages(Lsn /*lsn*/) {}
 
   virtual Task<Status> write_bytes(Lsn lsn, Buffer bytes) = 0;
   virtual Task<Status> sync_writes() = 0;
-  // Unwritten bytes are zeros.
-  virtual Task<Result<Buffer>> read_page(Lsn page_lsn) = 0;
+  // Unwritten bytes are zeros. For allows_gaps, see LogReader::read_page_with_gaps; without it, a
+  // page of which the log lacks any byte is an error.
+  virtual Task<Result<Buffer>> read_page(Lsn page_lsn, bool allows_gaps) = 0;
 };
 
 }  // namespace pagestore::compute

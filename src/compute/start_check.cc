@@ -1,6 +1,7 @@
 #include "compute/start_check.h"
 
 #include "base/parse_number.h"
+#include "compute/archive_mode.h"
 #include "compute/listener_check.h"
 #include "compute/mounted_directory.h"
 #include "compute/postgres_command.h"
@@ -60,6 +61,7 @@ Task<Status> check_configuration(const ComputeContext& context,
   MountedDirectory directory(context, files, wal, &saved_files, state,
                              [](const Error& /*error*/) {});
   CO_RETURN_IF_ERROR(co_await directory.mount_files(writer.get_directory(), {}));
+  CO_RETURN_IF_ERROR(co_await check_archive_mode(context, command));
   // For the last, PostgreSQL checks combinations of settings and loads shared_preload_libraries.
   for (const char* name :
        {"port", "listen_addresses", "unix_socket_directories", "shared_memory_size"}) {

@@ -3,7 +3,6 @@
 #include "base/test_hook.h"
 #include "compute/file_content.h"
 #include "compute/metrics.h"
-#include "postgres/wal_writer.h"
 
 namespace pagestore::compute {
 namespace {
@@ -12,16 +11,15 @@ using postgres::kWalPageSize;
 
 constexpr size_t kMaxUnacknowledgedBytes = 32 * kMiB;
 constexpr size_t kKeptAcknowledgedBytes = 4 * kMiB;
-// Well below the size from which a Writer sends a chunk in parts, which the log abridges.
-constexpr size_t kLargeChunkBytes = 2 * kMiB;
 
 }  // namespace
 
 WalAppender::WalAppender(Scheduler& scheduler, Database& database, Writer& writer,
-                         const postgres::WalCursor& cursor, ByteSpan last_page,
-                         std::function<void(const Error&)> on_failure)
+                         SavedFiles& saved_files, const postgres::WalCursor& cursor,
+                         ByteSpan last_page, std::function<void(const Error&)> on_failure)
     : scheduler_(scheduler),
       writer_(writer),
+      saved_files_(saved_files),
       on_failure_(std::move(on_failure)),
       start_cursor_(cursor),
       reader_(scheduler, database),
@@ -38,15 +36,7 @@ WalAppender::WalAppender(Scheduler& scheduler, Database& database, Writer& write
 Task<Status> WalAppender::write_bytes(Lsn lsn, Buffer pages) {
   CO_RETURN_IF_ERROR(status_);
   if (Result<std::vector<ParsedChunk>> chunks = parser_.parse_write(lsn, pages)) {
-    for (ParsedChunk& chunk : *chunks) {
-      if (chunk.bytes.size() > kLargeChunkBytes) {
-        const Lsn last_lsn = chunk.start_lsn + (chunk.bytes.size() - 1);
-        for (const Lsn boundary_lsn :
-             {chunk.start_lsn, last_lsn - last_lsn.value % start_cursor_.segment_size, last_lsn})
-          boundary_pages_.try_emplace(boundary_lsn - boundary_lsn.value % kWalPageSize);
-      }
-      tasks_.spawn(append_chunk(std::move(chunk)));
-    }
+    for (ParsedChunk& chunk : *chunks) tasks_.spawn(append_chunk(std::move(chunk)));
     keep_pages(lsn, pages);
     co_await writer_.wait_for_capacity(kMaxUnacknowledgedBytes);
   } else {
@@ -71,6 +61,10 @@ Task<> WalAppender::append_chunk(ParsedChunk chunk) {
 Task<Status> WalAppender::sync_writes() {
   if (status_ && acknowledged_lsn_ < sent_lsn_ && !is_defect_enabled(skips_wait_))
     co_await waiters_.wait(sent_lsn_);
+  if (const auto record = parser_.find_incomplete_record(); record && status_) {
+    const Status status = co_await saved_files_.save_incomplete_record(*record);
+    if (!status) record_failure(status.error());
+  }
   co_return status_;
 }
 
@@ -87,15 +81,7 @@ void WalAppender::keep_pages(Lsn lsn, const Buffer& pages) {
   }
   const Lsn first_kept_lsn =
       acknowledged_lsn_ - std::min(acknowledged_lsn_.value, kKeptAcknowledgedBytes);
-  while (!recent_pages_.empty() && recent_pages_.begin()->first < first_kept_lsn) {
-    const auto page = recent_pages_.extract(recent_pages_.begin());
-    if (const auto entry = boundary_pages_.find(page.key()); entry != boundary_pages_.end())
-      entry->second = Buffer::copy_from(page.mapped());
-  }
-}
-
-void WalAppender::release_pages(Lsn lsn) {
-  boundary_pages_.erase(boundary_pages_.begin(), boundary_pages_.lower_bound(lsn));
+  recent_pages_.erase(recent_pages_.begin(), recent_pages_.lower_bound(first_kept_lsn));
 }
 
 // PostgreSQL reads a prepared transaction from the WAL until the next checkpoint.
@@ -104,27 +90,13 @@ Lsn WalAppender::get_oldest_needed_lsn(Lsn first_lsn) const {
   return lsn - lsn.value % kWalPageSize;
 }
 
-Task<Result<Buffer>> WalAppender::read_page(Lsn page_lsn) {
-  for (const auto* pages : {&recent_pages_, &boundary_pages_}) {
-    if (const auto entry = pages->find(page_lsn); entry != pages->end()) co_return entry->second;
-  }
+Task<Result<Buffer>> WalAppender::read_page(Lsn page_lsn, bool allows_gaps) {
+  if (const auto entry = recent_pages_.find(page_lsn); entry != recent_pages_.end())
+    co_return entry->second;
   if (page_lsn + kWalPageSize > acknowledged_lsn_) co_return get_zero_page();
-  Result<Buffer> page = co_await reader_.read_wal(page_lsn, kWalPageSize);
-  if (page || page.error().code != ErrorCode::kLsnTooOld) co_return page;
-  // The log can have released the start of the segment in which a slot is created. Of that part, a
-  // decoder needs only the headers of the segment's first page and of the page with restart_lsn.
-  const Lsn end_lsn = page_lsn + kWalPageSize;
-  const Lsn slot_lsn = get_slot_lsn_();
-  const bool has_slot_lsn = page_lsn <= slot_lsn && slot_lsn < end_lsn;
-  if (!has_slot_lsn && page_lsn.value % start_cursor_.segment_size != 0) co_return page;
-  std::array<uint8_t, kWalPageSize> bytes{};
-  std::ranges::copy(postgres::make_wal_page_header(start_cursor_, page_lsn, 0), bytes.begin());
-  if (has_slot_lsn) {
-    CO_ASSIGN_OR_RETURN(const Buffer records,
-                        co_await reader_.read_wal(slot_lsn, end_lsn - slot_lsn));
-    std::ranges::copy(ByteSpan(records), bytes.begin() + (slot_lsn - page_lsn));
-  }
-  co_return Buffer::copy_from(bytes);
+  co_return co_await (allows_gaps
+                          ? reader_.read_page_with_gaps(start_cursor_, page_lsn, kWalPageSize)
+                          : reader_.read_wal(page_lsn, kWalPageSize));
 }
 
 }  // namespace pagestore::compute

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "client/writer.h"
+#include "compute/saved_files.h"
 #include "compute/server_wal.h"
 #include "compute/wal_parser.h"
 #include "runtime/position_waiters.h"
@@ -15,20 +16,16 @@ namespace pagestore::compute {
 class WalAppender final : public ServerWal {
  public:
   // The log ends at cursor. For last_page, see WalParser.
-  WalAppender(Scheduler& scheduler, Database& database, Writer& writer,
+  WalAppender(Scheduler& scheduler, Database& database, Writer& writer, SavedFiles& saved_files,
               const postgres::WalCursor& cursor, ByteSpan last_page,
               std::function<void(const Error&)> on_failure);
 
-  // get_slot_lsn returns the lowest restart_lsn of the persistent slots, or kMaxLsn.
-  void set_slot_lsn_getter(std::function<Lsn()> get_slot_lsn) {
-    get_slot_lsn_ = std::move(get_slot_lsn);
-  }
-
   // Sends the records that the pages complete. Waits only while too much is unacknowledged.
   Task<Status> write_bytes(Lsn lsn, Buffer pages) override;
-  // Succeeds when the log has saved every complete record of the earlier writes.
+  // Succeeds when the log has saved every complete record of the earlier writes, and the size of
+  // an incomplete one at the end of a segment.
   Task<Status> sync_writes() override;
-  Task<Result<Buffer>> read_page(Lsn page_lsn) override;
+  Task<Result<Buffer>> read_page(Lsn page_lsn, bool allows_gaps) override;
 
   [[nodiscard]] const postgres::WalCursor& get_start_cursor() const override {
     return start_cursor_;
@@ -42,7 +39,6 @@ class WalAppender final : public ServerWal {
     return transactions_;
   }
   [[nodiscard]] Lsn get_oldest_needed_lsn(Lsn first_lsn) const override;
-  void release_pages(Lsn lsn) override;
 
  private:
   Task<> append_chunk(ParsedChunk chunk);
@@ -51,6 +47,7 @@ class WalAppender final : public ServerWal {
 
   Scheduler& scheduler_;
   Writer& writer_;
+  SavedFiles& saved_files_;
   const std::function<void(const Error&)> on_failure_;
   const postgres::WalCursor start_cursor_;
   wal_server::LogReader reader_;
@@ -58,16 +55,11 @@ class WalAppender final : public ServerWal {
   TransactionTracker transactions_;
   WalParser parser_;
   Status status_;
-  std::function<Lsn()> get_slot_lsn_ = [] { return kMaxLsn; };
   Lsn sent_lsn_;
   Lsn acknowledged_lsn_;
   TimePoint confirmation_time_;
   PositionWaiters<Lsn> waiters_;
   std::map<Lsn, Buffer> recent_pages_;
-  // The log cannot reproduce the pages of a chunk that it abridges. A reader of an adjacent record,
-  // such as a PREPARE, needs its first and last page, and the header of its last segment. A value
-  // is empty while its page is in recent_pages_.
-  std::map<Lsn, Buffer> boundary_pages_;
   TaskGroup tasks_;
 };
 

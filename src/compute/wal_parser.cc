@@ -95,4 +95,14 @@ Result<std::vector<ParsedChunk>> WalParser::parse_write(Lsn lsn, ByteSpan pages)
   return chunks;
 }
 
+std::optional<IncompleteRecord> WalParser::find_incomplete_record() const {
+  const postgres::WalCursor& cursor = reader_.get_cursor();
+  const Lsn end_lsn = pages_lsn_ + pages_.size();
+  if (has_invalid_record_ || reader_.get_missing_size() == 0 ||
+      end_lsn.value % cursor.segment_size != 0) {
+    return std::nullopt;
+  }
+  return IncompleteRecord{cursor.end_lsn, end_lsn, reader_.get_missing_size()};
+}
+
 }  // namespace pagestore::compute

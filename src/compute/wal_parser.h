@@ -1,6 +1,7 @@
 // Turns PostgreSQL's writes of WAL pages into chunks of complete records.
 #pragma once
 
+#include "compute/incomplete_record.h"
 #include "compute/transaction_tracker.h"
 #include "postgres/record_reader.h"
 
@@ -24,6 +25,8 @@ class WalParser {
   // Returns the records that the write completes. Returns kInvalidWal if no later write can make
   // the stream valid, or if the write changes bytes that have been returned.
   Result<std::vector<ParsedChunk>> parse_write(Lsn lsn, ByteSpan pages);
+  // Returns nullopt unless the last write has ended with a segment, and within a record.
+  [[nodiscard]] std::optional<IncompleteRecord> find_incomplete_record() const;
 
  private:
   Status add_pages(Lsn lsn, ByteSpan pages);

@@ -50,6 +50,37 @@ class WalParserTest : public testing::Test {
   WalParser parser{log_cursor, {}, transactions};
 };
 
+class IncompleteRecordTest : public WalParserTest, public testing::WithParamInterface<size_t> {};
+
+// The parameter is the number of bytes from the end of the previous record to that of the segment.
+TEST_P(IncompleteRecordTest, SuccessorContinuesTheStreamOfAClient) {
+  const size_t start_offset = kMiB - GetParam();
+  while (start_offset - stream.size() > 250) add_record(stream.size() % kWalPageSize < 400 ? 0 : 6);
+  add_record(start_offset - stream.size() - sizeof(postgres::RecordHeader) - 2);
+  ASSERT_EQ(stream.size(), start_offset);
+  add_record(3 * kMiB);
+  for (const size_t end_offset : {kMiB, 2 * kMiB}) {
+    ASSERT_TRUE(write_range(end_offset - kMiB, end_offset - kWalPageSize));
+    EXPECT_FALSE(parser.find_incomplete_record());
+    ASSERT_TRUE(write_range(end_offset - kWalPageSize, end_offset));
+    const auto record = parser.find_incomplete_record();
+    ASSERT_EQ(record.has_value(), end_offset > start_offset);
+    if (!record) continue;
+    EXPECT_EQ(record->previous_end_lsn, log_cursor.end_lsn);
+    postgres::WalWriter successor(log_cursor);
+    ASSERT_TRUE(successor.append_aborted_record(record->segment_end_lsn, record->missing_size, 0));
+    const Bytes chunk = successor.take_chunk();
+    EXPECT_EQ(validate_chunk(log_cursor, chunk).value(), successor.get_cursor());
+    // The client has the predecessor's first segment.
+    Bytes joined(ByteSpan(stream).subspan(start_offset, GetParam()));
+    joined.append(ByteSpan(chunk).subspan(GetParam()));
+    EXPECT_EQ(validate_chunk(log_cursor, joined).value(), successor.get_cursor());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, IncompleteRecordTest,
+                         testing::Values(0, 8, 24, kWalPageSize, kWalPageSize + 16, 100'000));
+
 TEST_F(WalParserTest, EveryWriteYieldsEveryRecordBeforeItsEnd) {
   std::mt19937 random(1);
   std::vector<size_t> end_offsets{0};

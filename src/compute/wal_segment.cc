@@ -26,10 +26,12 @@ Task<Reply<>> WalSegment::sync_content() { co_return make_reply(co_await wal_.sy
 
 Task<Result<std::vector<Buffer>>> WalSegment::read_blocks(BlockNumber first_block,
                                                           BlockNumber block_count) {
+  // PostgreSQL's readers of records read single pages. Those that copy WAL read larger ranges.
+  const bool allows_gaps = block_count == 1;
   std::vector<Buffer> pages;
   for (Lsn lsn = start_lsn_ + first_block * kPageSize; pages.size() < block_count;
        lsn = lsn + kPageSize) {
-    Result<Buffer> page = co_await wal_.read_page(lsn);
+    Result<Buffer> page = co_await wal_.read_page(lsn, allows_gaps);
     if (!page) log_warning("wal_read_failed", {{"lsn", lsn}, {"error", page.error()}});
     CO_ASSIGN_OR_RETURN(pages.emplace_back(), std::move(page));
   }

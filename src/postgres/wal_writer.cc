@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "postgres/page.h"
+#include "postgres/timestamp.h"
 #include "postgres/wal_format.h"
 #include "postgres/wal_version.h"
 
@@ -166,6 +168,48 @@ Lsn WalWriter::append_record(const WalRecord& record) {
 
 Lsn WalWriter::append_segment_switch() {
   return append_record({.resource_manager = kXlogId, .info = kXlogSwitch});
+}
+
+Status WalWriter::append_aborted_record(Lsn end_lsn, size_t missing_size, int64_t unix_time) {
+  const Lsn start_lsn = cursor_.end_lsn;
+  const auto get_header_size = [this](Lsn lsn) {
+    return lsn.value % kWalPageSize == 0 ? get_wal_page_header_size(lsn, cursor_.segment_size) : 0;
+  };
+  const auto get_page_end = [](Lsn lsn) { return lsn + (kWalPageSize - lsn.value % kWalPageSize); };
+  size_t size = missing_size;
+  for (Lsn lsn = start_lsn; lsn < end_lsn && size <= kMaxRecordSize; lsn = get_page_end(lsn))
+    size += get_page_end(lsn) - lsn - get_header_size(lsn);
+  if (end_lsn <= start_lsn || end_lsn.value % kWalPageSize != 0 || missing_size == 0 ||
+      size < sizeof(RecordHeader) || size > kMaxRecordSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no record after lsn={} has missing_size={} at end_lsn={}", start_lsn,
+                      missing_size, end_lsn);
+  }
+  Bytes header;
+  append_fixed(header, RecordHeader{.total_size = static_cast<uint32_t>(size),
+                                    .previous_lsn = cursor_.last_record_lsn.value});
+  chunk_.reserve(chunk_.size() + (end_lsn - start_lsn) + kWalPageSize);
+  for (size_t offset = 0; cursor_.end_lsn < end_lsn;) {
+    if (cursor_.end_lsn.value % kWalPageSize == 0)
+      append_page_header(offset == 0 ? 0 : size - offset);
+    const size_t part_size = get_page_end(cursor_.end_lsn) - cursor_.end_lsn;
+    uint8_t* const part = chunk_.extend(part_size);
+    std::fill_n(part, part_size, 0);
+    if (offset < header.size())
+      std::copy_n(&header[offset], std::min(part_size, header.size() - offset), part);
+    offset += part_size;
+    cursor_.end_lsn.value += part_size;
+  }
+  const size_t flags_offset = chunk_.size() + offsetof(WalPageHeader, flags);
+  append_page_header(0);
+  store<uint16_t>(&chunk_[flags_offset],
+                  load<uint16_t>(&chunk_[flags_offset]) | kPageOverwritesContinuation);
+  Bytes main_data;
+  append_fixed(main_data, start_lsn + get_header_size(start_lsn));
+  append_fixed(main_data, make_timestamp(unix_time));
+  append_record(
+      {.resource_manager = kXlogId, .info = kXlogOverwriteContinuation, .main_data = main_data});
+  return {};
 }
 
 Bytes WalWriter::take_chunk() {

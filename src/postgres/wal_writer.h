@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/result.h"
 #include "postgres/wal_cursor.h"
 #include "postgres/wal_record.h"
 
@@ -32,6 +33,12 @@ class WalWriter {
 
   // Appends a segment switch record and returns the start of the next segment.
   Lsn append_segment_switch();
+
+  // Appends what a crash within a record leaves: its start up to end_lsn, where it lacks
+  // missing_size bytes, and the record with which PostgreSQL then tells readers to skip it. No
+  // reader uses the skipped bytes, which are zeros after the header. Returns kInvalidArgument, and
+  // appends nothing, unless end_lsn starts a page and such a record can exist.
+  Status append_aborted_record(Lsn end_lsn, size_t missing_size, int64_t unix_time);
 
   // Returns the bytes written since the last call: a chunk as defined in wal_decoder.h.
   [[nodiscard]] Bytes take_chunk();

@@ -1,6 +1,5 @@
 #include "wal_server/log_reader.h"
 
-#include "postgres/abridged_chunk.h"
 #include "postgres/wal_writer.h"
 
 namespace pagestore::wal_server {
@@ -19,10 +18,26 @@ void append_padded(Bytes& output, ByteSpan source, size_t offset, size_t byte_co
 
 Result<uint32_t> find_end_timeline(const LogEntry& entry) {
   const WalChunk* chunk = entry.find_content<WalChunk>();
-  if (chunk == nullptr || postgres::find_abridged_header(chunk->bytes))
-    return entry.start_cursor.timeline;
+  if (chunk == nullptr) return entry.start_cursor.timeline;
   ASSIGN_OR_RETURN(const auto cursor, postgres::validate_chunk(entry.start_cursor, chunk->bytes));
   return cursor.timeline;
+}
+
+bool is_missing_wal(const Error& error) {
+  return error.code == ErrorCode::kLsnTooOld || error.code == ErrorCode::kNotFound;
+}
+
+// The log lacks the raw WAL at lsn. Returns the next LSN at which it can have some.
+Task<Result<Lsn>> find_gap_end(Database& database, Lsn lsn) {
+  CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
+  if (status.first_index > status.commit_position.index) co_return status.commit_position.lsn;
+  CO_ASSIGN_OR_RETURN(const uint64_t index, co_await find_log_index(database, lsn));
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await database.await_log(index, 1));
+  if (entries.empty())
+    co_return make_error(ErrorCode::kUnavailable, "the log has not committed index={}", index);
+  const LogEntry& entry = entries.front();
+  const WalChunk* chunk = entry.find_content<WalChunk>();
+  co_return chunk != nullptr && chunk->start_lsn > lsn ? chunk->start_lsn : entry.position.lsn;
 }
 
 }  // namespace
@@ -73,7 +88,29 @@ Task<Status> LogReader::fetch_entries(Lsn lsn) {
     }
   }
   entries_ = std::move(entries);
+  raw_wal_ = std::nullopt;
   co_return {};
+}
+
+Status LogReader::append_abridged_wal(Bytes& output, const WalChunk& chunk, Lsn lsn, Lsn end_lsn) {
+  if (!raw_wal_ || raw_wal_start_lsn_ != chunk.start_lsn) {
+    raw_wal_ = postgres::RawWalReader::open_chunk(chunk.bytes);
+    raw_wal_start_lsn_ = chunk.start_lsn;
+  }
+  if (!raw_wal_) {
+    return make_error(ErrorCode::kNotFound,
+                      "the log has no raw WAL at lsn={}, because it abridges the chunk at "
+                      "start_lsn={}, which exceeds {} MiB after compression, or exceeds 16 MiB and "
+                      "was stored by an earlier release",
+                      lsn, chunk.start_lsn, postgres::kMaxSizeWithRawWal / kMiB);
+  }
+  while (lsn < end_lsn) {
+    ASSIGN_OR_RETURN(const ByteSpan bytes, raw_wal_->read_from(lsn - chunk.start_lsn));
+    const size_t size = bytes.empty() ? end_lsn - lsn : std::min(bytes.size(), end_lsn - lsn);
+    append_padded(output, bytes, 0, size);
+    lsn = lsn + size;
+  }
+  return {};
 }
 
 Task<Result<Bytes>> LogReader::wait_for_wal(Lsn lsn, size_t max_bytes) {
@@ -98,15 +135,14 @@ Task<Result<Bytes>> LogReader::wait_for_wal(Lsn lsn, size_t max_bytes) {
     const WalChunk* chunk = entry->find_content<WalChunk>();
     if (chunk == nullptr || chunk->start_lsn > next_lsn)
       co_return make_error(ErrorCode::kLsnTooOld, "the log's WAL starts after lsn={}", next_lsn);
-    if (postgres::find_abridged_header(chunk->bytes)) {
-      if (!bytes.empty()) break;
-      co_return make_error(ErrorCode::kNotFound,
-                           "the log has no raw WAL from lsn={} to end_lsn={}, because it abridges "
-                           "a record above 16 MiB",
-                           next_lsn, entry->position.lsn);
+    const Lsn part_end_lsn = std::min(entry->position.lsn, end_lsn);
+    if (!postgres::find_abridged_header(chunk->bytes)) {
+      append_padded(bytes, chunk->bytes, next_lsn - chunk->start_lsn, part_end_lsn - next_lsn);
+    } else if (bytes.empty()) {
+      CO_RETURN_IF_ERROR(append_abridged_wal(bytes, *chunk, next_lsn, part_end_lsn));
+    } else {
+      break;  // The caller gets the earlier records even if this chunk has no raw WAL.
     }
-    append_padded(bytes, chunk->bytes, next_lsn - chunk->start_lsn,
-                  std::min(entry->position.lsn, end_lsn) - next_lsn);
   }
   co_return bytes;
 }
@@ -119,6 +155,30 @@ Task<Result<Buffer>> LogReader::read_wal(Lsn lsn, size_t byte_count) {
     bytes.append(part);
   }
   co_return Buffer(std::move(bytes));
+}
+
+Task<Result<Buffer>> LogReader::read_page_with_gaps(postgres::WalCursor cursor, Lsn page_lsn,
+                                                    size_t byte_count) {
+  Bytes page;
+  append_padded(page, postgres::make_wal_page_header(cursor, page_lsn, 0), 0, byte_count);
+  bool is_usable = page_lsn.value % cursor.segment_size == 0;
+  Status gap_status;
+  for (Lsn lsn = page_lsn; lsn < page_lsn + byte_count;) {
+    const Result<Bytes> part = co_await wait_for_wal(lsn, page_lsn + byte_count - lsn);
+    if (part) {
+      std::ranges::copy(*part, page.begin() + (lsn - page_lsn));
+      lsn = lsn + part->size();
+      is_usable |= !part->empty();
+      continue;
+    }
+    if (!is_missing_wal(part.error())) co_return Failure(part.error());
+    gap_status = Failure(part.error());
+    CO_ASSIGN_OR_RETURN(const Lsn gap_end_lsn, co_await find_gap_end(database_, lsn));
+    if (gap_end_lsn <= lsn) co_return Failure(part.error());
+    lsn = gap_end_lsn;
+  }
+  if (!is_usable) CO_RETURN_IF_ERROR(gap_status);
+  co_return Buffer(std::move(page));
 }
 
 }  // namespace pagestore::wal_server

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/database.h"
+#include "postgres/abridged_chunk.h"
 
 namespace pagestore::wal_server {
 
@@ -10,7 +11,7 @@ namespace pagestore::wal_server {
 Task<Result<uint64_t>> find_log_index(Database& database, Lsn lsn);
 
 // The padding after a segment switch is zeros. A read returns kLsnTooOld if the log has released
-// its range or never had it, and kNotFound within an abridged chunk.
+// its range or never had it, and kNotFound within an abridged chunk without raw WAL.
 class LogReader {
  public:
   LogReader(Scheduler& scheduler, Database& database) : database_(database), mutex_(scheduler, 1) {}
@@ -23,18 +24,26 @@ class LogReader {
 
   // The range must be committed.
   Task<Result<Buffer>> read_wal(Lsn lsn, size_t byte_count);
+  // Reads the committed start of a page for a reader of records, which needs whole pages and the
+  // header of each segment, but uses only the bytes of its records. Returns zeros under a header
+  // from cursor for bytes that the log lacks, if it has others or the page starts a segment.
+  Task<Result<Buffer>> read_page_with_gaps(postgres::WalCursor cursor, Lsn page_lsn,
+                                           size_t byte_count);
   // Returns up to max_bytes of committed WAL. The result can be empty, after a wait of at most
   // kMaxLogWait.
   Task<Result<Bytes>> wait_for_wal(Lsn lsn, size_t max_bytes);
 
  private:
   Task<Status> fetch_entries(Lsn lsn);
+  Status append_abridged_wal(Bytes& output, const WalChunk& chunk, Lsn lsn, Lsn end_lsn);
 
   Database& database_;
   Semaphore mutex_;
   postgres::WalCursor start_cursor_;
   std::optional<uint32_t> last_timeline_;
-  std::vector<LogEntry> entries_;  // Of the last response that had any.
+  std::vector<LogEntry> entries_;                  // Of the last response that had any.
+  std::optional<postgres::RawWalReader> raw_wal_;  // Of the last abridged chunk that was read.
+  Lsn raw_wal_start_lsn_;
 };
 
 }  // namespace pagestore::wal_server

@@ -110,14 +110,9 @@ def test_replica_is_replaced_after_wal_that_it_cannot_replay(create_database, st
     create_database()
     start_compute().kill()
     replica = start_compute("--read-only")
-    primary = start_compute(max_connections=150)
+    start_compute(max_connections=150)
     replica.wait_for_server(2)
     assert replica.run_sql("show max_connections") == [("150",)]
-    primary.run_sql("select pg_logical_emit_message(true, '', repeat('x', 20000000))")
-    wait_until(lambda: "run CHECKPOINT" in replica.read_log(), "the replica needs a checkpoint")
-    primary.run_sql("create table t as select 7", "checkpoint")
-    replica.wait_for_server(3)
-    assert replica.run_sql("table t") == [(7,)]
 
 
 def test_lease_retains_the_pages_of_a_paused_replica(cluster, create_database, start_compute):

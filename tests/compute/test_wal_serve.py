@@ -15,7 +15,6 @@ from tests.oracle.recording import Recording
 from tests.support import postgres
 from tests.support.cluster import wait_until
 from tests.support.compute import Session
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer
 
 PASSWORD = "correct password"
@@ -198,7 +197,6 @@ def test_standby_and_replica_follow_timeline_2(
     wait_until(lambda: replica.run_sql("select sum(id) from t") == [(3,)], "the replica has id=2")
 
 
-@open_bug("bug-standby-cannot-pass-large-record")
 def test_client_passes_a_record_above_16_mib(
     create_database, start_compute, start_wal_server, scratch_directory
 ):
@@ -220,8 +218,4 @@ def test_client_passes_a_record_above_16_mib(
     with closing(connection), pytest.raises(psycopg2.extras.StopReplication):
         cursor = connection.cursor()
         cursor.start_replication(start_lsn=start_lsn)
-        try:
-            cursor.consume_stream(stop_at_end)
-        except psycopg2.Error as error:
-            check_promise("abridges" not in str(error), str(error))
-            raise
+        cursor.consume_stream(stop_at_end)
