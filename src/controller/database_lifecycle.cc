@@ -218,6 +218,12 @@ Task<Status> DatabaseLifecycle::persist_deletion(DatabaseId database_id) {
 
 void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
                                            const DatabaseRecord& current) {
+  // An earlier controller can have failed between a rename and its backup.
+  if (previous == nullptr) {
+    for (const std::string& name : *current.former_names) freed_names_.emplace(name, current.id);
+  } else if (previous->name != current.name) {
+    freed_names_.emplace(previous->name, current.id);
+  }
   if (current.is_deleted) {
     if (previous != nullptr && previous->is_deleted) return;
     start_purge(current);
@@ -228,7 +234,7 @@ void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
 
 void DatabaseLifecycle::start_purge(const DatabaseRecord& database) {
   CHECK(database.is_deleted);
-  unsaved_deletions_.emplace(database.name, database.id);
+  freed_names_.emplace(database.name, database.id);
   tasks_.spawn(stop_deleted_log(database.id, database.log));
   retained_log_ids_.insert(database.id);
   tasks_.spawn(release_deleted_log(database.id));
@@ -261,22 +267,26 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::rename_database(RenameDatabaseReq
   if (!status && status.error().code == ErrorCode::kConflict)
     status.error().code = ErrorCode::kUnavailable;
   CO_RETURN_IF_ERROR(status);
-  if (const auto saved = co_await backups_.save_database(database_id); !saved) {
+  status = co_await save_former_holders(name);
+  if (status) status = (co_await backups_.save_database(database_id)).map([](const auto&) {});
+  if (!status) {
     co_return make_error(ErrorCode::kUnavailable,
-                         "the new name is in effect, but not in the backup yet: {}", saved.error());
+                         "the new name is in effect, but not in the backup yet: {}",
+                         status.error());
   }
-  CO_RETURN_IF_ERROR(co_await save_deletions(name));
   co_return EmptyResponse{};
 }
 
-// Precedes the first backup of a database, so that no two live backups have one name.
-Task<Status> DatabaseLifecycle::save_deletions(std::string name) {
+// Precedes the first backup of a database with name, so that no two live backups have one name.
+Task<Status> DatabaseLifecycle::save_former_holders(std::string name) {
   while (true) {
-    const auto entry = unsaved_deletions_.lower_bound({name, DatabaseId::kNone});
-    if (entry == unsaved_deletions_.end() || entry->first != name) co_return {};
+    const auto entry = freed_names_.lower_bound({name, DatabaseId::kNone});
+    if (entry == freed_names_.end() || entry->first != name) co_return {};
     const DatabaseId database_id = entry->second;
-    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
-    unsaved_deletions_.erase({name, database_id});
+    if (context_.catalog.get_databases().contains(database_id)) {
+      CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
+    }
+    freed_names_.erase({name, database_id});
   }
 }
 
@@ -292,7 +302,7 @@ Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
   Backoff backoff(context_.runtime, 100ms, 500ms);
   while (context_.catalog.find_database(database_id) != nullptr) {
     if (co_await context_.call_log_leader(GetLogStatusRequest{database_id}, TimePoint::max()) &&
-        co_await save_deletions(name) && co_await backups_.save_database(database_id) &&
+        co_await save_former_holders(name) && co_await backups_.save_database(database_id) &&
         co_await context_.writer.update_database(database_id, mark_created)) {
       co_return;
     }
@@ -381,7 +391,11 @@ Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_i
     co_await sleep_for(context_.runtime, delay);
     co_await run_pass();
   }
-  unsaved_deletions_.erase({name, database_id});
+  freed_names_.erase({name, database_id});
+  for (const std::string& former_name :
+       *context_.catalog.get_databases().at(database_id).record.former_names) {
+    freed_names_.erase({former_name, database_id});
+  }
   // The record stays meanwhile, so that a later controller continues.
   while (shared_ids_.contains(database_id) || retained_log_ids_.contains(database_id)) {
     while (!released_ids_.contains(database_id)) co_await release_signal_.wait();

@@ -44,7 +44,7 @@ class DatabaseLifecycle {
   Task<Status> prepare_deletion(DatabaseId database_id);
   Task<> release_deleted_log(DatabaseId database_id);
   Task<Status> persist_deletion(DatabaseId database_id);
-  Task<Status> save_deletions(std::string name);
+  Task<Status> save_former_holders(std::string name);
   Task<> purge_database(std::string name, DatabaseId database_id);
   Task<Status> delete_stored_data(DatabaseId database_id);
 
@@ -59,8 +59,9 @@ class DatabaseLifecycle {
   // The deleted databases whose archive stays until their descendants have read back their layers.
   absl::btree_set<DatabaseId> retained_log_ids_;
   Signal release_signal_{context_.runtime};
-  // The names and IDs of deleted databases whose backup may not show the deletion.
-  absl::btree_set<std::pair<std::string, DatabaseId>> unsaved_deletions_;
+  // The names that databases have lost by a deletion or a rename, and may still have in their
+  // backups.
+  absl::btree_set<std::pair<std::string, DatabaseId>> freed_names_;
   Semaphore purge_permits_{context_.runtime, 8};
   // The deleted databases of which several log members may not know of the deletion.
   absl::btree_set<DatabaseId> unstopped_logs_;
