@@ -17,7 +17,7 @@ Task<Result<VerifyBackupsRequest::Response>> BackupScrubber::verify_backups(
     const auto& databases = context_.catalog.get_databases();
     for (auto entry = databases.upper_bound(after_id); entry != databases.end(); ++entry) {
       const DatabaseRecord& database = entry->second.record;
-      if (!database.is_deleted && database.log.is_created &&
+      if ((database.is_deleted ? backups_.has_saved(database.id) : database.log.is_created) &&
           (request.database_id == DatabaseId::kNone || request.database_id == database.id)) {
         return database.id;
       }

@@ -362,6 +362,9 @@ Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord datab
 // In ascending order, so that the record of the deletion is the last to go.
 Task<Status> BackupWriter::remove_database(DatabaseId database_id, ListingMethod list) {
   ObjectStore& object_store = context_.object_store;
+  // A scrub must not store the backup again.
+  while (saving_ids_.contains(database_id)) co_await save_signal_.wait();
+  saved_digests_.erase(database_id);
   CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
                       co_await (object_store.*list)(make_database_backup_prefix(database_id)));
   for (const ObjectInfo& object : objects) {
@@ -387,18 +390,19 @@ Task<Status> BackupWriter::discard_database(DatabaseId database_id) {
 }
 
 // A difference is no finding, because a concurrent backup or a new term also causes one.
-Task<> BackupWriter::replace_outdated_backup(DatabaseId database_id, const DatabaseBackup& stored) {
+Task<Status> BackupWriter::replace_outdated_backup(DatabaseId database_id,
+                                                   const DatabaseBackup& stored) {
   const Result<DatabaseRecord> record = stored.decode_database();
   const auto saved = saved_digests_.find(database_id);
   if (saved != saved_digests_.end() && record &&
       saved->second == compute_digest(*record, stored.shards)) {
-    co_return;
+    co_return {};
   }
   saved_digests_.erase(database_id);
-  if (const auto pointers = co_await save_database(database_id); !pointers) {
-    log_warning("database_backup_failed",
-                {{"database_id", database_id}, {"error", pointers.error()}});
-  }
+  const auto pointers = co_await save_database(database_id);
+  if (pointers || context_.catalog.find_database(database_id) == nullptr) co_return {};
+  co_return wrap_error(pointers.error(), "cannot replace the outdated backup under {}: {}",
+                       make_database_backup_prefix(database_id), pointers.error().message);
 }
 
 Task<Result<std::optional<Finding>>> BackupWriter::repair_backup(DatabaseId database_id) {
@@ -409,9 +413,11 @@ Task<Result<std::optional<Finding>>> BackupWriter::repair_backup(DatabaseId data
     status = (co_await load_cluster_backup(context_.object_store)).map(discard_value);
   } else {
     const auto backup = co_await load_database_backup(context_.object_store, database_id);
-    if (context_.catalog.find_database(database_id) == nullptr) co_return std::nullopt;
-    if (backup) co_await replace_outdated_backup(database_id, *backup);
+    // The backup of a deletion stays while branches share objects, and a recovery needs it.
+    const bool is_live = context_.catalog.find_database(database_id) != nullptr;
+    if (!is_live && !has_saved(database_id)) co_return std::nullopt;
     status = backup.map(discard_value);
+    if (backup) status = co_await replace_outdated_backup(database_id, *backup);
   }
   if (status) co_return std::nullopt;
   if (!is_damage(status.error())) co_return Failure(status.error());

@@ -68,7 +68,7 @@ class BackupWriter {
       const DatabaseRecord& database) const;
   Task<Status> save_record_copy(DatabaseId database_id);
   Task<Status> store_missing_record_copy(DatabaseRecord database, HistoryPosition position);
-  Task<> replace_outdated_backup(DatabaseId database_id, const DatabaseBackup& stored);
+  Task<Status> replace_outdated_backup(DatabaseId database_id, const DatabaseBackup& stored);
   Task<> save_cluster_changes();
   Task<Status> save_cluster();
   Task<Status> store_cluster();
