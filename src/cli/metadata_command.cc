@@ -1,9 +1,14 @@
 // metadata recover.
+#include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <filesystem>
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "base/quote.h"
 #include "cli/client_command.h"
 #include "cli/print_text.h"
 #include "cli/text_table.h"
@@ -12,10 +17,12 @@
 #include "metadata/node_registration.h"
 #include "metadata/position_file.h"
 #include "metadata/records.h"
+#include "net/file_handle.h"
 #include "net/system_runtime.h"
 #include "node/detached_process.h"
 #include "node/local_credentials.h"
 #include "node/local_etcd.h"
+#include "object_store/store_location.h"
 #include "recovery/metadata_recovery.h"
 
 namespace pagestore {
@@ -41,17 +48,30 @@ Status print_report(const GlobalOptions& options, const recovery::RecoveryReport
                          {"last_commit_time", commit_time ? to_string(*commit_time) : ""},
                          {"warning", database.warning}});
   }
-  const std::string table =
+  Json omitted_databases = Json::array();
+  for (const auto& [database_id, warning, is_abandoned] : report.omitted_databases) {
+    failure_count += uses_archives && !is_abandoned;
+    omitted_databases.push_back({{"id", static_cast<uint64_t>(database_id)}, {"warning", warning}});
+  }
+  std::string table =
       uses_archives
           ? format_table(databases, {"name", "id", "archive_lsn", "last_commit_time", "warning"})
           : format_table(databases, {"name", "id", "shard_count", "log_copy_count", "warning"});
-  options.print_result({{"generation", report.generation}, {"databases", databases}},
+  if (!omitted_databases.empty()) {
+    table +=
+        fmt::format("\nomitted database_count={}, whose objects remain\n{}",
+                    omitted_databases.size(), format_table(omitted_databases, {"id", "warning"}));
+  }
+  options.print_result({{"generation", report.generation},
+                        {"databases", databases},
+                        {"omitted_databases", omitted_databases}},
                        fmt::format("recovered database_count={} in generation={}\n{}",
                                    databases.size(), report.generation, table));
   if (failure_count == 0) return {};
-  return make_error(ErrorCode::kNotFound,
-                    "database_count={} cannot be recovered from the archive; the others serve",
-                    failure_count);
+  return make_error(
+      ErrorCode::kNotFound,
+      "database_count={} cannot be recovered from the archive under their names; the others serve",
+      failure_count);
 }
 
 // Returns the generation after the highest one that a log worker of layout has used. If a
@@ -99,6 +119,18 @@ Failure restore_former_etcd(LocalEtcd& etcd, const Error& cause) {
       status ? "etcd is left unchanged, and the cluster is stopped" : status.error().message);
 }
 
+// In a directory store, the nodes could not write to the directories that root creates. So root
+// takes the effective IDs of the user that has written the backups.
+Status switch_to_store_owner(const std::string& location) {
+  struct stat attributes{};
+  if (::geteuid() != 0 || is_store_url(location) ||
+      ::stat((location + "/metadata").c_str(), &attributes) != 0 || attributes.st_uid == 0) {
+    return {};
+  }
+  if (::setegid(attributes.st_gid) == 0 && ::seteuid(attributes.st_uid) == 0) return {};
+  return make_io_error("switch to the owner of", location, errno);
+}
+
 class RecoverCommand final : public Command {
  public:
   void declare_arguments(ArgumentList& arguments) override {
@@ -110,6 +142,9 @@ class RecoverCommand final : public Command {
                          "Log servers whose disks are gone for good");
     arguments.add_option("--abandon", "ID,...", abandoned_ids_,
                          "Databases that cannot be recovered; their logs are dropped");
+    arguments.add_option("--delete", "ID,...", deleted_ids_,
+                         "Databases without a readable backup to delete, except the objects that "
+                         "their branches share");
     arguments.add_option(
         "--adopt", "ID=NAME", adoption_,
         "Keep a database that has no readable backup, under this name; repeatable");
@@ -129,6 +164,9 @@ class RecoverCommand final : public Command {
     for (const std::string& id : abandoned_ids_) {
       RETURN_IF_ERROR(parse_argument(id, options_.abandoned_database_ids.emplace_back()));
     }
+    for (const std::string& id : deleted_ids_) {
+      RETURN_IF_ERROR(parse_argument(id, options_.deleted_database_ids.emplace_back()));
+    }
     if (etcd_endpoints_.empty() == object_store_location_.empty() &&
         (!etcd_endpoints_.empty() || !options.cluster_directory.empty())) {
       return {};
@@ -139,9 +177,9 @@ class RecoverCommand final : public Command {
 
   Status run(const GlobalOptions& options) override {
     ASSIGN_OR_RETURN(credentials_, load_node_credentials(options, etcd_endpoints_));
-    ASSIGN_OR_RETURN(const auto report, etcd_endpoints_.empty()
-                                            ? recover_local_cluster(options.cluster_directory)
-                                            : recover_remote_cluster());
+    is_local_ = etcd_endpoints_.empty();
+    ASSIGN_OR_RETURN(const auto report, is_local_ ? recover_local_cluster(options.cluster_directory)
+                                                  : recover_remote_cluster());
     return print_report(options, report, options_.uses_archives);
   }
 
@@ -149,7 +187,7 @@ class RecoverCommand final : public Command {
   Status add_adoption(const std::string& text) {
     const size_t separator_index = text.find('=');
     if (separator_index == std::string::npos) {
-      return make_error(ErrorCode::kInvalidArgument, "--adopt {:?} is not ID=NAME", text);
+      return make_error(ErrorCode::kInvalidArgument, "--adopt {} is not ID=NAME", quote_text(text));
     }
     uint64_t id = 0;
     RETURN_IF_ERROR(parse_argument(text.substr(0, separator_index), id));
@@ -164,6 +202,13 @@ class RecoverCommand final : public Command {
                              recovery::RecoveryOptions)) const {
     ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(credentials_));
     ASSIGN_OR_RETURN(const auto store, open_etcd_store(*runtime, etcd_endpoints_));
+    // The next step reads etcd's password file again.
+    const absl::Cleanup restore_ids = [user_id = ::geteuid(), group_id = ::getegid()] {
+      if (::geteuid() != user_id) CHECK(::seteuid(user_id) == 0);
+      if (::getegid() != group_id) CHECK(::setegid(group_id) == 0);
+    };
+    // The nodes of a local cluster are started by this process, and so have its user.
+    if (!is_local_) RETURN_IF_ERROR(switch_to_store_owner(object_store_location_));
     ASSIGN_OR_RETURN(const auto object_store, open_object_store(*runtime, object_store_location_));
     return runtime->run_task(step(*runtime, *store, *object_store, options_));
   }
@@ -237,8 +282,10 @@ class RecoverCommand final : public Command {
   std::string object_store_location_;
   CredentialsPtr credentials_;  // Of a node.
   std::vector<std::string> abandoned_ids_;
+  std::vector<std::string> deleted_ids_;
   std::string adoption_;  // The last value of --adopt.
   bool is_forced_ = false;
+  bool is_local_ = false;
   recovery::RecoveryOptions options_;
 };
 

@@ -97,7 +97,7 @@ bool has_timestamp(const postgres::WalRecord& record) {
          record.info == postgres::kXlogEndOfRecovery;
 }
 
-Status apply_content(LogTail& tail, const WalChunk& chunk) {
+Status apply_chunk(LogTail& tail, const WalChunk& chunk, bool is_committed) {
   RETURN_IF_ERROR(check_chunk_start(tail, chunk));
   thread_local postgres::WalDecoder decoder;
   decoder.skip_large_state_effects();
@@ -109,31 +109,41 @@ Status apply_content(LogTail& tail, const WalChunk& chunk) {
     const uint32_t timeline = decoder.get_cursor().timeline;
     ASSIGN_OR_RETURN(const postgres::DecodedRecord* decoded, decoder.read_record());
     if (decoded == nullptr) break;
-    RETURN_IF_ERROR(postgres::check_recoverable(decoded->record, timeline, decoder.get_cursor()));
+    if (!is_committed) {
+      RETURN_IF_ERROR(postgres::check_recoverable(decoded->record, timeline, decoder.get_cursor()));
+      RETURN_IF_ERROR(digests.check_record(record_count++, *decoded));
+    }
     if (has_timestamp(decoded->record)) {
       tail.last_timed_record = {decoded->record.start_lsn, decoder.get_cursor().last_record_crc};
     }
     if (tail.pending_backup) {
-      RETURN_IF_ERROR(postgres::advance_pending_backup(tail.pending_backup, decoded->record,
-                                                       decoder.get_cursor()));
+      const Status status = postgres::advance_pending_backup(tail.pending_backup, decoded->record,
+                                                             decoder.get_cursor());
+      if (!is_committed) RETURN_IF_ERROR(status);
       if (!tail.pending_backup) tail.backup_end_lsn = decoded->record.end_lsn;
     }
-    RETURN_IF_ERROR(digests.check_record(record_count++, *decoded));
     change_bytes += count_state_change_bytes(decoded->effects.state);
     for (const postgres::BlockEffect& effect : decoded->effects.blocks) {
       change_bytes += postgres::get_max_change_size(decoded->record, effect.block_index);
     }
   }
-  RETURN_IF_ERROR(check_routed_size(chunk, change_bytes));
-  RETURN_IF_ERROR(digests.check_end(record_count));
-  if (record_count == 0) {
-    return make_error(ErrorCode::kInvalidWal, "the chunk at lsn={} has no record", chunk.start_lsn);
+  if (!is_committed) {
+    RETURN_IF_ERROR(check_routed_size(chunk, change_bytes));
+    RETURN_IF_ERROR(digests.check_end(record_count));
+    if (record_count == 0) {
+      return make_error(ErrorCode::kInvalidWal, "the chunk at lsn={} has no record",
+                        chunk.start_lsn);
+    }
   }
   tail.cursor = decoder.get_cursor();
   *tail.appended_bytes += postgres::find_abridged_header(chunk.bytes)
                               ? tail.cursor.end_lsn - chunk.start_lsn
                               : chunk.bytes.size();
   return {};
+}
+
+Status apply_content(LogTail& tail, const WalChunk& chunk) {
+  return apply_chunk(tail, chunk, /*is_committed=*/false);
 }
 
 Status check_import(const LogTail& tail, Lsn lsn) {
@@ -213,6 +223,14 @@ Status check_chunk_start(const LogTail& tail, const WalChunk& chunk) {
 
 Result<LogTail> validate_append(LogTail tail, const AppendContent& content) {
   RETURN_IF_ERROR(std::visit([&](const auto& part) { return apply_content(tail, part); }, content));
+  tail.position.lsn = tail.cursor.end_lsn;
+  return tail;
+}
+
+Result<LogTail> apply_committed_append(LogTail tail, const AppendContent& content) {
+  const auto* const chunk = std::get_if<WalChunk>(&content);
+  if (chunk == nullptr) return validate_append(tail, content);
+  RETURN_IF_ERROR(apply_chunk(tail, *chunk, /*is_committed=*/true));
   tail.position.lsn = tail.cursor.end_lsn;
   return tail;
 }

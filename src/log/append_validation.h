@@ -8,6 +8,10 @@ namespace pagestore {
 // state after it. Returns kInvalidWal or kInvalidArgument with the cause. Thread-safe.
 Result<LogTail> validate_append(LogTail tail, const AppendContent& content);
 
+// Like validate_append, for content that a leader has accepted after tail, possibly by the rules of
+// an earlier release. Fails only if content cannot be decoded there.
+Result<LogTail> apply_committed_append(LogTail tail, const AppendContent& content);
+
 // The part of validate_append that needs only the first bytes of a chunk.
 Status check_chunk_start(const LogTail& tail, const WalChunk& chunk);
 

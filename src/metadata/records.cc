@@ -132,9 +132,10 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
   route.exceeds_size_limit = *record.exceeds_size_limit;
   route.max_log_bytes_per_second =
       route.exceeds_size_limit ? kMinLogBytesPerSecond : record.limits->max_log_bytes_per_second;
-  if (const std::optional<BranchRecord>& branch = *record.branch) {
+  if (const std::optional<BranchRecord>& branch = *record.branch;
+      branch && branch->point.cursor.end_lsn != Lsn{}) {
     route.parent_id = branch->ancestors.back().database_id;
-    route.branch_lsn = branch->ancestors.back().lsn;
+    route.branch_lsn = branch->point.cursor.end_lsn;
   } else if (*record.archive_end) {
     // The database continues a lost one, but inherits no layer: this LSN is below all WAL.
     route.branch_lsn = Lsn{1};

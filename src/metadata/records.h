@@ -189,17 +189,26 @@ struct BranchRecord {
   };
 
   std::vector<Ancestor> ancestors;  // Ends with the parent, and includes the deleted ones.
+  // Where its log starts. After a recovery from the archive, that can be below the last ancestor's
+  // LSN, and it is all zeros if the log has the whole history.
   BranchPoint point;
 };
 
 // Where the log of a database starts that `metadata recover --from-archive` has created.
 struct ArchiveEnd {
   DatabaseId former_id = DatabaseId::kNone;
-  Buffer encoded_tail;  // A LogTail with a version tag.
+  Buffer encoded_tail;                            // A LogTail with a version tag.
+  Since<8, std::vector<DatabaseId>> earlier_ids;  // The databases that former_id has replaced.
+
+  [[nodiscard]] std::vector<DatabaseId> list_replaced_ids() const {
+    std::vector<DatabaseId> ids = *earlier_ids;
+    ids.push_back(former_id);
+    return ids;
+  }
 };
 
 struct DatabaseRecord {
-  static constexpr Format kFormat{"PSDB", 7, /*first_version=*/4};
+  static constexpr Format kFormat{"PSDB", 8, /*first_version=*/4, /*previous_version=*/7};
 
   DatabaseId id = DatabaseId::kNone;
   std::string name;

@@ -19,11 +19,15 @@ struct StoredLog {
   std::vector<LogMember> voters;
   ShardMap map;  // After the last entry; it may be uncommitted.
   uint64_t committed_map_version = 0;
+  Since<8, bool> is_incomplete;   // An election counts it as a lost disk.
+  Since<8, uint64_t> base_index;  // The journal has only the later entries.
+  // The last position of each epoch from base_index on, in ascending order.
+  Since<8, std::vector<LogPosition>> epoch_ends;
 };
 
 // A part of the list of one worker's logs.
 struct InventoryRecord {
-  static constexpr Format kFormat{"PSIV", 6, 1};
+  static constexpr Format kFormat{"PSIV", 8, /*first_version=*/1, /*previous_version=*/6};
 
   WorkerId worker;
   std::string disk_uuid;

@@ -1,1 +1,2 @@
-add_component(recovery LIBRARIES pagestore_controller pagestore_log pagestore_storage)
+add_component(recovery LIBRARIES pagestore_controller pagestore_log pagestore_storage
+              TEST_LIBRARIES pagestore_simulation pagestore_hooks)

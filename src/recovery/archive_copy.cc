@@ -17,13 +17,21 @@ constexpr size_t kBatchBytes = 8 * kMiB;
 constexpr size_t kMaxSearchedObjectCount = 16;
 
 // Returns the payload of source as the entry after tail, and advances tail. Returns an empty buffer
-// for an entry that concerns only the former log.
+// for an entry that concerns only the former log. The stored cursor has precedence over that of
+// tail, because it has the decisions of the release that accepted the previous entry.
 Result<Buffer> convert_entry(const LogEntry& source, LogTail& tail) {
   const auto* const append = std::get_if<AppendEntry>(&source.body);
+  tail.cursor = source.start_cursor;
   if (append == nullptr && !source.has_finding()) return Buffer();
   LogEntry entry{.start_cursor = tail.cursor, .body = source.body};
   if (append != nullptr) {
-    ASSIGN_OR_RETURN(tail, validate_append(tail, append->content));
+    const Result<LogTail> next_tail = apply_committed_append(tail, append->content);
+    if (!next_tail) {
+      return make_error(ErrorCode::kCorruption,
+                        "the archived entry at index={} cannot be decoded: {}",
+                        source.position.index, next_tail.error());
+    }
+    tail = *next_tail;
   }
   ++tail.position.index;
   entry.position = tail.position;
@@ -64,6 +72,17 @@ Status update_commit_time(const LogEntry& entry, std::optional<postgres::Timesta
 }
 
 }  // namespace
+
+Task<Result<ShardMap>> ArchiveCopier::read_initial_map() {
+  for (uint64_t index = 1;; ++index) {
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await read_entries(index, 1));
+    const LogEntry& entry = *entries.front();
+    if (entry.position.lsn != Lsn{}) {
+      co_return make_error(ErrorCode::kNotFound, "its log starts at lsn={}", entry.position.lsn);
+    }
+    if (const auto* const map_entry = std::get_if<MapEntry>(&entry.body)) co_return map_entry->map;
+  }
+}
 
 Task<Status> ArchiveCopier::list_source_objects() {
   CO_ASSIGN_OR_RETURN(ranges_, co_await archive_.list_objects(source_id_, std::nullopt));
@@ -137,8 +156,8 @@ Task<Result<CopiedArchive>> ArchiveCopier::copy_entries(uint64_t start_index, Da
         return std::pair(std::move(result), tail);
       });
       CO_RETURN_IF_ERROR(payload);
-      if (payload->empty()) continue;
       tail = next_tail;
+      if (payload->empty()) continue;
       payloads.push_back(std::move(*payload));
       if (tail.position.index == archive_.get_directory_end(tail.position.index)) {
         CO_RETURN_IF_ERROR(co_await write_object());
@@ -157,8 +176,10 @@ Task<Status> ArchiveCopier::append_findings(DatabaseId target_id, storage::Quara
   failures = storage::limit_quarantine(std::move(failures), tail.position.lsn);
   while (!failures.failed_keys.empty() || !failures.failed_ranges.empty()) {
     LogFinding finding{take_failures(failures.failed_keys), take_failures(failures.failed_ranges)};
-    CO_ASSIGN_OR_RETURN(Buffer payload,
-                        convert_entry({.body = FindingEntry{{}, std::move(finding)}}, tail));
+    CO_ASSIGN_OR_RETURN(
+        Buffer payload,
+        convert_entry({.start_cursor = tail.cursor, .body = FindingEntry{{}, std::move(finding)}},
+                      tail));
     std::vector<Buffer> payloads{std::move(payload)};
     CO_RETURN_IF_ERROR(
         co_await archive_.write_object(target_id, tail.position, std::move(payloads)));

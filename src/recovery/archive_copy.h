@@ -25,7 +25,10 @@ class ArchiveCopier {
   ArchiveCopier(Scheduler& scheduler, ObjectStore& object_store, DatabaseId source_id)
       : scheduler_(scheduler), archive_(scheduler, object_store, options_), source_id_(source_id) {}
 
-  // Precedes the other calls.
+  // Returns the first map of the log. Returns kNotFound or kCorruption unless the archive starts
+  // with an empty log, which that of a branch does not.
+  Task<Result<ShardMap>> read_initial_map();
+  // Precedes the following calls.
   Task<Status> list_source_objects();
   // Returns the highest start up to max_index whose cursor the archive has, or kNotFound.
   Task<Result<ArchiveStart>> find_start(uint64_t max_index);

@@ -5,9 +5,11 @@
 #include "integrity/finding_log.h"
 #include "log/branch_tail.h"
 #include "recovery/archive_copy.h"
+#include "recovery/backup_sources.h"
 #include "recovery/published_failures.h"
 #include "recovery/quarantine_recovery.h"
 #include "recovery/shard_objects.h"
+#include "recovery/stored_databases.h"
 #include "runtime/concurrency.h"
 #include "sharding/branch_map.h"
 #include "storage/format/branch_manifest.h"
@@ -25,17 +27,27 @@ struct InheritedState {
   std::vector<storage::Manifest> manifests;  // In the order of make_branch_map.
 };
 
-// Prefers the servers that have started during the recovery.
+// Returns false for a successor that was replayed from the first entry.
+bool has_inherited_layers(const DatabaseRecord& record) {
+  return *record.branch && (*record.branch)->point.cursor.end_lsn != Lsn{};
+}
+
+// Prefers the servers that have started during the recovery, and among them those that are not
+// draining. No controller runs that could end a drain.
 std::vector<const NodeRecord*> list_usable_nodes(const ServerTable& servers, NodeRole role) {
   std::vector<const NodeRecord*> nodes;
   uint64_t generation_base = 0;
   for (const auto& [name, server] : servers) {
-    if (server.node.role != role || server.is_lost || server.is_draining) continue;
+    if (server.node.role != role || server.is_lost) continue;
     nodes.push_back(&server.node);
     generation_base = std::max(generation_base, get_generation_base(server.node.incarnation));
   }
   std::erase_if(nodes, [&](const NodeRecord* node) { return node->incarnation < generation_base; });
-  return nodes;
+  std::vector<const NodeRecord*> active_nodes = nodes;
+  std::erase_if(active_nodes,
+                [&](const NodeRecord* node) { return servers.at(node->name).is_draining; });
+  const size_t min_count = role == NodeRole::kLogServer ? kLogMemberCount : 1;
+  return active_nodes.size() >= min_count ? active_nodes : nodes;
 }
 
 // Round-robin by the database's ID. The controller balances the load afterwards.
@@ -90,11 +102,14 @@ class SuccessorPlanner {
                        .limits = former.limits}};
     DatabaseRecord& record = plan.record;
     LogTail tail{.position = {.epoch = record.log.epoch}};
+    BranchRecord branch{former.branch->value_or(BranchRecord{}).ancestors};
     Result<InheritedState> inherited = co_await load_inherited_state();
     if (inherited) {
       CO_RETURN_IF_ERROR(co_await store_inherited_state(*inherited, plan));
-      tail = make_branch_tail((*record.branch)->point, record.log.epoch);
-    } else if (!is_damage(inherited.error()) || *former.branch) {
+      branch.point = {.cursor = inherited->start.cursor,
+                      .backup_end_lsn = record.validation->first_readable_lsn};
+      tail = make_branch_tail(branch.point, record.log.epoch);
+    } else if (!is_damage(inherited.error()) || has_inherited_layers(former)) {
       co_return Failure(inherited.error());
     } else if (former.starts_with_import) {
       record.starts_with_import = true;
@@ -119,11 +134,31 @@ class SuccessorPlanner {
     CO_ASSIGN_OR_RETURN(storage::Quarantine failures, failures_.collect_failures(former));
     CO_RETURN_IF_ERROR(co_await copier_.append_findings(id, std::move(failures), copy.tail));
     if (lsn < record.validation->first_readable_lsn) record.validation = Validation{};
+    // A leader can have corrected the pending backup of an earlier release, which no entry shows.
+    if (copy.tail.pending_backup && record.validation->first_readable_lsn != Lsn{}) {
+      copy.tail.pending_backup.reset();
+      copy.tail.backup_end_lsn = record.validation->first_readable_lsn;
+    }
+    // The copied versions are those of the former database and of its relatives too.
+    if (lsn != Lsn{}) {
+      branch.ancestors.push_back({former.id, lsn});
+      *record.branch = std::move(branch);
+      copy.tail.shared_lsn = lsn;
+    }
     *record.archive_end = ArchiveEnd{former.id, encode_tagged(copy.tail)};
+    if (const std::optional<ArchiveEnd>& earlier = *former.archive_end) {
+      (*record.archive_end)->earlier_ids = earlier->list_replaced_ids();
+    }
     CO_ASSIGN_OR_RETURN(const auto time,
                         co_await copier_.find_last_commit_time(copy.last_source_index));
     plan.archive_outcome = {.lsn = lsn, .commit_time = time};
     if (!copy.gap_cause.empty()) plan.warning = "later entries are archived, but " + copy.gap_cause;
+    if (former_.missing_index != 0) {
+      plan.add_warning(
+          fmt::format("it lacks the commits after the gap at index={} of the log of "
+                      "database_id={}",
+                      former_.missing_index, former.id));
+    }
     co_return plan;
   }
 
@@ -144,7 +179,7 @@ class SuccessorPlanner {
       state.manifests.push_back(std::move(manifest));
     }
     Result<ArchiveStart> start = co_await copier_.find_start(min_index);
-    if (!start && is_damage(start.error()) && *former.branch) {
+    if (!start && is_damage(start.error()) && has_inherited_layers(former)) {
       start = ArchiveStart{kInheritedLogIndex, (*former.branch)->point.cursor};
     }
     CO_ASSIGN_OR_RETURN(state.start, start);
@@ -172,19 +207,24 @@ class SuccessorPlanner {
   }
 
   Task<Status> check_files_exist(const std::vector<storage::Manifest>& manifests) {
-    std::map<std::string, std::vector<std::string>> names_by_directory;
+    std::map<std::string, std::vector<const storage::FileInfo*>> files_by_directory;
     for (const storage::Manifest& manifest : manifests) {
       for (const storage::LayerInfo& layer : manifest.layers) {
         layer.visit_files([&](const storage::FileInfo& file) {
-          names_by_directory[file.name.substr(0, file.name.rfind('/') + 1)].push_back(file.name);
+          files_by_directory[file.name.substr(0, file.name.rfind('/') + 1)].push_back(&file);
         });
       }
     }
-    for (const auto& [directory, names] : names_by_directory) {
+    for (const auto& [directory, files] : files_by_directory) {
       CO_ASSIGN_OR_RETURN(const auto objects, co_await object_store_.list(directory));
-      for (const std::string& name : names) {
-        if (std::ranges::binary_search(objects, name, {}, &ObjectInfo::name)) continue;
-        co_return make_error(ErrorCode::kNotFound, "object={} is missing", name);
+      for (const storage::FileInfo* const file : files) {
+        const auto object = std::ranges::lower_bound(objects, file->name, {}, &ObjectInfo::name);
+        if (object == objects.end() || object->name != file->name) {
+          co_return make_error(ErrorCode::kNotFound, "object={} is missing", file->name);
+        }
+        if (object->byte_count >= file->byte_count) continue;
+        co_return make_error(ErrorCode::kCorruption, "object={} is truncated to {} of {} bytes",
+                             file->name, object->byte_count, file->byte_count);
       }
     }
     co_return {};
@@ -193,11 +233,6 @@ class SuccessorPlanner {
   Task<Status> store_inherited_state(const InheritedState& state, DatabasePlan& plan) {
     DatabaseRecord& record = plan.record;
     const postgres::WalCursor& cursor = state.start.cursor;
-    BranchRecord branch{
-        former_.record.branch->value_or(BranchRecord{}).ancestors,
-        {.cursor = cursor, .backup_end_lsn = record.validation->first_readable_lsn}};
-    branch.ancestors.push_back({former_.record.id, cursor.end_lsn});
-    *record.branch = std::move(branch);
     record.retention.lsn = record.retention.target_lsn = state.retention_lsn;
     for (size_t index = 0; index < state.manifests.size(); ++index) {
       const storage::BranchShard shard{record.id, record.map.shards[index].id, cursor.end_lsn,
@@ -216,28 +251,33 @@ class SuccessorPlanner {
   ArchiveCopier copier_;
 };
 
-Task<Status> remove_objects(ObjectStore& object_store, DatabaseId id) {
-  CO_ASSIGN_OR_RETURN(const auto objects,
-                      co_await object_store.list(fmt::format("databases/{}/", id)));
-  for (const ObjectInfo& object : objects) {
-    CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));
-  }
-  co_return {};
-}
-
 Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, DatabasePlan& former,
                               const PublishedFailures& failures, DatabaseId id,
                               std::optional<DatabasePlan>& successor) {
+  CO_RETURN_IF_ERROR(co_await object_store.put(make_copy_marker_name(id), Buffer()));
   SuccessorPlanner planner(scheduler, object_store, former, failures);
   Result<DatabasePlan> plan = co_await planner.plan_successor(id);
-  if (!plan && is_damage(plan.error())) {
-    former.warning = "it cannot be recovered from the archive: " + plan.error().message;
-    former.archive_outcome.has_failed = true;
-    co_return co_await remove_objects(object_store, id);
+  if (plan) {
+    successor = std::move(*plan);
+    former.record.name = make_replaced_name(former.record);
+    co_return {};
   }
-  CO_ASSIGN_OR_RETURN(successor, std::move(plan));
-  former.record.name = make_replaced_name(former.record);
-  co_return {};
+  const Error& error = plan.error();
+  if (!is_damage(error) && error.code != ErrorCode::kInvalidWal) {
+    co_return wrap_error(error, "cannot copy the archive of database_id={}: {}", former.record.id,
+                         error.message);
+  }
+  former.warning = "it cannot be recovered from the archive: " + error.message;
+  former.archive_outcome.has_failed = true;
+  co_return co_await remove_unfinished_copy(object_store, id);
+}
+
+// The successor's backup comes first: without it, the former database must keep its name.
+Task<Status> save_replacement(ObjectStore& object_store, const DatabaseRecord& former,
+                              const DatabasePlan& successor) {
+  CO_RETURN_IF_ERROR(co_await store_successor_backup(object_store, successor));
+  CO_RETURN_IF_ERROR(co_await object_store.remove(make_copy_marker_name(successor.record.id)));
+  co_return co_await store_recovered_backup(object_store, former, /*has_backup=*/true);
 }
 
 }  // namespace
@@ -253,7 +293,8 @@ std::set<DatabaseId> list_replaced_ids(const ClusterInventory& inventory) {
     if (!sources.backup) continue;
     const Result<DatabaseRecord> record = sources.backup->decode_database();
     if (record && !record->is_deleted && *record->archive_end) {
-      ids.insert((*record->archive_end)->former_id);
+      for (const DatabaseId former_id : (*record->archive_end)->list_replaced_ids())
+        ids.insert(former_id);
     }
   }
   return ids;
@@ -264,16 +305,21 @@ Status check_servers_suffice(const ServerTable& servers) {
   const size_t shard_server_count = list_usable_nodes(servers, NodeRole::kShardServer).size();
   if (log_server_count >= kLogMemberCount && shard_server_count > 0) return {};
   return make_error(ErrorCode::kUnavailable,
-                    "--from-archive needs {} log servers and a shard server that are neither lost "
-                    "nor draining: log_server_count={} shard_server_count={}",
+                    "--from-archive needs {} log servers and a shard server that are not lost: "
+                    "log_server_count={} shard_server_count={}",
                     kLogMemberCount, log_server_count, shard_server_count);
 }
 
 Task<Status> remove_unused_copies(Scheduler& scheduler, ObjectStore& object_store,
-                                  TermRecord term) {
+                                  const ClusterInventory& inventory, uint64_t last_id) {
+  // A higher ID belongs to a later run.
+  const std::vector<DatabaseId> ids(inventory.marked_copy_ids.begin(),
+                                    inventory.marked_copy_ids.upper_bound(DatabaseId{last_id}));
   co_return co_await run_concurrently(
-      scheduler, term.last_database_id - term.term, kConcurrentDatabaseCount, [&](size_t index) {
-        return remove_objects(object_store, DatabaseId{term.term + 1 + index});
+      scheduler, ids.size(), kConcurrentDatabaseCount, [&](size_t index) {
+        return inventory.databases.contains(ids[index])
+                   ? object_store.remove(make_copy_marker_name(ids[index]))
+                   : remove_unfinished_copy(object_store, ids[index]);
       });
 }
 
@@ -285,7 +331,8 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
   for (size_t index = 0; index < plans.size(); ++index) {
     const DatabaseRecord& record = plans[index].record;
     if (!record.is_deleted && !replaced_ids.contains(record.id) &&
-        !has_enough_copies(inventory.databases.at(record.id).copies)) {
+        (!can_elect_leader(inventory.databases.at(record.id).copies) ||
+         plans[index].missing_index != 0)) {
       lost_indexes.push_back(index);
     }
   }
@@ -300,9 +347,28 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
   for (std::optional<DatabasePlan>& successor : successors) {
     if (!successor) continue;
     place_database(successor->record, inventory.servers);
+    if (!inventory.databases.at((*successor->record.archive_end)->former_id).backup) {
+      successor->add_warning("it had no readable backup; check its name, limits and retention");
+    }
     plans.push_back(std::move(*successor));
   }
   co_return {};
+}
+
+Task<Status> save_successors(Scheduler& scheduler, ObjectStore& object_store,
+                             const std::vector<DatabasePlan>& plans) {
+  std::map<DatabaseId, const DatabaseRecord*> records;
+  std::vector<const DatabasePlan*> successors;
+  for (const DatabasePlan& plan : plans) {
+    records.emplace(plan.record.id, &plan.record);
+    if (plan.archive_outcome.lsn) successors.push_back(&plan);
+  }
+  co_return co_await run_concurrently(
+      scheduler, successors.size(), kConcurrentDatabaseCount, [&](size_t index) {
+        const DatabasePlan& successor = *successors[index];
+        return save_replacement(object_store,
+                                *records.at((*successor.record.archive_end)->former_id), successor);
+      });
 }
 
 }  // namespace pagestore::recovery

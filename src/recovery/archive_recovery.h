@@ -15,13 +15,19 @@ namespace pagestore::recovery {
 // Returns kUnavailable unless servers can hold a new database.
 Status check_servers_suffice(const ServerTable& servers);
 
-// Removes the objects that interrupted runs have stored for the IDs that term has reserved.
-Task<Status> remove_unused_copies(Scheduler& scheduler, ObjectStore& object_store, TermRecord term);
+// Removes the successors up to last_id that interrupted runs have left without a backup.
+Task<Status> remove_unused_copies(Scheduler& scheduler, ObjectStore& object_store,
+                                  const ClusterInventory& inventory, uint64_t last_id);
 
 // Renames each such database of plans, and appends its successor, with the ID first_id plus its
 // index in plans. A database whose objects do not suffice gets only a warning.
 Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
                             const ClusterInventory& inventory, uint64_t first_id,
                             std::vector<DatabasePlan>& plans);
+
+// Stores the backups of the successors in plans, and the new names of the databases that they
+// replace.
+Task<Status> save_successors(Scheduler& scheduler, ObjectStore& object_store,
+                             const std::vector<DatabasePlan>& plans);
 
 }  // namespace pagestore::recovery

@@ -9,6 +9,7 @@
 #include "metadata/generation_objects.h"
 #include "metadata/record_copy.h"
 #include "metadata/store_identity.h"
+#include "recovery/archive_recovery.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore::recovery {
@@ -33,8 +34,8 @@ Task<Status> add_backup(ObjectStore& object_store, DatabaseId database_id,
   log_warning("backup_damaged", {{"database_id", database_id}, {"error", backup.error()}});
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await object_store.list(fmt::format("databases/{}/shards/", database_id)));
-  sources.has_objects = backup.error().code == ErrorCode::kCorruption || !objects.empty() ||
-                        !sources.record_copy || sources.record_copy->has_value();
+  sources.has_objects |= backup.error().code == ErrorCode::kCorruption || !objects.empty() ||
+                         !sources.record_copy || sources.record_copy->has_value();
   co_return {};
 }
 
@@ -163,6 +164,7 @@ Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRec
                            database.is_deleted ? "the deletion" : "a backup", recovered.id);
     }
     database.log.epoch = recovered.log.epoch;  // For derive_from_databases.
+    if (recovered.name == make_replaced_name(database)) database.name = recovered.name;
     database.leases = recovered.leases;
     database.retention.window_seconds = recovered.retention.window_seconds;
   }
@@ -177,6 +179,18 @@ Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRec
                        "cannot store the backup of database_id={}: {}; add space to the object "
                        "store, and run the command again",
                        recovered.id, status.error().message);
+}
+
+Task<Status> store_successor_backup(ObjectStore& object_store, const DatabasePlan& plan) {
+  DatabaseRecord database = plan.record;
+  database.log.is_created = true;  // As in every backup.
+  DatabaseBackup backup{encode_record(database)};
+  for (const auto& [shard_id, pointer] : plan.pointers) {
+    CO_ASSIGN_OR_RETURN(Buffer manifest, co_await object_store.get(pointer.object_name));
+    backup.shards.push_back({shard_id, pointer, std::move(manifest)});
+  }
+  co_return co_await object_store.put(make_database_backup_name(database.id, {database.log.epoch}),
+                                      encode_versioned(DatabaseBackup::kFormat, backup));
 }
 
 }  // namespace pagestore::recovery

@@ -27,8 +27,12 @@ Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInv
 
 // Stores the backup of a database that is not deleted under a name of the generation of recovered.
 // A former controller's delayed backup, such as that of an unacknowledged deletion, then neither
-// supersedes nor removes it. If has_backup, only the leases and the window come from recovered.
+// supersedes nor removes it. If has_backup, only the leases, the window and the name of a replaced
+// database come from recovered.
 Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRecord& recovered,
                                     bool has_backup);
+
+// Stores the first backup of a database that replaces one whose log is lost.
+Task<Status> store_successor_backup(ObjectStore& object_store, const DatabasePlan& plan);
 
 }  // namespace pagestore::recovery

@@ -1,15 +1,55 @@
 #include "recovery/cluster_plan.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 
+#include "base/quote.h"
 #include "recovery/archive_recovery.h"
 
 namespace pagestore::recovery {
 namespace {
 
 bool is_abandoned(DatabaseId id, const RecoveryOptions& options) {
-  return std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0;
+  const auto number = static_cast<uint64_t>(id);
+  return std::ranges::count(options.abandoned_database_ids, number) != 0 ||
+         std::ranges::count(options.deleted_database_ids, number) != 0;
+}
+
+// Returns the ancestors of database that precede ancestor_id, or nothing if that is not one of
+// them.
+std::optional<std::vector<BranchRecord::Ancestor>> find_earlier_ancestors(
+    const DatabaseRecord& database, DatabaseId ancestor_id) {
+  auto ancestors = database.branch->value_or(BranchRecord{}).ancestors;
+  const auto match =
+      std::ranges::find(ancestors, ancestor_id, &BranchRecord::Ancestor::database_id);
+  if (match == ancestors.end()) return std::nullopt;
+  ancestors.erase(match, ancestors.end());
+  return ancestors;
+}
+
+// The controller finds the descendants, whose objects it spares, by the root of the family.
+Status add_deleted_databases(std::vector<DatabasePlan>& plans, ClusterInventory& inventory,
+                             const RecoveryOptions& options) {
+  const auto& numbers = options.deleted_database_ids;
+  for (const uint64_t number : std::set(numbers.begin(), numbers.end())) {
+    DatabaseRecord record{.id = DatabaseId{number}, .is_deleted = true};
+    const DatabaseSources& sources = inventory.databases[record.id];
+    if (sources.backup || (sources.copies.empty() && !inventory.stored_ids.contains(record.id))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--delete names database_id={}, which is unknown or has a readable backup",
+                        number);
+    }
+    ASSIGN_OR_RETURN(record.map, make_initial_map(1, kDefaultStripeSizePages));
+    record.name = fmt::format("abandoned-{}", number);
+    for (const DatabasePlan& plan : plans) {
+      const auto ancestors = find_earlier_ancestors(plan.record, record.id);
+      if (ancestors && !ancestors->empty()) *record.branch = BranchRecord{*ancestors};
+    }
+    plans.push_back({std::move(record)});
+  }
+  return {};
 }
 
 // A copy of the record has the name, but does not show a later deletion. So the operator decides.
@@ -18,13 +58,20 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
   std::map<DatabaseId, std::string> unused_names = options.adopted_names;
   std::multiset<std::string> names;
   std::string missing_options;
-  for (auto& [record, pointers, warning, archive_outcome] : plans) {
+  for (DatabasePlan& plan : plans) {
+    DatabaseRecord& record = plan.record;
     if (record.is_deleted) continue;
     const auto adoption = unused_names.find(record.id);
-    if (!inventory.databases.at(record.id).backup) {
+    const DatabaseSources& sources = inventory.databases.at(record.id);
+    if (sources.archived_map && adoption == unused_names.end()) {
+      record.name.clear();  // The copy of its record can be from before a rename.
+      plan.archive_outcome.has_failed = true;
+      continue;
+    }
+    if (!sources.backup) {
       if (adoption == unused_names.end()) {
-        missing_options +=
-            fmt::format(" --adopt {}={:?}", record.id, record.name.empty() ? "NAME" : record.name);
+        missing_options += fmt::format(" --adopt {}={}", record.id,
+                                       quote_text(record.name.empty() ? "NAME" : record.name));
         continue;
       }
       record.name = adoption->second;
@@ -44,8 +91,8 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
     }
     if (names.count(name) > 1) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "--adopt gives database_id={} the name {:?}, which another database has",
-                        id, name);
+                        "--adopt gives database_id={} the name {}, which another database has", id,
+                        quote_text(name));
     }
   }
   if (missing_options.empty()) return {};
@@ -55,6 +102,14 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
                     kDatabaseBackupPrefix, missing_options);
 }
 
+// False for a replaced database whose backup is from release 0.3.0, which did not store that name.
+bool has_had_replaced_name(const DatabaseRecord& record) {
+  const auto is_replaced_name = [suffix = fmt::format("-lost-{}", record.id)](
+                                    const std::string& name) { return name.ends_with(suffix); };
+  return is_replaced_name(record.name) ||
+         std::ranges::any_of(*record.former_names, is_replaced_name);
+}
+
 // Of databases with one name, the newest keeps it. The others were probably deleted or abandoned,
 // but only a backup proves a deletion.
 void assign_unique_names(std::vector<DatabasePlan>& plans,
@@ -62,14 +117,16 @@ void assign_unique_names(std::vector<DatabasePlan>& plans,
   std::set<std::string> names;
   for (auto plan = plans.rbegin(); plan != plans.rend(); ++plan) {
     std::string& name = plan->record.name;
-    if (replaced_ids.contains(plan->record.id) && names.contains(name)) {
+    if (replaced_ids.contains(plan->record.id) &&
+        (names.contains(name) || !has_had_replaced_name(plan->record))) {
       name = make_replaced_name(plan->record);
     }
-    if (plan->record.is_deleted || names.insert(name).second) continue;
-    plan->warning += fmt::format("{}a newer database has its name {:?}",
-                                 plan->warning.empty() ? "" : "; ", std::exchange(name, ""));
+    if (plan->record.is_deleted || name.empty() || names.insert(name).second) continue;
+    plan->add_warning(
+        fmt::format("a newer database has its name {}", quote_text(std::exchange(name, ""))));
   }
-  for (auto& [record, pointers, warning, archive_outcome] : plans) {
+  for (DatabasePlan& plan : plans) {
+    DatabaseRecord& record = plan.record;
     for (int number = 1; record.name.empty(); ++number) {
       std::string name = fmt::format("recovered-{}", record.id);
       if (number > 1) name += fmt::format("-{}", number);
@@ -85,10 +142,11 @@ Status check_logs_are_found(const ClusterInventory& inventory, bool is_backup_re
   if (options.uses_archives) return check_servers_suffice(inventory.servers);
   const std::set<DatabaseId> replaced_ids = list_replaced_ids(inventory);
   for (const auto& [id, sources] : inventory.databases) {
+    const DatabaseRecord record = sources.backup
+                                      ? sources.backup->decode_database().value_or(DatabaseRecord{})
+                                      : DatabaseRecord{};
     if (has_enough_copies(sources.copies) || replaced_ids.contains(id) ||
-        is_abandoned(id, options) ||
-        (sources.backup &&
-         sources.backup->decode_database().value_or(DatabaseRecord{}).is_deleted)) {
+        is_abandoned(id, options) || record.is_deleted || has_had_replaced_name(record)) {
       continue;
     }
     if (!is_backup_rebuilt) {
@@ -131,7 +189,39 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
   }
   RETURN_IF_ERROR(assign_adopted_names(plans, inventory, options));
   assign_unique_names(plans, list_replaced_ids(inventory));
+  RETURN_IF_ERROR(add_deleted_databases(plans, inventory, options));
   return plans;
+}
+
+std::vector<OmittedDatabase> list_omitted_databases(const ClusterInventory& inventory,
+                                                    const std::vector<DatabasePlan>& plans,
+                                                    const RecoveryOptions& options) {
+  std::set<DatabaseId> ids = inventory.stored_ids;
+  for (const DatabasePlan& plan : plans) ids.erase(plan.record.id);
+  std::vector<OmittedDatabase> databases;
+  for (const DatabaseId id : ids) {
+    OmittedDatabase database{id, "it is abandoned", is_abandoned(id, options)};
+    if (!database.is_abandoned) {
+      database.warning = fmt::format(
+          "it has objects, but no readable backup under {} and no log{}. If it is needed, restore "
+          "that backup and begin again, before any database is deleted",
+          make_database_backup_prefix(id),
+          options.uses_archives ? ", and it is a branch or its archive lacks index=1" : "");
+    }
+    std::vector<DatabaseId> branch_ids;
+    for (const DatabasePlan& plan : plans) {
+      if (!plan.record.is_deleted && find_earlier_ancestors(plan.record, id)) {
+        branch_ids.push_back(plan.record.id);
+      }
+    }
+    if (!branch_ids.empty()) {
+      database.warning +=
+          fmt::format("; its objects hold pages of the branches with database_id={}",
+                      fmt::join(branch_ids, ","));
+    }
+    databases.push_back(std::move(database));
+  }
+  return databases;
 }
 
 }  // namespace pagestore::recovery

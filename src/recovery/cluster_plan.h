@@ -16,4 +16,9 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
                                                  uint64_t generation_base,
                                                  const RecoveryOptions& options);
 
+// Returns the databases that have objects and no plan.
+[[nodiscard]] std::vector<OmittedDatabase> list_omitted_databases(
+    const ClusterInventory& inventory, const std::vector<DatabasePlan>& plans,
+    const RecoveryOptions& options);
+
 }  // namespace pagestore::recovery

@@ -27,11 +27,13 @@ std::vector<LogMemberRecord> list_voters(const StoredLog& log) {
   return voters;
 }
 
-std::vector<LogMemberRecord> list_voters_without_copy(const std::vector<LogCopy>& copies) {
+std::vector<LogMemberRecord> list_voters_without_copy(const std::vector<LogCopy>& copies,
+                                                      bool accepts_incomplete = true) {
   auto voters = list_voters(std::ranges::max_element(copies, {}, &LogCopy::get_end)->log);
   std::erase_if(voters, [&](const LogMemberRecord& voter) {
-    return std::ranges::any_of(
-        copies, [&](const LogCopy& copy) { return has_same_disk(copy.holder, voter); });
+    return std::ranges::any_of(copies, [&](const LogCopy& copy) {
+      return has_same_disk(copy.holder, voter) && (accepts_incomplete || !*copy.log.is_incomplete);
+    });
   });
   return voters;
 }
@@ -163,21 +165,21 @@ std::vector<PointerRecord> make_pointers(const DatabaseRecord& record, const Dat
 // Returns nothing if the log is not needed.
 Result<std::optional<DatabaseRecord>> make_record_without_backup(DatabaseId database_id,
                                                                  const DatabaseSources& sources) {
-  if (sources.copies.empty()) {
+  if (sources.copies.empty() && !sources.archived_map) {
     return make_error(ErrorCode::kCorruption, "it has no readable backup, and no copy of its log");
   }
-  const StoredLog& log = sources.copies.front().log;
+  const uint64_t first_index = sources.copies.empty() ? 1 : sources.copies.front().log.first_index;
   // A deletion keeps its backup until at most one copy is left.
   if (!sources.has_objects && !has_enough_copies(sources.copies)) return std::nullopt;
-  if (log.first_index == kInheritedLogIndex + 1) {
+  if (first_index == kInheritedLogIndex + 1) {
     return make_error(
         ErrorCode::kCorruption,
         "it has no readable backup, and can be a branch whose creation was not acknowledged");
   }
-  if (log.first_index > 1) {
+  if (first_index > 1) {
     return make_error(ErrorCode::kCorruption,
                       "it has no readable backup, and its log is released up to first_index={}",
-                      log.first_index);
+                      first_index);
   }
   DatabaseRecord record{.id = database_id,
                         .retention = {.window_seconds = kUnknownRetentionSeconds}};
@@ -245,6 +247,15 @@ bool has_enough_copies(const std::vector<LogCopy>& copies) {
   return !copies.empty() && list_voters_without_copy(copies).size() <= 1;
 }
 
+bool can_elect_leader(const std::vector<LogCopy>& copies) {
+  if (copies.empty()) return false;
+  const size_t lost_count = list_voters_without_copy(copies, /*accepts_incomplete=*/false).size();
+  // During a replacement, a log has only two voters.
+  const size_t voter_count =
+      std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.voters.size();
+  return lost_count <= 1 && 2 * lost_count < voter_count;
+}
+
 bool has_known_members(const std::vector<LogCopy>& copies,
                        const std::vector<LogMemberRecord>& absent_disks) {
   // The disks of one server hold at most one voter of a log, so they cannot hide all of them.
@@ -271,7 +282,7 @@ Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, Databa
   if (!origin) return std::nullopt;
   DatabasePlan plan{*origin};
   DatabaseRecord& record = plan.record;
-  record.map = choose_map(origin->map, copies);
+  record.map = choose_map(sources.archived_map.value_or(origin->map), copies);
   record.log = place_log(list_possible_voters(origin->log, copies), copies, servers);
   record.log.epoch = generation_base;
   place_shards(record, *origin, servers, choose_default_shard_worker(servers));
@@ -279,7 +290,7 @@ Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, Databa
   if (record.is_deleted) return plan;
   RETURN_IF_ERROR(apply_record_copy(sources.record_copy, record));
   plan.pointers = make_pointers(record, sources.backup.value_or(DatabaseBackup{}), generation_base);
-  if (!has_enough_copies(copies)) {
+  if (!can_elect_leader(copies)) {
     plan.warning = "too few copies of its log remain to elect a leader";
   } else if (!sources.backup && !*sources.record_copy) {
     plan.warning =

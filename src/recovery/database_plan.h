@@ -26,6 +26,8 @@ struct DatabaseSources {
   bool has_objects = false;
   // Present if it is newer than the backup; kCorruption if it is also damaged.
   Result<std::optional<DatabaseRecord>> record_copy;
+  // Without a backup and without copies: the first map, if the archive starts with an empty log.
+  std::optional<ShardMap> archived_map;
 };
 
 struct DatabasePlan {
@@ -34,6 +36,12 @@ struct DatabasePlan {
   // Set if the database cannot serve until lost disks return, or if it needs another action.
   std::string warning;
   ArchiveOutcome archive_outcome;
+  // The first entry that a shard needs, and that neither the archive nor a journal has; or 0.
+  uint64_t missing_index = 0;
+
+  void add_warning(std::string_view text) {
+    warning += fmt::format("{}{}", warning.empty() ? "" : "; ", text);
+  }
 };
 
 // By name. A server that is not lost has reported its logs, if it is a log server.
@@ -48,6 +56,10 @@ void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, 
 
 // Returns true if at most one voter of the longest copy has none.
 [[nodiscard]] bool has_enough_copies(const std::vector<LogCopy>& copies);
+
+// Like has_enough_copies, but an incomplete copy counts as a lost disk, as in an election, and the
+// other copies must be a majority, without which a leader commits nothing.
+[[nodiscard]] bool can_elect_leader(const std::vector<LogCopy>& copies);
 
 // Returns false if the log may be on a disk that no copy names, which would erase it when it
 // returns. The members in a backup can be of any age.

@@ -1,6 +1,8 @@
 // Collects what the log servers report during a recovery.
 #pragma once
 
+#include <set>
+
 #include "recovery/database_plan.h"
 #include "recovery/metadata_recovery.h"
 
@@ -11,6 +13,9 @@ struct ClusterInventory {
   std::map<DatabaseId, DatabaseSources> databases;  // Without their backups.
   // The log disks of the backup whose servers have started with another disk.
   std::vector<LogMemberRecord> absent_disks;
+  // The databases with any object, except unfinished copies. `databases` can lack them.
+  std::set<DatabaseId> stored_ids;
+  std::set<DatabaseId> marked_copy_ids;  // See make_copy_marker_name.
 };
 
 // Returns when every log server that is in known_servers, has registered or is a voter of a log has

@@ -13,6 +13,7 @@
 #include "recovery/cluster_plan.h"
 #include "recovery/pointer_recovery.h"
 #include "recovery/quarantine_recovery.h"
+#include "recovery/stored_databases.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
 
@@ -92,7 +93,7 @@ Task<Result<ClusterInventory>> collect_sources(Runtime& runtime, MetadataStore& 
     CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, object_store));
     CO_RETURN_IF_ERROR(
         co_await commit_writes(store, mark_replaced_disks(backup, inventory.servers)));
-    CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
+    CO_RETURN_IF_ERROR(co_await add_stored_databases(runtime, object_store, options, inventory));
     const Status status = check_logs_are_found(inventory, is_rebuilt(backup), options);
     if (status) co_return inventory;
     log_warning("recovery_progress", {{"state", status.error().message}});
@@ -108,11 +109,13 @@ Task<Result<ClusterPlan>> plan_cluster(Runtime& runtime, MetadataStore& store,
   CO_ASSIGN_OR_RETURN(plan.inventory, co_await collect_sources(runtime, store, object_store,
                                                                options, min_report_revision));
   CO_ASSIGN_OR_RETURN(plan.databases, plan_databases(plan.inventory, generation_base, options));
+  const std::set<DatabaseId> replaced_ids = list_replaced_ids(plan.inventory);
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       runtime, plan.databases.size(), kConcurrentLoadCount, [&](size_t index) {
-        const DatabasePlan& database = plan.databases[index];
-        return check_backup_is_current(runtime, object_store,
-                                       plan.inventory.databases.at(database.record.id), database);
+        DatabasePlan& database = plan.databases[index];
+        return check_backup_is_current(
+            runtime, object_store, plan.inventory.databases.at(database.record.id),
+            options.uses_archives || replaced_ids.contains(database.record.id), database);
       }));
   co_return plan;
 }
@@ -123,7 +126,8 @@ Task<Status> recover_objects(Runtime& runtime, ObjectStore& object_store,
   if (plan.record.is_deleted) co_return {};
   CO_RETURN_IF_ERROR(
       co_await store_recovered_backup(object_store, plan.record, sources.backup.has_value()));
-  CO_RETURN_IF_ERROR(co_await adopt_pointer_copies(runtime, object_store, sources, plan));
+  CO_RETURN_IF_ERROR(
+      co_await adopt_pointer_copies(runtime, object_store, sources, plan, /*is_dry_run=*/false));
   const DatabaseBackup backup = sources.backup.value_or(DatabaseBackup{});
   co_return co_await recover_quarantine(object_store, backup, plan);
 }
@@ -147,9 +151,10 @@ Writes make_writes(const ServerTable& servers, const std::vector<DatabasePlan>& 
   for (const auto& [name, server] : servers) {
     writes.push_back({make_server_key(name), encode_record(server)});
   }
-  for (const auto& [record, pointers, warning, archive_outcome] : plans) {
+  for (const DatabasePlan& plan : plans) {
+    const DatabaseRecord& record = plan.record;
     writes.push_back({make_database_key(record.id), encode_record(record)});
-    for (const PointerRecord& pointer : pointers) {
+    for (const PointerRecord& pointer : plan.pointers) {
       writes.push_back({make_pointer_key(record.id, pointer.shard_id), encode_record(pointer)});
     }
   }
@@ -157,16 +162,34 @@ Writes make_writes(const ServerTable& servers, const std::vector<DatabasePlan>& 
 }
 
 RecoveryReport make_report(uint64_t generation_base, const ClusterInventory& inventory,
-                           const std::vector<DatabasePlan>& plans) {
-  RecoveryReport report{generation_base / kGenerationSpan};
-  for (const auto& [record, pointers, warning, archive_outcome] : plans) {
+                           const std::vector<DatabasePlan>& plans, const RecoveryOptions& options) {
+  RecoveryReport report{.generation = generation_base / kGenerationSpan,
+                        .omitted_databases = list_omitted_databases(inventory, plans, options)};
+  const auto is_complete = [](const LogCopy& copy) { return !*copy.log.is_incomplete; };
+  for (const DatabasePlan& plan : plans) {
+    const DatabaseRecord& record = plan.record;
     if (record.is_deleted) continue;
     const size_t copy_count =
-        archive_outcome.lsn ? kLogMemberCount : inventory.databases.at(record.id).copies.size();
-    report.databases.push_back(
-        {record.id, record.name, record.shards.size(), copy_count, warning, archive_outcome});
+        plan.archive_outcome.lsn
+            ? kLogMemberCount
+            : std::ranges::count_if(inventory.databases.at(record.id).copies, is_complete);
+    report.databases.push_back({record.id, record.name, record.shards.size(), copy_count,
+                                plan.warning, plan.archive_outcome});
   }
   return report;
+}
+
+// A run that is killed after its last write prints no report, and cannot be repeated.
+void log_warnings(const RecoveryReport& report) {
+  const auto log_each = [](const auto& databases) {
+    for (const auto& database : databases) {
+      if (database.warning.empty()) continue;
+      log_warning("recovery_warning",
+                  {{"database_id", database.database_id}, {"warning", database.warning}});
+    }
+  };
+  log_each(report.databases);
+  log_each(report.omitted_databases);
 }
 
 }  // namespace
@@ -203,7 +226,8 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
                                inventory.databases.at(plans[index].record.id), plans[index]);
       }));
   const std::vector<Transaction::Condition> is_current_run{{kRecoveryKey, revision}};
-  CO_RETURN_IF_ERROR(co_await remove_unused_copies(runtime, object_store, term));
+  CO_RETURN_IF_ERROR(
+      co_await remove_unused_copies(runtime, object_store, inventory, term.last_database_id));
   if (options.uses_archives) {
     // Each run takes its own IDs, so that a paused one cannot write to another's databases.
     TermRecord reservation = term;
@@ -212,7 +236,12 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
         co_await store.commit({is_current_run, {{kTermKey, encode_record(reservation)}}}));
     CO_RETURN_IF_ERROR(co_await add_successors(runtime, object_store, inventory,
                                                term.last_database_id + 1, plans));
+    CO_RETURN_IF_ERROR(
+        co_await store.commit({is_current_run, {{kTermKey, encode_record(reservation)}}}));
+    CO_RETURN_IF_ERROR(co_await save_successors(runtime, object_store, plans));
   }
+  const RecoveryReport report = make_report(base, inventory, plans, options);
+  log_warnings(report);
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
 
   // Only an interrupted run of this recovery has written such keys.
@@ -224,7 +253,7 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   if (const Status status = co_await erase_keys(store, kInventoryPrefix); !status) {
     log_warning("inventory_removal_failed", {{"error", status.error()}});
   }
-  co_return make_report(base, inventory, plans);
+  co_return report;
 }
 
 }  // namespace pagestore::recovery

@@ -15,6 +15,8 @@ struct RecoveryOptions {
   std::vector<std::string> lost_node_names;
   // Databases that cannot be recovered. Their logs are dropped; their objects are left alone.
   std::vector<uint64_t> abandoned_database_ids;
+  // Databases without a readable backup that the controller deletes, except their shared objects.
+  std::vector<uint64_t> deleted_database_ids;
   // The names of the databases that have no readable backup.
   std::map<DatabaseId, std::string> adopted_names;
   // An older copy of the object store lacks the generations that the nodes have seen since.
@@ -27,7 +29,7 @@ struct RecoveryOptions {
 struct ArchiveOutcome {
   std::optional<Lsn> lsn;  // Set if the database is new, and ends there.
   std::optional<postgres::Timestamp> commit_time;
-  bool has_failed = false;
+  bool has_failed = false;  // It has no successor, or that lacks its name.
 };
 
 struct RecoveredDatabase {
@@ -39,9 +41,17 @@ struct RecoveredDatabase {
   ArchiveOutcome archive_outcome;
 };
 
+// A database whose objects remain in the store, and that has no record.
+struct OmittedDatabase {
+  DatabaseId database_id = DatabaseId::kNone;
+  std::string warning;
+  bool is_abandoned = false;
+};
+
 struct RecoveryReport {
   uint64_t generation = 0;
   std::vector<RecoveredDatabase> databases;
+  std::vector<OmittedDatabase> omitted_databases;
 };
 
 // A recovery is these three calls. After a failure, all of them can be repeated.

@@ -37,16 +37,28 @@ std::vector<FileInfo> list_files(const Manifest& manifest) {
   return files;
 }
 
+// Returns true if log has no entry at position. After a revert of its disks, a log continues in a
+// new epoch, so the entries of the abandoned history differ in their epoch.
+bool contradicts_position(const StoredLog& log, const LogPosition& position) {
+  if (position.index > log.last_position.index || position.lsn > log.last_position.lsn) return true;
+  // The position at which a branch starts has no epoch.
+  if (position.epoch == 0 || position.index < *log.base_index) return false;
+  const auto end =
+      std::ranges::lower_bound(*log.epoch_ends, position.index, {}, &LogPosition::index);
+  return end != log.epoch_ends->end() && end->epoch != position.epoch;
+}
+
 class PointerAdopter {
  public:
   // objects is the listing of the database's shards.
   PointerAdopter(Scheduler& scheduler, ObjectStore& object_store, const DatabaseSources& sources,
-                 DatabasePlan& plan, std::vector<ObjectInfo> objects)
+                 DatabasePlan& plan, std::vector<ObjectInfo> objects, bool is_dry_run)
       : scheduler_(scheduler),
         object_store_(object_store),
         sources_(sources),
         plan_(plan),
-        objects_(std::move(objects)) {
+        objects_(std::move(objects)),
+        is_dry_run_(is_dry_run) {
     for (const ObjectInfo& object : objects_) {
       if (object.name.ends_with(storage::kPointerCopyExtension)) copy_names_.push_back(object.name);
     }
@@ -150,12 +162,11 @@ class PointerAdopter {
   Task<Result<bool>> try_adopt_copy(std::string name, PointerRecord& record) {
     CO_ASSIGN_OR_RETURN(const std::optional<ManifestPointer> copy,
                         co_await read_intact_object(object_store_, name, decode_pointer_copy));
-    const LogPosition& log_end = get_longest_log().last_position;
-    // A higher LSN at a lower index is from before a revert of the log's disks.
-    if (copy && (copy->position.index > log_end.index || copy->position.lsn > log_end.lsn)) {
+    if (copy && contradicts_position(get_longest_log(), copy->position)) {
       // New entries will take these indexes, and a later recovery could not tell.
       // A run that was paused can also have listed the copies of the recovered cluster.
-      if (has_enough_copies(sources_.copies) && copy->writer_term < record.pointer.writer_term) {
+      if (!is_dry_run_ && can_elect_leader(sources_.copies) &&
+          copy->writer_term < record.pointer.writer_term) {
         CO_RETURN_IF_ERROR(co_await object_store_.remove(name));
       }
       co_return false;
@@ -182,6 +193,7 @@ class PointerAdopter {
   const DatabaseSources& sources_;
   DatabasePlan& plan_;
   const std::vector<ObjectInfo> objects_;
+  const bool is_dry_run_;
   const Lsn saved_target_lsn_ = plan_.record.retention.target_lsn;
   const Lsn max_retention_lsn_ = compute_max_retention_lsn(plan_);
   std::optional<DatabaseBackup> full_backup_;  // sources_.backup lacks the manifests.
@@ -191,11 +203,12 @@ class PointerAdopter {
 }  // namespace
 
 Task<Status> adopt_pointer_copies(Scheduler& scheduler, ObjectStore& object_store,
-                                  const DatabaseSources& sources, DatabasePlan& plan) {
+                                  const DatabaseSources& sources, DatabasePlan& plan,
+                                  bool is_dry_run) {
   if (plan.pointers.empty() || sources.copies.empty()) co_return {};
   CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
                       co_await object_store.list(storage::make_object_prefix(plan.record.id)));
-  PointerAdopter adopter(scheduler, object_store, sources, plan, std::move(objects));
+  PointerAdopter adopter(scheduler, object_store, sources, plan, std::move(objects), is_dry_run);
   for (PointerRecord& record : plan.pointers) {
     CO_RETURN_IF_ERROR(co_await adopter.adopt_newest_copy(record));
   }

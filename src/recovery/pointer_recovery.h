@@ -10,7 +10,10 @@ namespace pagestore::recovery {
 //
 // A copy need not have been published. Its layers hold only committed entries, and the collector
 // has kept them, because the backup's pointer lists them as pending.
+//
+// Unless is_dry_run, removes the copies whose entries the log has replaced or lost.
 Task<Status> adopt_pointer_copies(Scheduler& scheduler, ObjectStore& object_store,
-                                  const DatabaseSources& sources, DatabasePlan& plan);
+                                  const DatabaseSources& sources, DatabasePlan& plan,
+                                  bool is_dry_run);
 
 }  // namespace pagestore::recovery

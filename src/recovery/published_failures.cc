@@ -38,10 +38,14 @@ Task<Status> PublishedFailures::load_families(Scheduler& scheduler, ObjectStore&
 Task<Status> PublishedFailures::load_manifests(ObjectStore& object_store,
                                                const DatabasePlan& plan) {
   const DatabaseId database_id = plan.record.id;
-  std::set<std::string> names;
+  std::map<std::string, bool> is_sealed_by_name;
   ShardId last_shard_id = ShardId::kNone;
   for (const auto& [shard_id, pointer] : plan.pointers) {
-    if (!pointer.object_name.empty()) names.insert(pointer.object_name);
+    if (!pointer.object_name.empty()) {
+      // A child can start from its parent's manifest.
+      is_sealed_by_name.try_emplace(pointer.object_name, true).first->second &=
+          plan.record.map.get_shard(shard_id).state == ShardState::kSealed;
+    }
     last_shard_id = std::max(last_shard_id, shard_id);
   }
   CO_ASSIGN_OR_RETURN(const auto objects,
@@ -49,18 +53,20 @@ Task<Status> PublishedFailures::load_manifests(ObjectStore& object_store,
   for (const ObjectInfo& object : objects) {
     const auto id = storage::parse_object_name(object.name);
     if (id && id->shard_id > last_shard_id && object.name.find(".manifest") != std::string::npos) {
-      names.insert(object.name);
+      is_sealed_by_name.try_emplace(object.name, false);
     }
   }
   Source source{plan.record};
-  for (const std::string& name : names) {
+  for (const auto& [name, is_sealed] : is_sealed_by_name) {
     const auto manifest = co_await read_saved_manifest(object_store, database_id, name);
     if (!manifest) {
       if (!is_damage(manifest.error())) co_return Failure(manifest.error());
       errors_.emplace(database_id, manifest.error());
     } else if (*manifest) {
       source.failures.add_failures((*manifest)->quarantine);
-      source.released_failures.add_failures((*manifest)->released_failures);
+      // The active shards ingest every finding. An entry that only a sealed shard has released was
+      // never one, and no branch has inherited its release.
+      if (!is_sealed) source.released_failures.add_failures((*manifest)->released_failures);
     }
   }
   if (!source.failures.is_empty() || !source.released_failures.is_empty()) {
