@@ -8,8 +8,8 @@
  *
  * With MAX_DAMAGES, that many restarts of any replicas damage their disks, in place of the rollbacks.
  * Damage above a journal's durable end looks like a torn write, and shortens the log unnoticed. Any
- * other damage, like an empty disk, makes the replica incomplete. Two damages lose no commit; the
- * third can destroy the last copy. Without damage the ends have no effect, and cover every entry.
+ * other damage, like an empty disk, makes the replica incomplete. Damage can stop the log, but
+ * never shortens it. Without damage the ends have no effect, and cover every entry.
  *
  * Each -D switch removes one rule, and the verification must then fail:
  *   NO_FENCING             replicas accept entries of an epoch below their promise
@@ -20,6 +20,7 @@
  *   VOTE_WHILE_RECOVERING  a recovering replica counts in the majority of an election
  *   NO_CATCH_UP            recovery ends before the replica holds the leader's log
  *   NO_DURABLE_END         a majority commits an entry that its durable ends do not cover
+ *   UNANIMOUS_WITHOUT_END  an entry that all replicas have synced is committed without an end
  *   IGNORE_LOST_DISKS      an election that has heard every voter accepts two incomplete ones
  */
 #ifndef MAX_EPOCH
@@ -34,6 +35,8 @@
 #ifndef MAX_DAMAGES
 #if defined(NO_DURABLE_END) || defined(IGNORE_LOST_DISKS)
 #define MAX_DAMAGES 2
+#elif defined(UNANIMOUS_WITHOUT_END)
+#define MAX_DAMAGES 3
 #else
 #define MAX_DAMAGES 0
 #endif
@@ -129,6 +132,16 @@ inline truncate(replica, new_length) {
   COVERED_LENGTH(replica) = MIN(COVERED_LENGTH(replica), length[replica])
 }
 
+/* The record that clears the flag follows the entries in the journal, so it goes with any of them. */
+inline finish_recovery(replica) {
+  is_recovering[replica] = false;
+  if
+  :: is_incomplete[replica] -> COVERED_LENGTH(replica) = length[replica]
+  :: else
+  fi;
+  is_incomplete[replica] = false
+}
+
 inline count_vote(self, voter) {
   fenced_set[self] = fenced_set[self] | BIT(voter);
   if
@@ -183,8 +196,7 @@ inline take_office(self) {
 #endif
   step_down(self);
   role[self] = leader;
-  is_recovering[self] = false;
-  is_incomplete[self] = false;
+  finish_recovery(self);
   /* A leader has every entry that was committed in an earlier epoch. */
   for (offset : 0 .. MAX_LENGTH - 1) {
     assert(offset >= committed_length || commit_epoch[offset] > promised[self] ||
@@ -223,7 +235,7 @@ inline replicate(self, peer) {
 #ifdef NO_CATCH_UP
   :: true -> is_recovering[peer] = false
 #else
-  :: common_length == length[self] -> is_recovering[peer] = false; is_incomplete[peer] = false
+  :: common_length == length[self] -> finish_recovery(peer)
   :: else
 #endif
   fi;
@@ -239,8 +251,12 @@ inline cover(self, peer) {
   COVERED_MATCH(self, peer) = MATCH(self, peer)
 }
 
-/* Every replica has these entries, or the leader and one follower have them below their ends. */
-#define UNANIMOUS_LENGTH(self) MIN(MATCH(self, NEXT), MATCH(self, PREVIOUS))
+/* The leader and one follower, or both followers, have these entries below their ends. */
+#ifdef UNANIMOUS_WITHOUT_END
+#define FOLLOWERS_LENGTH(self) MIN(MATCH(self, NEXT), MATCH(self, PREVIOUS))
+#else
+#define FOLLOWERS_LENGTH(self) MIN(COVERED_MATCH(self, NEXT), COVERED_MATCH(self, PREVIOUS))
+#endif
 #ifdef NO_DURABLE_END
 #define MAJORITY_LENGTH(self, peer) MATCH(self, peer)
 #else
@@ -321,8 +337,8 @@ end:
   :: d_step { CAN_COVER(_pid, PREVIOUS) -> cover(_pid, PREVIOUS) }
   :: d_step { IS_ACTIVE(_pid, leader) && COVERED_LENGTH(_pid) < length[_pid] ->
               COVERED_LENGTH(_pid) = length[_pid] }
-  :: d_step { CAN_COMMIT(_pid, UNANIMOUS_LENGTH(_pid)) ->
-              target_length = UNANIMOUS_LENGTH(_pid); commit(_pid) }
+  :: d_step { CAN_COMMIT(_pid, FOLLOWERS_LENGTH(_pid)) ->
+              target_length = FOLLOWERS_LENGTH(_pid); commit(_pid) }
   :: d_step { CAN_COMMIT(_pid, MAJORITY_LENGTH(_pid, NEXT)) ->
               target_length = MAJORITY_LENGTH(_pid, NEXT); commit(_pid) }
   :: d_step { CAN_COMMIT(_pid, MAJORITY_LENGTH(_pid, PREVIOUS)) ->

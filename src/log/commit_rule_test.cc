@@ -1,4 +1,4 @@
-// An entry is committed when every voter has synced it, or a majority has it below a durable end.
+// An entry is committed when a majority has it below a durable end.
 #include "log/testing/log_scenario.h"
 #include "tests/hooks/hooks.h"
 
@@ -46,7 +46,7 @@ class CommitScenario : public LogScenario {
       servers[index].start();
     }
     const auto is_member = [](Damage damage) { return damage != Damage::kEmptyDisk; };
-    appoint(std::ranges::find_if(damages, is_member) - damages.begin());
+    appoint((std::ranges::find_if(damages, is_member) - damages.begin()) % damages.size());
     const Result<LogStatus> status = get_status();
     return status ? std::optional(status->commit_position.lsn) : std::nullopt;
   }
@@ -71,7 +71,7 @@ class CommitScenario : public LogScenario {
   }
 };
 
-// Tries every damage of up to two disks, with and without a replica that has missed the entry.
+// Tries every damage of the three disks, with and without a replica that has missed the entry.
 size_t count_shortened_logs() {
   size_t shortened_count = 0;
   for (size_t number = 0; number < kDamageCount * kDamageCount * kDamageCount; ++number) {
@@ -79,7 +79,6 @@ size_t count_shortened_logs() {
                               Damage(number / kDamageCount % kDamageCount),
                               Damage(number / kDamageCount / kDamageCount)};
     const auto intact_count = std::ranges::count(damages, Damage::kNone);
-    if (intact_count == 0) continue;
     for (const bool is_unanimous : {true, false}) {
       CommitScenario log;
       if (!is_unanimous) log.separate(2);
@@ -89,9 +88,8 @@ size_t count_shortened_logs() {
         ++shortened_count;
         log.history.first_violation.clear();
       }
-      const bool must_continue =
-          intact_count >= 2 ||
-          (is_unanimous && std::ranges::count(damages, Damage::kEmptyDisk) < 2);
+      // With two damaged disks, the log stops unless one of them cannot detect its damage.
+      const bool must_continue = intact_count >= 2;
       EXPECT_TRUE(end_lsn || !must_continue)
           << "number=" << number << " is_unanimous=" << is_unanimous;
     }
@@ -99,7 +97,7 @@ size_t count_shortened_logs() {
   return shortened_count;
 }
 
-TEST(CommitRuleTest, PowerLossAndTwoDamagedDisksNeverShortenTheLog) {
+TEST(CommitRuleTest, PowerLossAndDamagedDisksNeverShortenTheLog) {
   EXPECT_EQ(count_shortened_logs(), 0);
 }
 
@@ -108,10 +106,9 @@ TEST(CommitRuleTest, MajorityWithoutDurableEndsCanShortenTheLog) {
   EXPECT_GT(count_shortened_logs(), 0);
 }
 
-TEST(CommitRuleTest, DestructionOfEveryCopyStopsTheLogAfterDurableEndDelay) {
+TEST(CommitRuleTest, DestructionOfEveryCopyStopsTheLog) {
   CommitScenario log;
   log.append_marker();
-  log.simulator.run_for(LogOptions().durable_end_delay + 1ms);
   EXPECT_EQ(log.restart_with_damage({Damage::kHeaderBit, Damage::kTruncation, Damage::kEmptyDisk}),
             std::nullopt);
 }
@@ -122,42 +119,36 @@ TEST(CommitRuleTest, TwoVotersAlwaysWaitForDurableEnds) {
   EXPECT_EQ(log.restart_with_damage({Damage::kHeaderBit, Damage::kEmptyDisk}), std::nullopt);
 }
 
-TEST(CommitRuleTest, CommitTakesOneWriteAndTwoWhileAnyVoterIsLate) {
+TEST(CommitRuleTest, CommitTakesTwoWritesAndDoesNotWaitForALateVoter) {
   for (size_t late_index = 0; late_index < 3; ++late_index) {
     SCOPED_TRACE(late_index);
     CommitScenario log;
     log.set_write_latencies();
-    const Duration network_duration = log.measure_append() - kWriteLatency;
+    const Duration network_duration = log.measure_append() - 2 * kWriteLatency;
+    EXPECT_GE(network_duration, 0s);
     EXPECT_LT(network_duration, kWriteLatency / 2);
     log.set_write_latency(late_index, 20ms);
-    // The late voter catches up between the appends. Only the first ones wait for it.
     for (int append_index = 0; append_index < 6; ++append_index) {
       log.simulator.run_for(1s);
-      const Duration wait_duration = log.measure_append() - 2 * kWriteLatency - network_duration;
-      EXPECT_LT(wait_duration, append_index < 3 ? LogOptions().late_voter_timeout + 500us : 200us);
+      EXPECT_LT(log.measure_append() - 2 * kWriteLatency - network_duration, 200us);
     }
-    log.set_write_latencies();
-    log.simulator.run_for(1s);
-    log.append(2);
-    EXPECT_EQ(log.measure_append() / kWriteLatency, 1);
   }
 }
 
-TEST(CommitRuleTest, CommitAtTheEndOfASegmentTakesOneWrite) {
+TEST(CommitRuleTest, CommitAtTheEndOfASegmentTakesTwoWrites) {
   CommitScenario log;
   log.set_write_latencies();
   for (int append_index = 0; append_index < 70; ++append_index) {
-    EXPECT_EQ(log.measure_append(10'000) / kWriteLatency, 1) << append_index;
+    EXPECT_EQ(log.measure_append(10'000) / kWriteLatency, 2) << append_index;
   }
 }
 
-TEST(CommitRuleTest, UnreachableFollowerDelaysOnlyTheFirstCommit) {
+TEST(CommitRuleTest, UnreachableFollowerDelaysNoCommit) {
   CommitScenario log;
   log.set_write_latencies();
   const Duration unanimous_duration = log.measure_append();
   log.separate(2);
-  log.append(1);
-  EXPECT_LT(log.measure_append(), unanimous_duration + kWriteLatency + 200us);
+  EXPECT_LT(log.measure_append(), unanimous_duration + 200us);
 }
 
 }  // namespace

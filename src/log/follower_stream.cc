@@ -64,7 +64,7 @@ bool FollowerStream::has_work() const {
 
 bool FollowerStream::should_request_durable_end() const {
   return sent_index_ > std::max(requested_durable_index_, replica_->get_commit_index()) &&
-         owner_.needs_durable_ends();
+         !is_defect_enabled(replica_->get_environment().defects.commits_without_durable_end);
 }
 
 bool FollowerStream::leave_queue() {

@@ -14,8 +14,6 @@ class StreamOwner {
   virtual void on_newer_epoch() = 0;
   // Each item carries the current round, so that its reply confirms the leadership as of then.
   [[nodiscard]] virtual uint64_t get_confirmation_round() const = 0;
-  // Returns true if commits do not wait for every voter, and so need durable ends.
-  [[nodiscard]] virtual bool needs_durable_ends() const = 0;
 };
 
 // A leader's replication of one log to one follower: a handshake, then pipelined entries. Holds no

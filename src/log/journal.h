@@ -55,8 +55,9 @@ class Journal {
           const LogOptions& options);
 
   // Replays the journal. Nothing else may be called before this has succeeded; after a failure it
-  // may be called again with a new visitor.
-  Task<Status> open(JournalVisitor& visitor);
+  // may be called again with a new visitor. min_end is a durable end that the journal has had;
+  // whatever is missing below it is damage.
+  Task<Status> open(JournalVisitor& visitor, SegmentEnd min_end = {});
 
   // Succeeds once the disk has allocated space for byte_count bytes after the unsynced records, and
   // for the checkpoints of a release. The caller appends before it suspends. Calls complete in
@@ -68,6 +69,9 @@ class Journal {
   Future<bool> wait_until_synced(Ticket ticket);
   // Writes the durable end as soon as the record is synced, instead of after durable_end_delay.
   Future<bool> wait_until_durable(Ticket ticket);
+  // Returns a durable end above previous_end. It advances only until it covers the last payload of
+  // this process, so a start on an old disk whose logs all stop does not supersede the right disk.
+  Task<SegmentEnd> wait_for_later_end(SegmentEnd previous_end);
 
   // Returns the payloads, unverified; one whose segment has been released is an error or garbage.
   Task<std::vector<Result<Buffer>>> read_payloads(std::vector<JournalLocation> locations);
@@ -161,7 +165,8 @@ class Journal {
   Task<Result<RecoveredFile>> identify_file(SegmentFile storage);
   Task<Result<ParsedSegment>> load_segment(RecoveredFile& file);
   Task<Status> replay_files(std::vector<RecoveredFile>& files, JournalVisitor& visitor);
-  Task<Status> recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor);
+  Task<Status> recover_durable_end(Result<SegmentEnd> stored_end, SegmentEnd min_end,
+                                   JournalVisitor& visitor);
   Task<Status> replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor);
   Task<> resume_segment(const RecoveredFile& file);
 
@@ -240,6 +245,8 @@ class Journal {
   Duration allocation_duration_{};                  // Of the completed waits.
 
   SegmentEnd durable_end_;
+  Ticket payload_ticket_ = 0;  // Of the last record with a payload.
+  SegmentEnd payload_end_;     // See wait_for_later_end.
   Ticket durable_ticket_ = 0;
   absl::btree_set<Ticket> awaited_tickets_;  // Of durability_waiters_.
   PositionWaiters<Ticket> durability_waiters_{runtime_};

@@ -11,6 +11,11 @@ Future<bool> Journal::wait_until_durable(Ticket ticket) {
   return durability_waiters_.wait(ticket);
 }
 
+Task<SegmentEnd> Journal::wait_for_later_end(SegmentEnd previous_end) {
+  while (payload_end_ <= previous_end) co_await end_completion_signal_.wait();
+  co_return payload_end_;
+}
+
 bool Journal::is_end_write_stalled(Duration timeout) const {
   return end_write_start_time_ &&
          (has_end_write_failed_ || runtime_.get_time() >= *end_write_start_time_ + timeout);
@@ -33,8 +38,10 @@ Task<> Journal::store_durable_ends() {
       has_end_write_failed_ = true;
     }
     if (std::exchange(has_end_write_failed_, false)) log_info("journal_write_recovered");
+    meter_.add_write(kDirectIoAlignment, *end_write_start_time_, runtime_.get_time());
     end_write_start_time_.reset();
     durable_end_ = end;
+    if (payload_ticket_ > durable_ticket_) payload_end_ = end;
     durable_ticket_ = ticket;
     awaited_tickets_.erase(awaited_tickets_.begin(), awaited_tickets_.upper_bound(ticket));
     durability_waiters_.notify_through(ticket);

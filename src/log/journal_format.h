@@ -34,7 +34,7 @@ struct SegmentEnd {
   uint64_t sequence = 0;
   uint64_t offset = 0;
 
-  friend bool operator==(const SegmentEnd&, const SegmentEnd&) = default;
+  friend auto operator<=>(const SegmentEnd&, const SegmentEnd&) = default;
 };
 
 struct FrameHeader {

@@ -42,7 +42,7 @@ struct Journal::RecoveredFile {
   bool has_intact_frames = false;  // At least one, and no damaged one. Set for the last segment.
 };
 
-Task<Status> Journal::open(JournalVisitor& visitor) {
+Task<Status> Journal::open(JournalVisitor& visitor, SegmentEnd min_end) {
   segments_.clear();
   sequence_ = 0;
   synced_end_ = {};
@@ -55,11 +55,18 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
   if (!stored_end && stored_end.error().code != ErrorCode::kCorruption) {
     co_return Failure(stored_end.error());
   }
+  if (stored_end && *stored_end < min_end) {
+    log_error("journal_rolled_back", {{"segment_sequence", stored_end->sequence},
+                                      {"offset", stored_end->offset},
+                                      {"expected_segment_sequence", min_end.sequence},
+                                      {"expected_offset", min_end.offset}});
+  }
+  const SegmentEnd known_end = std::max(stored_end.value_or(min_end), min_end);
   std::vector<RecoveredFile> files;
   for (const SegmentFile& storage : storages) {
     CO_ASSIGN_OR_RETURN(RecoveredFile file, co_await identify_file(storage));
-    if (stored_end && file.identity.segment_sequence == stored_end->sequence) {
-      file.min_durable_end = stored_end->offset;
+    if (file.identity.segment_sequence == known_end.sequence) {
+      file.min_durable_end = known_end.offset;
     }
     files.push_back(std::move(file));
   }
@@ -74,7 +81,7 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
   if (!files.empty() && files.back().identity.segment_sequence != 0) {
     CO_RETURN_IF_ERROR(co_await replay_files(files, visitor));
   }
-  CO_RETURN_IF_ERROR(co_await recover_durable_end(stored_end, visitor));
+  CO_RETURN_IF_ERROR(co_await recover_durable_end(stored_end, min_end, visitor));
   // That file may have the next sequence number, survive its removal, and become readable.
   sequence_ += unreadable_count;
   replayed_sequence_ = sequence_;
@@ -118,17 +125,18 @@ Task<> Journal::resume_segment(const RecoveredFile& file) {
   write_offset_ = durable_offset_ = synced_end_.offset;
 }
 
-Task<Status> Journal::recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor) {
+Task<Status> Journal::recover_durable_end(Result<SegmentEnd> stored_end, SegmentEnd min_end,
+                                          JournalVisitor& visitor) {
   if (!stored_end) {
     log_error("journal_end_unreadable", {{"error", stored_end.error()}});
     stored_end = SegmentEnd{sequence_ + 1, 0};  // Any number of frames may be missing.
   }
-  if (stored_end->sequence > sequence_) {
-    log_error("journal_segment_missing", {{"segment_sequence", stored_end->sequence}});
+  if (const SegmentEnd end = std::max(*stored_end, min_end); end.sequence > sequence_) {
+    log_error("journal_segment_missing", {{"segment_sequence", end.sequence}});
     visitor.on_damage();
     // The next segment links to the missing one, so later starts also report the damage.
-    sequence_ = stored_end->sequence;
-    synced_end_ = *stored_end;
+    sequence_ = end.sequence;
+    synced_end_ = end;
   }
   // Frames above stored_end can be acknowledged from now on.
   if (sequence_ == 0 || (end_file_.is_open() && synced_end_ == *stored_end)) co_return {};

@@ -1,6 +1,8 @@
 // Replication, commit and membership.
 #include "log/leader.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/trace.h"
 #include "log/backlog_archiver.h"
 #include "log/follower.h"
@@ -11,11 +13,6 @@ namespace {
 constexpr Duration kActivityDuration = 3s;
 
 constexpr Duration kSpaceProbeInterval = 500ms;
-
-// With fewer copies, a lost disk and a damaged frame could shorten the log unnoticed.
-constexpr size_t kMinUnanimousVoterCount = 3;
-// After this many late checks, the leader expects a voter to be late with the next entry too.
-constexpr size_t kPersistentLateCheckCount = 3;
 
 }  // namespace
 
@@ -64,7 +61,6 @@ void Leader::stop() {
   }
   entry_waiters_.fail_all();
   expiry_timer_.cancel();
-  late_voter_timer_.cancel();
   staged_chunk_ = nullptr;
   election_signal_.notify_all();
   mark_active();
@@ -256,14 +252,17 @@ void Leader::reconcile_membership() {
       voters.push_back(*learner);
     }
   }
+  // No further change could follow one that cannot commit, so a returning disk would be a learner.
+  const size_t caught_up_count =
+      std::ranges::count_if(voters, std::bind_front(&Leader::is_caught_up, this));
+  if (caught_up_count < get_majority(voters.size())) return;
   propose_voters(std::move(voters));
   update_streams();
 }
 
-// Returns one value for each voter, in descending order.
+// Returns the highest value that a majority of the voters has reached.
 template <typename Getter>
-absl::InlinedVector<uint64_t, 5> Leader::list_voter_values(uint64_t own_value,
-                                                           Getter get_value) const {
+uint64_t Leader::find_quorum_value(uint64_t own_value, Getter get_value) const {
   absl::InlinedVector<uint64_t, 5> values;
   for (const LogMember& voter : get_voters()) {
     if (is_same_member(voter, environment_.self)) {
@@ -274,54 +273,7 @@ absl::InlinedVector<uint64_t, 5> Leader::list_voter_values(uint64_t own_value,
     }
   }
   std::ranges::sort(values, std::greater());
-  return values;
-}
-
-// Returns the highest value that a majority of the voters has reached.
-template <typename Getter>
-uint64_t Leader::find_quorum_value(uint64_t own_value, Getter get_value) const {
-  return list_voter_values(own_value, get_value)[get_majority(get_voters().size()) - 1];
-}
-
-Leader::SyncedIndexes Leader::find_synced_indexes() const {
-  const uint64_t own_index = is_defect_enabled(environment_.defects.acknowledges_before_sync)
-                                 ? replica_->get_last_index()
-                                 : replica_->get_synced_index();
-  const auto indexes =
-      list_voter_values(own_index, std::mem_fn(&FollowerStream::get_counted_index));
-  return {own_index, indexes[get_majority(indexes.size()) - 1], indexes.back()};
-}
-
-bool Leader::needs_durable_ends() const {
-  return !is_defect_enabled(environment_.defects.commits_without_durable_end) &&
-         (get_voters().size() < kMinUnanimousVoterCount ||
-          late_check_count_ >= kPersistentLateCheckCount ||
-          find_synced_indexes().unanimous_index < overdue_index_);
-}
-
-void Leader::watch_late_voters(const SyncedIndexes& synced) {
-  if (synced.majority_index <= std::max(synced.unanimous_index, overdue_index_) ||
-      std::exchange(is_late_voter_timer_running_, true)) {
-    return;
-  }
-  late_voter_timer_.start(environment_.options.late_voter_timeout,
-                          [this, index = synced.majority_index] { check_late_voters(index); });
-}
-
-void Leader::check_late_voters(uint64_t index) {
-  is_late_voter_timer_running_ = false;
-  if (find_synced_indexes().unanimous_index >= index) {
-    late_check_count_ = 0;
-  } else {
-    const bool has_requested_ends = needs_durable_ends();
-    ++late_check_count_;
-    overdue_index_ = index;
-    for (const auto& stream : streams_) {
-      stream->schedule();
-      if (!has_requested_ends) stream->get_link().send_soon();
-    }
-  }
-  advance_commit_index();
+  return values[get_majority(values.size()) - 1];
 }
 
 Task<> Leader::store_own_durable_end([[maybe_unused]] std::shared_ptr<Leader> self) {
@@ -337,15 +289,15 @@ void Leader::on_follower_progress() { advance_commit_index(); }
 
 void Leader::advance_commit_index() {
   if (!voters_ || is_stopped_) return;
-  const SyncedIndexes synced = find_synced_indexes();
-  if (replica_->is_recovering() && synced.own_index >= first_own_index_)
-    replica_->finish_recovery();
-  uint64_t index =
-      find_quorum_value(own_durable_index_, std::mem_fn(&FollowerStream::get_durable_index));
-  if (get_voters().size() >= kMinUnanimousVoterCount)
-    index = std::max(index, synced.unanimous_index);
-  if (is_defect_enabled(environment_.defects.commits_without_durable_end))
-    index = synced.majority_index;
+  const bool counts_unsynced = is_defect_enabled(environment_.defects.acknowledges_before_sync);
+  const uint64_t own_index =
+      counts_unsynced ? replica_->get_last_index() : replica_->get_synced_index();
+  if (replica_->is_recovering() && own_index >= first_own_index_) replica_->finish_recovery();
+  // Without the ends, damage of every copy would look like a power loss during the write.
+  const uint64_t index =
+      counts_unsynced || is_defect_enabled(environment_.defects.commits_without_durable_end)
+          ? find_quorum_value(own_index, std::mem_fn(&FollowerStream::get_counted_index))
+          : find_quorum_value(own_durable_index_, std::mem_fn(&FollowerStream::get_durable_index));
   if (index >= first_own_index_ && index > replica_->get_commit_index()) {
     trace_event(TraceEvent::kEntryCommitted, index);
     update_delegation();
@@ -370,9 +322,8 @@ void Leader::advance_commit_index() {
                     }));
   }
   reconcile_membership();
-  watch_late_voters(synced);
   if (replica_->get_synced_index() > std::max(own_durable_index_, replica_->get_commit_index()) &&
-      needs_durable_ends() && !std::exchange(is_storing_durable_end_, true)) {
+      !std::exchange(is_storing_durable_end_, true)) {
     environment_.tasks.spawn(store_own_durable_end(shared_from_this()));
   }
 }

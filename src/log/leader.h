@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <list>
 #include <map>
 
@@ -67,12 +65,6 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // By the index or the confirmation round that they wait for.
   using Waiters = std::multimap<uint64_t, Waiter>;
   struct StagedChunk;
-  // The highest indexes that this replica, a majority and all of the voters have synced.
-  struct SyncedIndexes {
-    uint64_t own_index = 0;
-    uint64_t majority_index = 0;
-    uint64_t unanimous_index = 0;
-  };
   struct WaitingAppend {
     ReceivedAppend received;
     size_t byte_count = 0;
@@ -98,14 +90,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] FollowerStream* find_stream(const LogMember& member) const;
   [[nodiscard]] bool is_caught_up(const LogMember& member) const;
   template <typename Getter>
-  [[nodiscard]] absl::InlinedVector<uint64_t, 5> list_voter_values(uint64_t own_value,
-                                                                   Getter get_value) const;
-  template <typename Getter>
   [[nodiscard]] uint64_t find_quorum_value(uint64_t own_value, Getter get_value) const;
-  [[nodiscard]] SyncedIndexes find_synced_indexes() const;
-  [[nodiscard]] bool needs_durable_ends() const override;
-  void watch_late_voters(const SyncedIndexes& synced);
-  void check_late_voters(uint64_t index);
   Task<> store_own_durable_end(std::shared_ptr<Leader> self);
   void advance_commit_index();
   void on_follower_progress() override;
@@ -171,10 +156,6 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
 
   uint64_t own_durable_index_ = 0;  // The journal's durable end covers it.
   bool is_storing_durable_end_ = false;
-  Timer late_voter_timer_{environment_.runtime};
-  bool is_late_voter_timer_running_ = false;
-  uint64_t overdue_index_ = 0;   // The last that a voter lacked after late_voter_timeout.
-  size_t late_check_count_ = 0;  // Consecutive ones that have found such a voter.
 
   Signal election_signal_;
   Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.

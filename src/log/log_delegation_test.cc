@@ -199,7 +199,8 @@ TEST(SharedDiskTest, WriterThatSaturatesTheDiskWaitsOnlyForAWorkingArchive) {
     ObjectStoreState& store = log.simulator.get_object_store_state();
     store.shares_file_system = shares_disk;
     store.faults.min_latency = store.faults.max_latency = 200ms;
-    for (LogServer& server : log.servers) server.node.get_disk().get_faults() = {2ms, 2ms};
+    // The two writes of a commit take 2 ms.
+    for (LogServer& server : log.servers) server.node.get_disk().get_faults() = {1ms, 1ms};
     const double initial_bytes = uncached_bytes.Value();
     log.append(400, 40'000);
     log.simulator.run_for(5s);

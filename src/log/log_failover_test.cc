@@ -1,5 +1,6 @@
 // Scripted failures of replicas.
 #include "log/election.h"
+#include "log/journal_end_record.h"
 #include "log/testing/log_scenario.h"
 #include "tests/hooks/hooks.h"
 
@@ -161,6 +162,25 @@ TEST(LogFailoverTest, MemberIsReplacedThroughLearner) {
   EXPECT_EQ(list_voter_counts(log), (std::vector<size_t>{3, 4, 3}));
 }
 
+TEST(LogFailoverTest, VoterWhoseDiskReturnsCountsWhileAnotherIsLost) {
+  LogScenario log(make_tiny_log_options(), 4);
+  log.append(5);
+  log.servers[1].crash();
+  log.servers[2].crash();
+  std::ignore = log.call(GetLogStatusRequest{kDatabaseId}, 5s);  // The leader notices both.
+  log.change_route([&](LogPlacement& placement) {
+    placement.leaving_members = {std::exchange(placement.members[2], log.servers[3].get_member())};
+    placement.leaving_members[0].is_disk_lost = true;
+  });
+  log.simulator.run_for(5s);
+  log.servers[2].start();
+  log.change_route(
+      [](LogPlacement& placement) { placement.leaving_members[0].is_disk_lost = false; });
+  log.simulator.run_for(5s);
+  log.append(1);
+  log.expect_complete_log(3);
+}
+
 // Server 0 has left the log, server 1 is rolled back to before that, and server 2 never saw it.
 TEST(LogFailoverTest, FormerMemberDoesNotRestoreOutdatedMembership) {
   LogScenario log(make_tiny_log_options(), 4);
@@ -177,6 +197,9 @@ TEST(LogFailoverTest, FormerMemberDoesNotRestoreOutdatedMembership) {
   log.servers[3].crash();
   log.servers[1].crash();
   log.servers[1].node.get_disk().restore_snapshot(snapshot);
+  // Nothing reveals the rollback.
+  std::erase_if(log.simulator.get_metadata_store_state().entries,
+                [](const auto& entry) { return entry.first.starts_with(kJournalEndPrefix); });
   log.servers[1].start();
   log.servers[2].start();
   log.change_route([&](LogPlacement& placement) {

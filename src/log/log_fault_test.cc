@@ -1,6 +1,7 @@
 // Runs logs under seeded random faults. PAGESTORE_FIRST_SEED and PAGESTORE_SEED_COUNT select seeds.
 #include <gtest/gtest.h>
 
+#include "log/journal_end_record.h"
 #include "log/testing/appointer.h"
 #include "log/testing/log_workload.h"
 #include "tests/hooks/hooks.h"
@@ -165,6 +166,11 @@ class FaultRun {
     } else if (crash_server(*victim_, false); random_.draw_boolean(0.6)) {
       spdlog::debug("roll back node={}", victim_->identity.name);
       disk.restore_snapshot(victim_snapshot_);
+      if (random_.draw_boolean(0.5)) {
+        // As after an outage of etcd, nothing reveals the rollback.
+        std::erase_if(simulator_.get_metadata_store_state().entries,
+                      [](const auto& entry) { return entry.first.starts_with(kJournalEndPrefix); });
+      }
     } else {
       flip_bits(disk);
     }

@@ -75,10 +75,6 @@ struct LogOptions {
   // Target size of one replication request, and the limit of unanswered bytes to one peer.
   size_t max_batch_bytes = kMiB;
   size_t replication_window_bytes = 16 * kMiB;
-  // Once a majority has an entry, the leader waits this long for the other voters before it asks
-  // for durable ends. Those add load to a disk that replicas share; see
-  // journal/one-durable-write.md.
-  Duration late_voter_timeout = 1ms;
   // Timeout of a small request to a peer. A large one gets more time.
   Duration peer_timeout = 1s;
   // A candidate whose election makes no progress for this long asks for another one.

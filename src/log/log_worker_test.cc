@@ -281,7 +281,9 @@ TEST(LogWorkerTest, DeletionRemovesReplicasDespiteDelayedRoute) {
 }
 
 TEST(LogWorkerTest, IdleLogsCauseNoEventsAndAreNotReported) {
-  LogScenario log;
+  LogOptions options = make_tiny_log_options();
+  options.scrub.interval = 48h;  // The first pass then starts after the test, for any jitter.
+  LogScenario log(options);
   for (uint64_t number = 2; number <= 200; ++number) {
     log.publish(log.make_first_route(DatabaseId{number}, number % 3));
   }

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "log/entry_reader.h"
+#include "log/journal_end_record.h"
 #include "log/journal_replay.h"
 #include "metadata/history_guard.h"
 #include "metadata/worker_catalog.h"
@@ -49,13 +50,16 @@ Task<> ReplicaTable::load() {
 }
 
 Task<> ReplicaTable::recover_journal() {
+  const SegmentEnd min_end = co_await load_journal_end(environment_.context);
   JournalReplay replay;
   co_await retry_until_success(
-      environment_.runtime, 100ms, 5s, [&] { return environment_.journal.open(replay); },
+      environment_.runtime, 100ms, 5s, [&] { return environment_.journal.open(replay, min_end); },
       [&](const Error& error) {
         log_error("journal_recovery_failed", {{"error", error}});
         replay = {};
       });
+  environment_.tasks.spawn(
+      publish_journal_ends(environment_.context, environment_.journal, min_end));
   has_journal_damage_ = replay.has_damage();
   while (auto recovered = replay.take_log()) {
     auto& [database_id, log] = *recovered;

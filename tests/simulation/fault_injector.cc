@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/journal_end_record.h"
 #include "metadata/records.h"
 
 namespace pagestore::simulation {
@@ -176,6 +177,11 @@ void FaultInjector::damage_disk(SimulatedServer& server) {
   }
   spdlog::info("fault: disk rollback of {}", server.get_name());
   disk.restore_snapshot(random_.draw_element(snapshots));
+  if (random_.draw_boolean(0.5)) {
+    // As after an outage of etcd, nothing reveals the rollback.
+    std::erase_if(simulator_.get_metadata_store_state().entries,
+                  [](const auto& entry) { return entry.first.starts_with(kJournalEndPrefix); });
+  }
 }
 
 void FaultInjector::flip_bits(SimulatedServer& server) {

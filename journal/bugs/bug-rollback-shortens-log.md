@@ -1,0 +1,52 @@
+# A rolled-back and a lost disk shortened a log without an error
+
+Stated as an assumption in release 0.3.0. An independent test of suspected bugs, by a model, reproduced it. Fixed, except for a rollback that
+etcd cannot know of.
+
+## How it showed
+
+A compute committed while one log server was down. One of the other two disks was then lost, and one replaced by an older copy. The cluster
+started, and a restore had 1,000 of 1,500 rows. A rollback of two or of all three disks had the same effect.
+
+## Cause
+
+A rolled-back disk is a valid disk. The election counted it as intact, and so saw only one lost disk, which it tolerates.
+
+## Fix
+
+While its journal grows, each log worker stores its durable end in etcd, at most once a second. At its start it passes that end to the
+journal, for which anything missing below it is damage. The existing rules do the rest: the replicas are incomplete until they have caught up,
+and an election with two of those does not end. No commit waits for etcd.
+
+| Option | Why not |
+|---|---|
+| Compare the restarted log with its archive and with the shards' manifests | Both lag by up to five minutes. The reproduced commits were in neither |
+| Require `node mark-lost` before an election with an empty disk | A power loss and one lost disk are within the fault model, and would need an operator. The log would still be shorter afterwards |
+| Store each log's commit position | Exact for each log, but thousands of writes a second |
+
+My first version stored the end after any write. A start on the wrong disks then wrote checkpoints, raised the stored end, and made the right
+disks count as rolled back. A worker now stores nothing before it has appended an entry.
+
+I first chose 2 s. The reproduction rolls back by 2.3 s, which an interval of 2 s misses if a write precedes the copy.
+
+## What remains
+
+The copy can lag by a second, or by an outage of etcd, and a rollback to a state within that lag is not detected. Take two histories: one in
+which entries were acknowledged in that interval and then lost with one disk and rolled back on the other, and one in which the servers crashed
+before those entries. All disks, etcd and the object store are equal in both, and the second must continue without an operator. Only a third
+durable copy before the acknowledgement tells them apart, which is a commit that waits for etcd or for all three replicas. The same holds if etcd is reverted
+with the disks.
+
+## Tests
+
+`src/log/rollback_test.cc`, and `tests/faults/test_rolled_back_log_disks.py`.
+
+The detection hid the planted defect `vote_while_recovering`, which needs a rollback that nobody notices. So half of the random rollbacks, and
+that of `FormerMemberDoesNotRestoreOutdatedMembership`, now remove the copies from etcd. `IdleLogsCauseNoEventsAndAreNotReported` failed because one
+more random number moved the first periodic scrub into its hour; that pass now starts later for every seed.
+
+## Cost
+
+One etcd transaction a second for each log worker with appends, one read at its start, and one key for each worker of each disk that has ever
+run. It starts with the activation of version 8. A rollback makes all replicas of the worker incomplete, so a log with a second bad disk
+now stops even if the third replica has every entry.

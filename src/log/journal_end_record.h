@@ -1,0 +1,23 @@
+// A copy in etcd of each journal's durable end. A disk cannot show that it has been rolled back;
+// with this copy the missing frames are damage, so that its replicas vote as lost ones.
+#pragma once
+
+#include "log/journal.h"
+#include "metadata/worker_context.h"
+
+namespace pagestore {
+
+// The copy lags the journal by at most this and one transaction, while etcd is available.
+constexpr Duration kJournalEndInterval = 1s;
+
+constexpr std::string_view kJournalEndPrefix = "pagestore/journal-ends/";
+
+// Returns the copy for the worker's disk, or zeros if there is none. Retries until etcd answers.
+Task<SegmentEnd> load_journal_end(const WorkerContext& context);
+
+// Keeps the copy current, from published_end on. Never returns, and does nothing while the journal
+// is idle. No commit waits for it.
+Task<> publish_journal_ends(const WorkerContext& context, Journal& journal,
+                            SegmentEnd published_end);
+
+}  // namespace pagestore

@@ -1,0 +1,84 @@
+// A log with a rolled-back disk continues whole or stops.
+#include "log/journal_end_record.h"
+#include "log/testing/log_scenario.h"
+
+namespace pagestore::log_testing {
+namespace {
+
+// The parameter is the number of appends that the rollback removes. The second spans segments.
+class RollbackTest : public testing::TestWithParam<size_t> {
+ protected:
+  RollbackTest() {
+    log_.append(3);
+    log_.simulator.run_for(3 * kJournalEndInterval);
+    for (LogServer& server : log_.servers) {
+      snapshots_.push_back(server.node.get_disk().take_snapshot());
+    }
+  }
+
+  void append_and_crash() {
+    log_.append(GetParam());
+    log_.simulator.run_for(2 * kJournalEndInterval);
+    for (LogServer& server : log_.servers) server.crash();
+    log_.simulator.get_network().heal();
+  }
+  void roll_back_disk(size_t index) {
+    log_.servers[index].node.get_disk().restore_snapshot(snapshots_[index]);
+  }
+  Result<LogStatus> restart_log() {
+    for (size_t index = 0; index < log_.servers.size(); ++index) log_.restart(index);
+    log_.appoint(2);
+    return log_.get_status();
+  }
+
+  LogScenario log_{{.segment_bytes = 64 * kKiB}};
+  std::vector<DiskSnapshot> snapshots_;
+};
+
+TEST_P(RollbackTest, LostAndRolledBackDiskStopTheLog) {
+  log_.separate(2);
+  append_and_crash();
+  log_.servers[0].replace_disk();
+  roll_back_disk(1);
+  EXPECT_FALSE(restart_log());
+  EXPECT_FALSE(restart_log()) << "the second start has forgotten the rollback";
+}
+
+TEST_P(RollbackTest, RolledBackMajorityStopsTheLog) {
+  log_.separate(2);
+  append_and_crash();
+  roll_back_disk(0);
+  roll_back_disk(1);
+  EXPECT_FALSE(restart_log());
+}
+
+TEST_P(RollbackTest, RollbackOfAllDisksStopsTheLogUntilTheyReturn) {
+  append_and_crash();
+  std::vector<DiskSnapshot> newest_snapshots;
+  for (size_t index = 0; index < log_.servers.size(); ++index) {
+    newest_snapshots.push_back(log_.servers[index].node.get_disk().take_snapshot());
+    roll_back_disk(index);
+  }
+  EXPECT_FALSE(restart_log());
+  snapshots_ = std::move(newest_snapshots);
+  for (size_t index = 0; index < log_.servers.size(); ++index) {
+    log_.servers[index].crash();
+    roll_back_disk(index);
+  }
+  ASSERT_TRUE(restart_log());
+  log_.expect_complete_log(2);
+}
+
+TEST_P(RollbackTest, EachDiskInTurnCanBeRolledBack) {
+  for (size_t index = 0; index < log_.servers.size(); ++index) {
+    append_and_crash();
+    roll_back_disk(index);
+    ASSERT_TRUE(restart_log()) << "index=" << index;
+    log_.expect_complete_log(index);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AppendCounts, RollbackTest, testing::Values(1, 200));
+
+}  // namespace
+}  // namespace pagestore::log_testing
