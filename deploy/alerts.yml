@@ -69,6 +69,10 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {description: "Their reads fail. The status page lists them."}
+      - alert: PagestoreBranchContradictsSharedPage
+        expr: increase(pagestore_controller_unshared_findings_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {description: "A branch has quarantined a page that a relative still serves. See finding_not_shared in the log, and verify that relative."}
       - alert: PagestoreVerificationLagging
         expr: pagestore_storage_verification_lag_bytes > 8e9
         for: 20m

@@ -134,6 +134,16 @@ tests:
             exp_annotations: {description: "Their reads fail. The status page lists them."}
   - interval: 1m
     input_series:
+      - {series: 'pagestore_controller_unshared_findings_total', values: 0+0x59 1+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreBranchContradictsSharedPage}
+      - eval_time: 90m
+        alertname: PagestoreBranchContradictsSharedPage
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "A branch has quarantined a page that a relative still serves. See finding_not_shared in the log, and verify that relative."}
+  - interval: 1m
+    input_series:
       - {series: 'pagestore_storage_verification_lag_bytes', values: 1e8+0x59 9e9+0x60}
     alert_rule_test:
       - {eval_time: 55m, alertname: PagestoreVerificationLagging}

@@ -70,7 +70,12 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
     return find_writer_connection(context_, request);
   }
   Task<Result<VerifyBackupsRequest::Response>> handle_request(VerifyBackupsRequest request) {
-    return backup_scrubber_.verify_backups(request);
+    CO_ASSIGN_OR_RETURN(auto response, co_await backup_scrubber_.verify_backups(request));
+    if (request.after_id == DatabaseId::kNone) {
+      std::ranges::move(finding_sharer_.list_unshared_findings(request.database_id),
+                        std::back_inserter(response.findings));
+    }
+    co_return response;
   }
   Task<Result<ClusterVersions>> handle_request(GetVersionsRequest /*request*/) {
     return load_versions(context_);

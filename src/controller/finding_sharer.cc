@@ -1,5 +1,7 @@
 #include "controller/finding_sharer.h"
 
+#include "base/log.h"
+#include "base/metrics.h"
 #include "protocol/audit_messages.h"
 #include "storage/format/branch_manifest.h"
 
@@ -8,7 +10,18 @@ namespace {
 
 constexpr size_t kMaxRememberedFindingCount = 1024;
 
+Counter& unshared_counter =
+    get_counter("controller_unshared_findings_total",
+                "Databases that have a version which only a branch's own log contradicts");
+
 }  // namespace
+
+Lsn compute_finding_limit(const DatabaseRecord& source, const DatabaseRecord& relative) {
+  const std::optional<BranchRecord>& branch = *relative.branch;
+  const bool is_descendant = branch && std::ranges::count(branch->ancestors, source.id,
+                                                          &BranchRecord::Ancestor::database_id) > 0;
+  return is_descendant ? compute_shared_lsn(source, relative) : Lsn{};
+}
 
 Task<Result<EmptyResponse>> FindingSharer::share_finding(ShareFindingRequest request) {
   const DatabaseRecord* const database = context_.catalog.find_database(request.database_id);
@@ -30,6 +43,10 @@ Task<Status> FindingSharer::commit_shared_part(const DatabaseRecord& source,
       {.failed_keys = finding.failed_keys, .failed_ranges = finding.failed_ranges},
       compute_shared_lsn(source, *relative));
   if (failures.is_empty()) co_return {};
+  if (compute_finding_limit(source, *relative) == Lsn{}) {
+    report_unshared_finding(source, *relative, finding);
+    co_return {};
+  }
   for (FailedKey& failure : failures.failed_keys) failure.is_rebuild_attempted = false;
   const AppendFindingRequest request{
       relative_id, {failures.failed_keys, failures.failed_ranges, finding.hash_range}};
@@ -40,6 +57,48 @@ Task<Status> FindingSharer::commit_shared_part(const DatabaseRecord& source,
       co_await context_.call_log_leader(request, context_.runtime.get_time() + kMaxHandlerWait));
   committed_findings_[encoded_finding].insert(relative_id);
   co_return {};
+}
+
+void FindingSharer::report_unshared_finding(const DatabaseRecord& source,
+                                            const DatabaseRecord& relative,
+                                            const LogFinding& finding) {
+  // A finding that ends at or below the shared LSN is inherited, or has inherited evidence.
+  const auto is_own_failure = [lsn = compute_shared_lsn(source, relative)](const auto& failure) {
+    return failure.first_lsn <= lsn && lsn < failure.last_lsn;
+  };
+  const auto key = std::ranges::find_if(finding.failed_keys, is_own_failure);
+  const auto range = std::ranges::find_if(finding.failed_ranges, is_own_failure);
+  const bool has_key = key != finding.failed_keys.end();
+  if (!has_key && range == finding.failed_ranges.end()) return;
+  if (unshared_findings_.contains({relative.id, source.id})) return;
+  if (unshared_findings_.size() == kMaxRememberedFindingCount) {
+    unshared_findings_.erase(unshared_findings_.begin());
+  }
+  const std::string name = to_string(has_key ? key->key : range->first_key);
+  unshared_findings_[{relative.id, source.id}] = {
+      .target = FindingTarget::kPage,
+      .database_id = relative.id,
+      .name = name,
+      .cause = fmt::format("the log of the branch with database_id={} contradicts a version that "
+                           "database_id={} also has and still serves; run `pagestore verify` on "
+                           "the latter",
+                           source.id, relative.id),
+      .unix_time_ms = context_.runtime.get_unix_time_ms()};
+  unshared_counter.Increment();
+  log_error("finding_not_shared",
+            {{"database_id", relative.id}, {"branch_id", source.id}, {"key", name}});
+}
+
+std::vector<Finding> FindingSharer::list_unshared_findings(DatabaseId database_id) const {
+  std::vector<Finding> findings;
+  for (const auto& [ids, finding] : unshared_findings_) {
+    if ((database_id == DatabaseId::kNone || database_id == ids.first) &&
+        context_.catalog.find_database(ids.first) != nullptr &&
+        context_.catalog.find_database(ids.second) != nullptr) {
+      findings.push_back(finding);
+    }
+  }
+  return findings;
 }
 
 }  // namespace pagestore

@@ -200,20 +200,37 @@ TEST_F(BranchTest, FindingReachesExactlyTheDatabasesThatHaveItsVersion) {
   TestDatabase early = create_branch("early", parent, parent.wal_writer);
   write_page(early, 1, std::string(500, 'e'));
   const Lsn lsn = write_page(parent, 0, "failed");
-  TestDatabase finder = create_branch("finder", parent, parent.wal_writer);
+  TestDatabase child = create_branch("child", parent, parent.wal_writer);
   TestDatabase sibling = create_branch("sibling", parent, parent.wal_writer);
   ASSERT_EQ(read_row(sibling, 0), "failed");
   servers.front().crash(CrashKind::kProcessKill);
-  ASSERT_TRUE(run(finder.database->append_finding(make_finding({make_key(0), lsn, lsn}))));
+  ASSERT_TRUE(run(parent.database->append_finding(make_finding({make_key(0), lsn, lsn}))));
   // The failure is not final while another database can return the version.
-  EXPECT_NE(read_row(finder, 0).find("unavailable"), std::string::npos);
+  EXPECT_NE(read_row(parent, 0).find("unavailable"), std::string::npos);
   servers.front().start();
-  ASSERT_EQ(read_row(finder, 0), "corruption");
+  ASSERT_EQ(read_row(parent, 0), "corruption");
   EXPECT_EQ(read_row(sibling, 0), "corruption");
-  EXPECT_EQ(read_row(parent, 0), "corruption");
+  EXPECT_EQ(read_row(child, 0), "corruption");
   EXPECT_EQ(read_row(early, 0), "old");
   write_page(sibling, 0, "rewritten");
   EXPECT_EQ(read_row(sibling, 0), "rewritten");
+}
+
+// The scope `admin` of a branch may report any LSNs, so they prove nothing.
+TEST_F(BranchTest, FindingOfABranchReachesOnlyItsDescendants) {
+  const Lsn lsn = write_page(parent, 0, "shared");
+  write_page(parent, 1, "later");
+  TestDatabase finder = create_branch("finder", parent, parent.wal_writer);
+  TestDatabase sibling = create_branch("sibling", parent, parent.wal_writer);
+  TestDatabase descendant = create_branch("descendant", finder, finder.wal_writer);
+  ASSERT_TRUE(run(finder.database->append_finding(make_finding({make_key(0), lsn, lsn}))));
+  ASSERT_EQ(read_row(finder, 0), "corruption");
+  EXPECT_EQ(read_row(descendant, 0), "corruption");
+  // Each shard reports its failures again.
+  restart_server(servers.back(), /*wipes_disk=*/true);
+  ASSERT_EQ(read_row(descendant, 0), "corruption");
+  EXPECT_EQ(read_row(parent, 0), "shared");
+  EXPECT_EQ(read_row(sibling, 0), "shared");
 }
 
 TEST_F(BranchTest, BranchInheritsFindingThatNoManifestHas) {
