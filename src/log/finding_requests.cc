@@ -61,7 +61,8 @@ ReadLeaseRequest::Reply make_lease_reply(const Replica* replica) {
   if (replica == nullptr || !replica->get_last_state().voters) return {};
   const LogState& state = replica->get_last_state();
   ReadLeaseRequest::Reply reply{replica->is_recovering(), state.tail.position,
-                                *state.tail.last_finding, *state.voters};
+                                *state.tail.last_finding, *state.voters,
+                                replica->get_committed_state().tail.position.lsn};
   for (LogMember& voter : reply.voters) voter.location.address.clear();
   return reply;
 }

@@ -138,7 +138,7 @@ AccessRules create_rules() {
   add_rules<RelayRequest, PaddedProbeRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});
-  add_rules<ReadLeaseRequest, ReadFindingRequest>(rules, {kNode});
+  add_rules<ReadLeaseRequest, ReadFindingRequest, CheckEvidenceRequest>(rules, {kNode});
   add_rules<AppendFindingRequest>(rules, {kAdmin});
   add_rules<ListSkippedDatabasesRequest, ListQuarantineFindingsRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,

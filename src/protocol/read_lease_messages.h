@@ -17,6 +17,7 @@ struct ReadLeaseRequest {
     LogPosition last_position;
     LogPosition last_finding;
     std::vector<LogMember> voters;  // Without addresses.
+    Since<8, Lsn> commit_lsn;       // As far as the replica knows.
   };
   struct Response {
     LogMember sender;
@@ -36,6 +37,21 @@ struct ReadFindingRequest {
 
   DatabaseId database_id = DatabaseId::kNone;
   LogPosition position;
+};
+
+// From a sealed shard to the primary of a later one, which replays its log and checks the evidence
+// up to lsn, or up to its end if that is lower.
+struct CheckEvidenceRequest {
+  static constexpr uint16_t kType = 232;
+  struct Response {
+    ShardMap map;
+    // The failures that are not final. Every other one is covered by the sender's grant.
+    LogFinding pending_finding;
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  Lsn lsn;
 };
 
 }  // namespace pagestore

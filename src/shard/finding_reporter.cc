@@ -89,6 +89,14 @@ bool FindingReporter::are_failures_final(std::optional<PageKey> key) {
          });
 }
 
+LogFinding FindingReporter::make_pending_finding() {
+  uncommitted_failures_.add_failures(take_new_failures());
+  remove_final_failures();
+  storage::Quarantine failures = uncommitted_failures_;
+  for (const CommittedFailures& commit : commits_) failures.add_failures(commit.failures);
+  return {std::move(failures.failed_keys), std::move(failures.failed_ranges), range_};
+}
+
 void FindingReporter::record_commit(storage::Quarantine failures) {
   remove_final_failures();
   if (failures.is_empty() || is_test_hook_active("defect.shard.skip_lease_expiry_wait")) return;

@@ -26,6 +26,8 @@ class FindingReporter {
   // Returns true if every failure that can affect a read of key is final. Without a key, that is
   // every failure.
   [[nodiscard]] bool are_failures_final(std::optional<PageKey> key);
+  // Returns the failures that are not final, in any number.
+  [[nodiscard]] LogFinding make_pending_finding();
   [[nodiscard]] bool is_reporting() const { return task_.get_task_count() > 0; }
 
  private:

@@ -12,6 +12,7 @@ void LeaseQuorum::add_reply(const LogMember& sender, ReadLeaseRequest::Reply rep
     best_position_ = reply.last_position;
     best_voters_ = std::move(reply.voters);
   }
+  commit_lsn_ = std::max(commit_lsn_, *reply.commit_lsn);
   if (!reply.is_recovering) current_members_.push_back(sender);
   const LogPosition& finding = reply.last_finding;
   if (finding.index != 0 && std::ranges::count(last_findings_, finding) == 0) {

@@ -14,8 +14,11 @@ class LeaseQuorum {
   [[nodiscard]] bool is_complete() const;
   // Returns the distinct last findings of all replies, in ascending order of index.
   [[nodiscard]] const std::vector<LogPosition>& get_last_findings() const { return last_findings_; }
+  // Returns the highest of all replies.
+  [[nodiscard]] Lsn get_commit_lsn() const { return commit_lsn_; }
 
  private:
+  Lsn commit_lsn_;
   LogPosition best_position_;
   std::vector<LogMember> best_voters_;
   std::vector<LogMember> current_members_;  // The senders that are not recovering.

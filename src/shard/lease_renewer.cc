@@ -121,6 +121,7 @@ void LeaseRenewer::distribute_grant(Round& round) {
   if (round.grant.expiry_time <= database.grant.expiry_time) return;
   database.grant = std::move(round.grant);
   database.grant.last_findings = round.quorum.get_last_findings();
+  database.grant.commit_lsn = round.quorum.get_commit_lsn();
   for (ReadLease* lease : database.leases) lease->accept_grant(database.grant);
 }
 

@@ -43,7 +43,10 @@ Status ReadLease::check_reply(const Snapshot& start) const {
 Failure ReadLease::make_refusal() const {
   refusal_counter.Increment();
   std::string cause = "no majority of its log replicas is reachable and has caught up";
-  if (fetch_) {
+  if (fetch_ && fetch_->awaits_successors) {
+    cause = "the shards that have succeeded it have not checked the evidence in their log";
+    if (!fetch_->status) cause += fmt::format(": {}", fetch_->status.error());
+  } else if (fetch_) {
     cause = fetch_->status ? "it is reading the findings of its log"
                            : fmt::format("it cannot read a finding: {}", fetch_->status.error());
   }
@@ -60,7 +63,8 @@ bool ReadLease::has_applied_through(const LogPosition& finding) const {
 
 void ReadLease::accept_grant(const LeaseGrant& grant) {
   if (std::ranges::all_of(grant.last_findings,
-                          std::bind_front(&ReadLease::has_applied_through, this))) {
+                          std::bind_front(&ReadLease::has_applied_through, this)) &&
+      successors_.is_complete(grant.commit_lsn)) {
     fetch_task_.cancel_all();
     fetch_ = nullptr;
     return activate_grant(grant);
@@ -81,13 +85,24 @@ void ReadLease::activate_grant(const LeaseGrant& grant) {
 Task<> ReadLease::fetch_findings() {
   while (state_.expiry_time < fetch_->grant.expiry_time) {
     const LeaseGrant grant = fetch_->grant;
+    fetch_->awaits_successors = false;
     for (const LogPosition& position : grant.last_findings) {
       fetch_->status = co_await fetch_finding_list(position, grant.addresses);
       if (!fetch_->status) co_return;
     }
+    fetch_->awaits_successors = true;
+    fetch_->status = co_await fetch_pending_findings(grant.commit_lsn);
+    if (!fetch_->status) co_return;
     activate_grant(grant);
   }
   fetch_ = nullptr;
+}
+
+Task<Status> ReadLease::fetch_pending_findings(Lsn commit_lsn) {
+  co_return co_await successors_.check_evidence(commit_lsn, [this](const LogFinding& finding) {
+    holder_.apply_finding(finding, /*is_committed=*/false);
+    ++state_.findings_version;
+  });
 }
 
 Task<Status> ReadLease::fetch_finding_list(LogPosition position,

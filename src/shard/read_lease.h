@@ -3,7 +3,7 @@
 #pragma once
 
 #include "runtime/position_waiters.h"
-#include "shard/hosted_database.h"
+#include "shard/successor_check.h"
 
 namespace pagestore {
 
@@ -18,9 +18,11 @@ struct LeaseGrant {
   TimePoint expiry_time = TimePoint::min();
   std::vector<LogPosition> last_findings;  // See LeaseQuorum.
   std::vector<Address> addresses;          // Of the log workers that have replied.
+  Lsn commit_lsn;
 };
 
-// One replica's lease. A grant takes effect when the replica has applied its findings.
+// One replica's lease. A grant takes effect when the replica has applied its findings and, in a
+// sealed shard, when the later shards have checked their evidence up to its commit_lsn.
 class ReadLease {
  public:
   // The state of the lease when a read starts.
@@ -36,9 +38,13 @@ class ReadLease {
     virtual void apply_finding(const LogFinding& finding, bool is_committed) = 0;
   };
 
-  ReadLease(const WorkerContext& worker, LeaseRenewer& renewer, const HostedDatabase& database,
-            Holder& holder)
-      : worker_(worker), renewer_(renewer), database_(database), holder_(holder) {}
+  ReadLease(const WorkerContext& worker, LeaseRenewer& renewer, HostedDatabase& database,
+            ShardId shard_id, Holder& holder)
+      : worker_(worker),
+        renewer_(renewer),
+        database_(database),
+        holder_(holder),
+        successors_(database, shard_id) {}
   ~ReadLease() { stop_renewals(); }
 
   void start_renewals();
@@ -62,6 +68,7 @@ class ReadLease {
   Task<> fetch_findings();
   // Applies the finding at position and all earlier ones.
   Task<Status> fetch_finding_list(LogPosition position, const std::vector<Address>& addresses);
+  Task<Status> fetch_pending_findings(Lsn commit_lsn);
   [[nodiscard]] Failure make_refusal() const;
 
   // Exists while a grant waits for its findings.
@@ -70,12 +77,14 @@ class ReadLease {
     // FindingEntry::previous of those that are applied, by epoch and index.
     std::map<std::pair<uint64_t, uint64_t>, LogPosition> previous_positions;
     Status status;  // Of the last attempt.
+    bool awaits_successors = false;
   };
 
   const WorkerContext& worker_;
   LeaseRenewer& renewer_;
   const HostedDatabase& database_;
   Holder& holder_;
+  SuccessorCheck successors_;
   Snapshot state_;
   std::vector<LogPosition> last_findings_;  // Of the grant that is in effect.
   std::unique_ptr<Fetch> fetch_;

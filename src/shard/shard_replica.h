@@ -84,6 +84,10 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
     return !finding_reporter_ || finding_reporter_->are_failures_final(key);
   }
 
+  [[nodiscard]] LogFinding make_pending_finding() {
+    return finding_reporter_ ? finding_reporter_->make_pending_finding() : LogFinding();
+  }
+
   // Valid until the caller next suspends.
   [[nodiscard]] const ShardInfo& get_info() const {
     return database_->get_map().get_shard(shard_id_);
@@ -241,7 +245,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   std::shared_ptr<ShardStore> store_;
   std::unique_ptr<FindingReporter> finding_reporter_;  // Null until its first use.
   std::unique_ptr<LargeBatch> large_batch_;  // follow_log ingests it while the stream is closed.
-  ReadLease read_lease_{context_.worker, context_.lease_renewer, *database_, *this};
+  ReadLease read_lease_{context_.worker, context_.lease_renewer, *database_, shard_id_, *this};
   TaskGroup stream_task_;
   TaskGroup skip_task_;
   TaskGroup ingest_task_;

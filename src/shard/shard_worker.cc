@@ -13,6 +13,7 @@
 #include "shard/activity_meter.h"
 #include "shard/cache_eraser.h"
 #include "shard/dependency_monitor.h"
+#include "shard/evidence_service.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/lease_renewer.h"
 #include "shard/merge_service.h"
@@ -508,6 +509,7 @@ class DefaultShardWorker : public ShardWorker {
   ReadService reads_;
   MergeService merges_{context_, *engine_};
   ReadBackService read_backs_{context_, replicas_};
+  EvidenceService evidence_{context_, replicas_};
   audit::BackgroundAuditor auditor_;
   // The last pass in which this worker has scrubbed each shard as its primary.
   absl::btree_map<ShardReplicaTable::ReplicaKey, uint64_t> scrub_pass_numbers_;

@@ -233,6 +233,16 @@ bool LayeredStore::has_unconfirmed_failures() const {
 
 Task<Status> LayeredStore::confirm_failures() { return storage::confirm_failures(state_); }
 
+Task<Status> LayeredStore::verify_evidence(Lsn after_lsn, Lsn last_lsn) {
+  const LayerSet& layers = *state_.get_layers();
+  const ManifestPointer& pointer = state_.get_pointer();
+  if (!layers.is_loaded && layers.layers.empty() &&
+      (pointer.position.lsn <= after_lsn || has_verified_mark(pointer))) {
+    return state_.get_verifier().verify_index(last_lsn);
+  }
+  return state_.get_verifier().verify_through(last_lsn);
+}
+
 Quarantine LayeredStore::list_failures() const {
   if (has_unconfirmed_failures()) return state_.versions.get_unpublished_failures();
   return copy_quarantine(state_.get_layers()->quarantine)

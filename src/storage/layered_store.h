@@ -43,6 +43,7 @@ class LayeredStore final : public ShardStore, private ReadEventSink {
   void add_failures(const Quarantine& failures) override { state_.add_failures(failures); }
   [[nodiscard]] bool has_unconfirmed_failures() const override;
   Task<Status> confirm_failures() override;
+  Task<Status> verify_evidence(Lsn after_lsn, Lsn last_lsn) override;
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Status> find_missing_objects() override;
   Task<Status> read_back_layers(const LogRelease& release) override;

@@ -170,6 +170,9 @@ class ShardStore {
   [[nodiscard]] virtual bool has_unconfirmed_failures() const = 0;
   // Ends that state if every entry fails its check again. Only a primary removes the others.
   virtual Task<Status> confirm_failures() = 0;
+  // Returns when list_failures has the result of all evidence in (after_lsn, last_lsn], which the
+  // store has ingested. Needs a manifest only if that can have unchecked evidence or a failure.
+  virtual Task<Status> verify_evidence(Lsn after_lsn, Lsn last_lsn) = 0;
 
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
   // the repair of what is damaged. Returns an error only if it has skipped data.

@@ -46,13 +46,14 @@ def run_verifier(directory, model_name, definitions, optimization):
     [
         ("election.pml", ["MAX_EPOCH=4", "MAX_RESTARTS=0"]),
         ("election.pml", ["MAX_EPOCH=3", "MAX_RESTARTS=3"]),
-        ("election.pml", ["MAX_EPOCH=2", "MAX_RESTARTS=2", "MAX_DAMAGES=2"]),
+        ("election.pml", ["MAX_EPOCH=2", "MAX_RESTARTS=3", "MAX_DAMAGES=3"]),
         ("split.pml", []),
         ("inheritance.pml", []),
         ("merge.pml", []),
         ("partitions.pml", []),
         ("read_lease.pml", []),
         ("read_lease.pml", MEMBERSHIP_BOUNDS),
+        ("successor_check.pml", []),
     ],
     ids=[
         "election",
@@ -64,6 +65,7 @@ def run_verifier(directory, model_name, definitions, optimization):
         "partitions",
         "read_lease",
         "read_lease_membership",
+        "successor_check",
     ],
 )
 def test_model_holds(tmp_path, model_name, definitions):

@@ -183,6 +183,21 @@ TEST_F(ReadLeaseTest, SealedShardNeedsNoSuccessor) {
   expect_pages_for(3 * kFinalDelay);
 }
 
+TEST_F(ReadLeaseTest, SealedShardWaitsForASuccessorThatHasNotReplayedTheLog) {
+  split_and_move_children();
+  crash_servers({"shard2", "controller"});
+  insert_row();
+  simulator.run_for(kFinalDelay);
+  EXPECT_EQ(read_server("shard1"), "unavailable");
+  get_server("controller").start();
+  get_server("shard2").start();
+  simulator.run_for(5s);
+  expect_pages_for(1s);
+  // The successors are not asked again until the log grows.
+  crash_servers({"shard2", "controller"});
+  expect_pages_for(3 * kFinalDelay);
+}
+
 TEST_F(ReadLeaseTest, FailureThatOnlyAManifestHasReachesAClosedSealedShard) {
   split_and_move_children();
   const Lsn child_lsn = insert_row();

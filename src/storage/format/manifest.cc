@@ -242,6 +242,16 @@ bool has_quarantine_mark(const ManifestPointer& pointer) {
   return pointer.object_name.find(kQuarantineMark) != std::string::npos;
 }
 
+void add_verified_mark(ManifestPointer& pointer) {
+  pointer.object_name.insert(pointer.object_name.rfind('-') + 1, "0");
+}
+
+bool has_verified_mark(const ManifestPointer& pointer) {
+  const std::string_view name = pointer.object_name;
+  const std::string_view suffix = name.substr(name.rfind('-') + 1);
+  return suffix.starts_with('0') && !suffix.starts_with("0.");
+}
+
 Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,
                             ManifestPointer& pointer) {
   pointer.crc = compute_crc32c(content);

@@ -139,6 +139,10 @@ Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_s
 [[nodiscard]] ManifestPointer make_duplicate_pointer(ManifestPointer pointer);
 // Returns true if store_manifest has marked pointer.object_name.
 [[nodiscard]] bool has_quarantine_mark(const ManifestPointer& pointer);
+// A leading zero in the sequence number marks a manifest that has neither a quarantine nor
+// unchecked evidence, so that the pointer alone tells that.
+void add_verified_mark(ManifestPointer& pointer);
+[[nodiscard]] bool has_verified_mark(const ManifestPointer& pointer);
 // Stores content as pointer.object_name, and sets pointer.crc. If has_quarantine, first marks that
 // name and stores the duplicate.
 Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,

@@ -3,6 +3,7 @@
 #include "base/test_hook.h"
 #include "runtime/concurrency.h"
 #include "storage/format/pointer_copy.h"
+#include "storage/verification/evidence_scanner.h"
 #include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
@@ -71,6 +72,9 @@ Task<Status> Publisher::upload_file(LayerFile& file) {
 Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer& pointer) {
   StorageContext& context = state_.context;
   Manifest manifest = make_manifest(layers);
+  if (!layers.quarantine && !find_layer_with_evidence(layers, layers.verified_lsn)) {
+    add_verified_mark(pointer);
+  }
   std::vector<LayerFile*> files;
   for (const StoredLayerEntry& entry : layers.layers) {
     for (const LayerFilePtr& file : entry.layer->files) {

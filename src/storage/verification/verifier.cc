@@ -195,6 +195,14 @@ Task<Status> Verifier::verify_through(Lsn lsn) {
     CO_RETURN_IF_ERROR(co_await state_.load_layers());
     CO_RETURN_IF_ERROR(co_await scan_next_layer());
   }
+  CO_RETURN_IF_ERROR(co_await verify_index(lsn));
+  if (lsn > ingested_lsn_) co_return co_await state_.refuse_future_lsn<void>(lsn);
+  // A flush can have moved versions from the index to the scan's range.
+  if (scanned_lsn_ < std::min(lsn, indexed_lsn_)) co_return co_await verify_through(lsn);
+  co_return {};
+}
+
+Task<Status> Verifier::verify_index(Lsn lsn) {
   // A read can add suspects at any time, so each version is visited once.
   Status status;
   for (PendingVersion previous;;) {
@@ -210,11 +218,7 @@ Task<Status> Verifier::verify_through(Lsn lsn) {
     if (!round_status && !is_damage(round_status.error())) co_return round_status;
     if (status) status = round_status;
   }
-  CO_RETURN_IF_ERROR(status);
-  if (lsn > ingested_lsn_) co_return co_await state_.refuse_future_lsn<void>(lsn);
-  // A flush can have moved versions from the index to the scan's range.
-  if (scanned_lsn_ < std::min(lsn, indexed_lsn_)) co_return co_await verify_through(lsn);
-  co_return {};
+  co_return status;
 }
 
 bool Verifier::has_indexed_evidence(const PageKey& key, Lsn lsn) const {

@@ -55,6 +55,8 @@ class Verifier {
   // Returns when get_verified_lsn() has reached lsn, which the store has ingested. Not
   // rate-limited. Fails while a layer that a check needs is unreachable or awaits its repair.
   Task<Status> verify_through(Lsn lsn);
+  // The same for the versions in memory alone.
+  Task<Status> verify_index(Lsn lsn);
   // Returns true if a loaded layer has evidence that only scan_next_layer finds.
   [[nodiscard]] bool needs_scan() const { return last_unscanned_lsn_ != Lsn{}; }
   Task<Status> scan_next_layer();
