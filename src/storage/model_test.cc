@@ -178,8 +178,7 @@ class RandomRun {
     if (choice < 8) change_roles();
     if (choice == 8) split_shard();
     if (choice == 9) merge_shards();
-    // No log reproduces a layer that has been merged with an inherited one.
-    if (choice == 45 && level_ != FaultLevel::kObjectDamage) continue_as_branch();
+    if (choice == 45) continue_as_branch();
     if (choice >= 10 && choice < 20) advance_retention();
     if (choice >= 20 && choice < 30) tasks_.spawn(collect_objects());
     if (choice >= 30 && choice < 36 && has_faults_) corrupt_cache(choose_replica());
@@ -233,13 +232,23 @@ class RandomRun {
     const ErrorCode code = status.error().code;
     if (code == ErrorCode::kLsnTooOld && initial_retention_lsn < cluster_.retention_lsn) return;
     if (has_faults_ && (is_transient(code) || code == ErrorCode::kIoError)) return;
-    if (damage_ && code == ErrorCode::kCorruption) return;  // A repair can be in progress.
+    if (damage_ && code == ErrorCode::kCorruption) return;  // Only a primary repairs.
     background_status_ = status;
+  }
+
+  // A shard server passes on the kCorruption of a primary, which is final.
+  void record_read(TestReplica& replica, const Status& status, Lsn initial_retention_lsn) {
+    if (!status && status.error().code == ErrorCode::kCorruption &&
+        level_ == FaultLevel::kObjectDamage && background_status_ &&
+        static_cast<LayeredStore&>(*replica.store).get_state().versions.is_primary()) {
+      background_status_ = status;
+    }
+    record_status(status, initial_retention_lsn);
   }
 
   Task<> check_read(TestReplica& replica, PageKey key, Lsn lsn) {
     const Lsn retention_lsn = cluster_.retention_lsn;
-    record_status(co_await cluster_.check_value(replica, key, lsn), retention_lsn);
+    record_read(replica, co_await cluster_.check_value(replica, key, lsn), retention_lsn);
   }
 
   void start_read(TestReplica& replica) {
@@ -262,7 +271,7 @@ class RandomRun {
 
   Task<> record_fork_check(TestReplica& replica, Lsn lsn) {
     const Lsn retention_lsn = cluster_.retention_lsn;
-    record_status(co_await check_forks(replica, lsn), retention_lsn);
+    record_read(replica, co_await check_forks(replica, lsn), retention_lsn);
   }
 
   void start_fork_check(TestReplica& replica) {
@@ -362,9 +371,6 @@ class RandomRun {
     }
     pointer->revision = ++cluster_.revision;
     cluster_.shards[plan.shard_id].pointer = *pointer;
-    // The controller saves a backup before a merged shard becomes active. Only a branch needs it
-    // here: any other database must be able to rebuild the manifest from its whole log.
-    if (parent_id_) CHECK(cluster_.save_manifest(cluster_.shards[plan.shard_id]));
     const HashRange range{parents[0].range.first, parents[1].range.last};
     cluster_.add_primary(last_shard_number_, range, &left.node);
     cluster_.add_replica(last_shard_number_, range);

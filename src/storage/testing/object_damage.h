@@ -30,8 +30,6 @@ class ObjectDamage {
     std::vector<std::string> names;
     layer.visit_files([&](const FileInfo& file) { names.push_back(file.name); });
     if (allows_loss_) {
-      // A shard stops until the restoration of a barrier file that no log can reproduce.
-      if (layer.barrier_file && layer.start_index + 1 < cluster_.first_log_index) names.pop_back();
       for (const std::string& name : names) {
         if (random_.draw_boolean(0.6)) damage_object(name);
       }

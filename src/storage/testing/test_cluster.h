@@ -4,9 +4,11 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "simulation/simulator.h"
 #include "storage/format/layer_key.h"
-#include "storage/shard_store.h"
+#include "storage/repair/branch_host.h"
 #include "storage/testing/log_model.h"
 
 namespace pagestore::storage::testing {
@@ -48,7 +50,7 @@ inline StorageOptions make_tiny_options() {
 class TestCluster;
 
 // One store. Those of one node share an engine.
-class TestReplica final : public ShardStoreHost {
+class TestReplica final : public BranchHost {
  public:
   TestReplica(TestCluster& cluster, SimulatedNode& node, const ShardIdentity& identity)
       : node(node), identity(identity), cluster_(cluster) {}
@@ -71,6 +73,7 @@ class TestReplica final : public ShardStoreHost {
   [[nodiscard]] bool is_branch() const override;
   Task<Status> replay_ancestor_log(DatabaseId ancestor_id, uint64_t first_index,
                                    uint64_t last_index, PieceConsumer consume) override;
+  Task<Result<InheritedLog>> find_inherited_log(Lsn start_lsn, Lsn last_lsn) override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
 
   SimulatedNode& node;
@@ -285,6 +288,28 @@ inline Task<Status> TestReplica::replay_ancestor_log(DatabaseId ancestor_id, uin
     CO_RETURN_IF_ERROR(co_await consume(entry.position, route_pieces(entry)));
   }
   co_return {};
+}
+
+inline Task<Result<InheritedLog>> TestReplica::find_inherited_log(Lsn start_lsn, Lsn last_lsn) {
+  InheritedLog result{.start_lsn = std::min(last_lsn, cluster_.log.get_entry(1).position.lsn)};
+  for (const auto& [id, log] : std::views::reverse(cluster_.ancestor_logs)) {
+    const bool is_root = id == kDatabaseId;
+    LogSection section{id, is_root ? 0U : 1U, log.get_position().index,
+                       std::max(start_lsn, is_root ? Lsn{} : log.get_entry(1).position.lsn),
+                       result.start_lsn};
+    if (section.start_lsn >= section.last_lsn) continue;
+    while (section.start_lsn != Lsn{} &&
+           log.get_entry(section.start_index + 1).position.lsn <= section.start_lsn) {
+      ++section.start_index;
+    }
+    while (section.end_index > 1 &&
+           log.get_entry(section.end_index - 1).position.lsn >= section.last_lsn) {
+      --section.end_index;
+    }
+    result.sections.insert(result.sections.begin(), section);
+    result.start_lsn = section.start_lsn;
+  }
+  co_return result;
 }
 
 inline Buffer TestReplica::route_entry(uint64_t index) const {
