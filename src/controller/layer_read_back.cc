@@ -106,7 +106,8 @@ Task<Result<bool>> LayerReadBack::poll_shards(Releases releases,
   co_return calls.empty();
 }
 
-Task<Result<Duration>> LayerReadBack::run_attempt(uint64_t attempt_id) {
+Task<Result<Duration>> LayerReadBack::run_attempt() {
+  const uint64_t attempt_id = context_.runtime.get_random() | 1;
   std::set<ShardKey> finished_keys;
   Duration stall_duration{};
   Backoff backoff(context_.runtime, 20ms, 2s);
@@ -147,20 +148,22 @@ Task<Status> LayerReadBack::save_backup(DatabaseId database_id) {
   co_return Failure(saved.error());
 }
 
+Task<Status> LayerReadBack::save_backups() {
+  CO_ASSIGN_OR_RETURN(const Releases releases, list_releases(0));
+  const std::vector<std::pair<DatabaseId, LogRelease>> readers(releases.begin(), releases.end());
+  co_return co_await run_concurrently(
+      context_.runtime, readers.size(), kConcurrentBackupCount,
+      [&](size_t index) { return save_backup(readers[index].first); });
+}
+
 Task<Status> LayerReadBack::run_attempts() {
   for (Duration tolerance = kMinStallTolerance;;
        tolerance = std::min(2 * tolerance, kMaxStallTolerance)) {
     const TimePoint start_time = context_.runtime.get_time();
-    const uint64_t attempt_id = context_.runtime.get_random() | 1;
-    CO_ASSIGN_OR_RETURN(const Duration stall_duration, co_await run_attempt(attempt_id));
+    CO_ASSIGN_OR_RETURN(const Duration stall_duration, co_await run_attempt());
     const Duration read_duration = context_.runtime.get_time() - start_time - stall_duration;
-    CO_ASSIGN_OR_RETURN(const Releases releases, list_releases(attempt_id));
-    if (releases.empty()) co_return {};
-    const std::vector<std::pair<DatabaseId, LogRelease>> readers(releases.begin(), releases.end());
-    CO_RETURN_IF_ERROR(
-        co_await run_concurrently(context_.runtime, readers.size(), kConcurrentBackupCount,
-                                  [&](size_t index) { return save_backup(readers[index].first); }));
-    co_await context_.hold_at_hook("hold.retention.backup");
+    CO_RETURN_IF_ERROR(co_await save_backups());
+    if (own_release_) co_await context_.hold_at_hook("hold.retention.backup");
     if (context_.runtime.get_time() - start_time <= 2 * read_duration + tolerance) co_return {};
     if (tolerance < kMaxStallTolerance) continue;
     log_warning("log_release_delayed",
@@ -175,6 +178,11 @@ Task<Status> LayerReadBack::check_release(uint64_t first_index, ReleaseLogReques
   CO_ASSIGN_OR_RETURN(const Releases releases, list_releases(0));
   if (releases.size() > 1) first_lsn_ = co_await find_start_lsn(first_index);
   co_return co_await run_attempts();
+}
+
+Task<Status> LayerReadBack::confirm_release() {
+  CO_RETURN_IF_ERROR(co_await run_attempt());
+  co_return co_await save_backups();
 }
 
 Task<Status> LayerReadBack::check_erasure() {

@@ -25,6 +25,8 @@ class LayerReadBack {
 
   // For the entries from first_index up to before request.first_index.
   Task<Status> check_release(uint64_t first_index, ReleaseLogRequest request);
+  // Follows check_release and the release, so it finds all damage from before that.
+  Task<Status> confirm_release();
   // For the archive of a deleted database.
   Task<Status> check_erasure();
   // For a database that is about to be deleted, although its archive may be incomplete. Makes one
@@ -43,8 +45,9 @@ class LayerReadBack {
   // Polls the unfinished shards once. Returns true if there is none.
   Task<Result<bool>> poll_shards(Releases releases, std::set<ShardKey>& finished_keys) const;
   // Polls the shards until all have finished. Returns the time that failed reads can have taken.
-  Task<Result<Duration>> run_attempt(uint64_t attempt_id);
+  Task<Result<Duration>> run_attempt();
   Task<Status> save_backup(DatabaseId database_id);
+  Task<Status> save_backups();
   Task<Status> run_attempts();
 
   const TermContext& context_;

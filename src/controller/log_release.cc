@@ -30,6 +30,8 @@ Task<Status> read_back_and_release(const TermContext& context, BackupWriter& bac
   // This is the release. No call to the object store lies between it and the check above.
   const SetFirstLogIndexRequest commit{request.database_id, request.first_index};
   CO_RETURN_IF_ERROR(co_await context.call_log_leader(commit, context.runtime.get_time() + 2s));
+  // A layer can have been damaged since its read. Its repair uses the objects that are still there.
+  CO_RETURN_IF_ERROR(co_await read_back.confirm_release());
   co_return co_await remove_log_entries(context, request);
 }
 

@@ -7,7 +7,8 @@
 
 namespace pagestore {
 
-// Releases the entries from first_index up to before request.first_index, after a LayerReadBack.
+// Releases the entries from first_index up to before request.first_index, and removes their
+// objects. A LayerReadBack precedes each of the two steps.
 Task<Status> read_back_and_release(const TermContext& context, BackupWriter& backups,
                                    BranchFamilies& families, ReleaseLogRequest request,
                                    uint64_t first_index);

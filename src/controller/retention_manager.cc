@@ -338,7 +338,6 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
                                            const LogStatus& log) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) co_return make_missing_database_error(database_id);
-  const uint64_t first_index = log.first_index;
   const std::pair bound(find_min_published_index(*database, pointers),
                         get_release_lsn(*database, log.cursor));
   if (bound.first == 0 || bound.second == Lsn{} || bound == state.released_bound) co_return {};
@@ -350,17 +349,18 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
   const LogOptions options;
   Archive archive(context_.runtime, context_.object_store, options);
   // The leader must not release an object that is archived after this listing.
-  CO_ASSIGN_OR_RETURN(request.first_index,
-                      co_await find_release_end(archive, request, first_index));
+  CO_ASSIGN_OR_RETURN(const ReleaseRange range,
+                      co_await find_release_range(archive, request, log.first_index));
+  request.first_index = range.end_index;
   // First, because a backup that keeps failing would otherwise cost a read-back in each round.
   CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
-  if (request.first_index > first_index) {
+  if (range.end_index > range.first_index) {
     state.released_bound = bound;
     state.is_releasing = true;
-    tasks_.spawn(run_release(request, first_index, state));
+    tasks_.spawn(run_release(request, range.first_index, state));
     co_return {};
   }
-  // An interrupted release can have left objects below first_index.
+  // An interrupted removal or a late upload can have left objects below first_index.
   if (state.released_bound.first == 0) {
     CO_RETURN_IF_ERROR(co_await remove_log_entries(context_, request));
   }

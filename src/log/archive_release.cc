@@ -1,5 +1,7 @@
 #include "log/archive_release.h"
 
+#include <ranges>
+
 namespace pagestore {
 namespace {
 
@@ -29,12 +31,30 @@ Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(Archive&
 
 }  // namespace
 
-Task<Result<uint64_t>> find_release_end(Archive& archive, ReleaseLogRequest request,
-                                        uint64_t first_index) {
+uint64_t find_archived_start(std::span<const Archive::ObjectRange> objects, uint64_t end_index) {
+  uint64_t start_index = end_index;
+  for (const Archive::ObjectRange& object : std::views::reverse(objects)) {
+    if (object.last_index + 1 >= start_index)
+      start_index = std::min(start_index, object.first_index);
+  }
+  return start_index;
+}
+
+Task<Result<ReleaseRange>> find_release_range(Archive& archive, ReleaseLogRequest request,
+                                              uint64_t first_index) {
   CO_ASSIGN_OR_RETURN(const auto objects,
-                      co_await list_releasable_objects(archive, request, first_index, first_index));
-  for (const auto& object : objects) first_index = std::max(first_index, object.last_index + 1);
-  co_return first_index;
+                      co_await list_releasable_objects(archive, request, first_index,
+                                                       std::max<uint64_t>(1, first_index - 1)));
+  ReleaseRange range{first_index, first_index};
+  for (const auto& object : objects) {
+    range.end_index = std::max(range.end_index, object.last_index + 1);
+  }
+  if (std::ranges::count(objects, first_index - 1, &Archive::ObjectRange::last_index) > 0) {
+    CO_ASSIGN_OR_RETURN(const auto all_objects,
+                        co_await archive.list_objects(request.database_id, std::nullopt));
+    range.first_index = find_archived_start(all_objects, first_index);
+  }
+  co_return range;
 }
 
 Task<Result<uint64_t>> release_archive(Archive& archive, ReleaseLogRequest request,

@@ -1,6 +1,6 @@
 #include "shard/repair_log.h"
 
-#include "log/archive.h"
+#include "log/archive_release.h"
 #include "log/legacy_hint_logging.h"
 #include "log/payload_format.h"
 #include "metadata/worker_catalog.h"
@@ -17,79 +17,6 @@ Result<std::vector<LogEntryPtr>> decode_entries(const std::vector<Buffer>& paylo
   }
   return entries;
 }
-
-class ArchivedLog final : public RepairLog {
- public:
-  ArchivedLog(const WorkerContext& worker, const DatabaseRecord& database)
-      : runtime_(worker.runtime),
-        archive_(worker.runtime, worker.object_store, options_),
-        database_id_(database.id),
-        stripe_size_pages_(database.map.stripe_size_pages) {}
-
-  [[nodiscard]] uint32_t get_stripe_size_pages() const override { return stripe_size_pages_; }
-
-  Task<Result<std::vector<LogEntry>>> read_entries(uint64_t first_index,
-                                                   size_t max_bytes) override {
-    CO_ASSIGN_OR_RETURN(const auto stored, co_await read_stored_entries(first_index, max_bytes));
-    CO_ASSIGN_OR_RETURN(const auto end_cursor, co_await find_end_cursor(stored.back()));
-    std::vector<LogEntry> entries;
-    entries.reserve(stored.size());
-    for (size_t index = 0; index < stored.size(); ++index) {
-      entries.push_back(*apply_legacy_hint_logging(
-          stored[index], index + 1 < stored.size() ? stored[index + 1]->start_cursor : end_cursor));
-    }
-    co_return entries;
-  }
-
-  Task<Result<Bounds>> find_bounds(Lsn lsn) override {
-    CO_ASSIGN_OR_RETURN(const auto objects,
-                        co_await archive_.list_objects(database_id_, std::nullopt));
-    std::optional<Bounds> bounds;
-    bool reaches_lsn = false;
-    for (const Archive::ObjectRange& object : objects) {
-      if (!bounds || object.first_index > bounds->last_index + 1) {
-        if (reaches_lsn) break;
-        bounds = {object.first_index, object.last_index};
-      }
-      bounds->last_index = std::max(bounds->last_index, object.last_index);
-      reaches_lsn |= object.last_lsn >= lsn;
-    }
-    if (bounds && reaches_lsn) co_return *bounds;
-    co_return make_error(ErrorCode::kLsnTooOld, "the archive of database_id={} lacks lsn={}",
-                         database_id_, lsn);
-  }
-
- private:
-  Task<Result<std::vector<LogEntryPtr>>> read_stored_entries(uint64_t first_index,
-                                                             size_t max_bytes) {
-    auto payloads = co_await archive_.read_payloads(database_id_, first_index, max_bytes);
-    if (!payloads && payloads.error().code == ErrorCode::kNotFound) {
-      co_return make_error(ErrorCode::kLsnTooOld, "{}", payloads.error().message);
-    }
-    CO_RETURN_IF_ERROR(payloads);
-    co_return co_await run_offloaded(
-        runtime_, [payloads = std::move(*payloads)] { return decode_entries(payloads); });
-  }
-
-  // Returns a cursor whose hint logging is that after entry.
-  Task<Result<postgres::WalCursor>> find_end_cursor(LogEntryPtr entry) {
-    if (!may_need_legacy_hint_logging(*entry) ||
-        !co_await run_offloaded(runtime_, [entry] { return enables_wal_log_hints(*entry); })) {
-      co_return entry->start_cursor;
-    }
-    const auto next_entries = co_await read_stored_entries(entry->position.index + 1, 1);
-    if (next_entries) co_return next_entries->front()->start_cursor;
-    // The archive ends here, and the log that continues it has started from this cursor too.
-    if (next_entries.error().code == ErrorCode::kLsnTooOld) co_return entry->start_cursor;
-    co_return Failure(next_entries.error());
-  }
-
-  Runtime& runtime_;
-  const LogOptions options_;
-  Archive archive_;
-  DatabaseId database_id_;
-  uint32_t stripe_size_pages_;
-};
 
 Task<bool> has_leader(const WorkerContext& worker, const DatabaseRoute& route) {
   const LogMember* const leader = route.find_log_leader();
@@ -110,9 +37,72 @@ Task<Result<bool>> is_replaced(MetadataStore& metadata_store, DatabaseId databas
 
 }  // namespace
 
+Task<Result<std::vector<LogEntry>>> ArchivedLog::read_entries(uint64_t first_index,
+                                                              size_t max_bytes) {
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await read_stored_entries(first_index, max_bytes));
+  CO_ASSIGN_OR_RETURN(const auto end_cursor, co_await find_end_cursor(stored.back()));
+  std::vector<LogEntry> entries;
+  entries.reserve(stored.size());
+  for (size_t index = 0; index < stored.size(); ++index) {
+    entries.push_back(*apply_legacy_hint_logging(
+        stored[index], index + 1 < stored.size() ? stored[index + 1]->start_cursor : end_cursor));
+  }
+  co_return entries;
+}
+
+Task<Result<RepairLog::Bounds>> ArchivedLog::find_bounds(Lsn lsn) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await archive_.list_objects(database_id_, std::nullopt));
+  std::optional<Bounds> bounds;
+  bool reaches_lsn = false;
+  for (const Archive::ObjectRange& object : objects) {
+    if (!bounds || object.first_index > bounds->last_index + 1) {
+      if (reaches_lsn) break;
+      bounds = {object.first_index, object.last_index};
+    }
+    bounds->last_index = std::max(bounds->last_index, object.last_index);
+    reaches_lsn |= object.last_lsn >= lsn;
+  }
+  if (bounds && reaches_lsn) co_return *bounds;
+  co_return make_error(ErrorCode::kLsnTooOld, "the archive of database_id={} lacks lsn={}",
+                       database_id_, lsn);
+}
+
+Task<Result<std::vector<LogEntryPtr>>> ArchivedLog::read_stored_entries(uint64_t first_index,
+                                                                        size_t max_bytes) {
+  auto payloads = co_await archive_.read_payloads(database_id_, first_index, max_bytes);
+  if (!payloads && payloads.error().code == ErrorCode::kNotFound) {
+    co_return make_error(ErrorCode::kLsnTooOld, "{}", payloads.error().message);
+  }
+  CO_RETURN_IF_ERROR(payloads);
+  co_return co_await run_offloaded(
+      runtime_, [payloads = std::move(*payloads)] { return decode_entries(payloads); });
+}
+
+Task<Result<postgres::WalCursor>> ArchivedLog::find_end_cursor(LogEntryPtr entry) {
+  if (!may_need_legacy_hint_logging(*entry) ||
+      !co_await run_offloaded(runtime_, [entry] { return enables_wal_log_hints(*entry); })) {
+    co_return entry->start_cursor;
+  }
+  const auto next_entries = co_await read_stored_entries(entry->position.index + 1, 1);
+  if (next_entries) co_return next_entries->front()->start_cursor;
+  // The archive ends here, and the log that continues it has started from this cursor too.
+  if (next_entries.error().code == ErrorCode::kLsnTooOld) co_return entry->start_cursor;
+  co_return Failure(next_entries.error());
+}
+
+Task<Result<uint64_t>> ArchivedLog::find_start(uint64_t end_index) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await archive_.list_objects(database_id_, std::nullopt));
+  co_return find_archived_start(objects, end_index);
+}
+
 Task<Result<std::vector<LogEntry>>> ReplicatedLog::read_entries(uint64_t first_index,
                                                                 size_t max_bytes) {
   auto entries = co_await database_.get_client().read_log(first_index, max_bytes);
+  if (!entries && entries.error().code == ErrorCode::kLsnTooOld) {
+    co_return co_await archive_.read_entries(first_index, max_bytes);
+  }
   if (!entries && entries.error().code != ErrorCode::kNotFound) co_return entries;
   if (entries && !entries->empty() && entries->front().position.index == first_index)
     co_return entries;
@@ -122,7 +112,8 @@ Task<Result<std::vector<LogEntry>>> ReplicatedLog::read_entries(uint64_t first_i
 
 Task<Result<RepairLog::Bounds>> ReplicatedLog::find_bounds(Lsn /*lsn*/) {
   CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database_.get_client().get_log_status());
-  co_return Bounds{log.first_index, log.commit_position.index};
+  CO_ASSIGN_OR_RETURN(const uint64_t first_index, co_await archive_.find_start(log.first_index));
+  co_return Bounds{first_index, log.commit_position.index};
 }
 
 Task<Result<std::unique_ptr<RepairLog>>> open_ancestor_log(const WorkerContext& worker,
@@ -144,7 +135,10 @@ Task<Result<std::unique_ptr<RepairLog>>> open_ancestor_log(const WorkerContext& 
   }
   CO_ASSIGN_OR_RETURN(const auto database,
                       co_await load_record<DatabaseRecord>(store, make_database_key(database_id)));
-  if (database.revision != 0) co_return std::make_unique<ArchivedLog>(worker, database.record);
+  if (database.revision != 0) {
+    co_return std::make_unique<ArchivedLog>(worker, database_id,
+                                            database.record.map.stripe_size_pages);
+  }
   co_return make_error(ErrorCode::kLsnTooOld, "database_id={} has been deleted with its log",
                        database_id);
 }

@@ -158,13 +158,17 @@ Task<Result<storage::Quarantine>> read_logged_findings(const WorkerContext& work
                         co_await read_inherited_findings(worker, route.database_id, range));
     first_index = kInheritedLogIndex + 1;
   }
+  ArchivedLog archive(worker, route.database_id, route.map.stripe_size_pages);
   std::string cause = "it is not committed";
   for (const LogMember& member : route.log.members) {
     while (first_index <= last_index) {
       const ReadLogRequest request{route.database_id, first_index, kReplayStepBytes,
                                    /*skips_peers=*/true};
-      const auto entries =
+      auto entries =
           co_await worker.endpoint.call(member.location.address, request, kLogReadTimeout);
+      if (!entries && entries.error().code == ErrorCode::kLsnTooOld) {
+        entries = co_await archive.read_entries(first_index, kReplayStepBytes);
+      }
       if (!entries) cause = to_string(entries.error());
       if (!entries || entries->empty() || entries->front().position.index != first_index) break;
       add_findings(findings, *entries, last_index, range, route.map.stripe_size_pages);

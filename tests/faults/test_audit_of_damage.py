@@ -7,7 +7,7 @@ from pagestore import PagestoreError, parse_lsn
 
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.stored_objects import flip_bit, list_objects
+from tests.support.stored_objects import flip_bit, list_objects, wait_for_log_removal
 from tests.support.wal_generator import WalGenerator, make_key
 
 
@@ -34,6 +34,7 @@ def test_audit_reports_a_page_that_is_unreadable_in_its_whole_window(
         ),
         "the log is released",
     )
+    wait_for_log_removal(cluster, database.get_log_status().first_index)
     cluster.run("database", "set-retention", "db", "--retention=86400")
     key = make_key(7)
     stored_bytes = wal.pages[key][4000:4032]

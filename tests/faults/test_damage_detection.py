@@ -11,7 +11,13 @@ from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import format_lsn
-from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
+from tests.support.stored_objects import (
+    flip_bit,
+    list_objects,
+    parse_object_id,
+    run_scrub,
+    wait_for_log_removal,
+)
 from tests.support.wal_generator import TABLESPACE_OID, WalGenerator, count_wrong_pages, make_key
 
 
@@ -168,6 +174,7 @@ def test_lost_size_block_fails_no_later_relation(start_small_cluster, create_cli
             generator.append_page_image(make_key(0), is_compressible=True)
         writer.append(generator.take_chunk())
     wait_until(lambda: database.get_log_status().first_index > 1, "the log is released", 180)
+    wait_for_log_removal(cluster, database.get_log_status().first_index)
     cluster.kill_node("shard-1")
     layer = min(list_objects(cluster, "layer"), key=parse_object_id)
     if loss == "block":

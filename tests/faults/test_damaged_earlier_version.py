@@ -9,7 +9,7 @@ from tests.support import postgres
 from tests.support.cluster import Cluster, wait_until
 from tests.support.log_servers import SIZE_OPTIONS
 from tests.support.postgres import parse_lsn
-from tests.support.stored_objects import flip_bit, list_objects
+from tests.support.stored_objects import flip_bit, list_objects, wait_for_log_removal
 
 ROW_BYTES = random.Random(0).randbytes(600)
 # Exceeds the tail with which an idle shard closes without a flush.
@@ -59,6 +59,7 @@ def create_released_page(cluster, server, create_client):
     wait_until(
         lambda: database.get_log_status().first_index > import_index, "the import is released", 180
     )
+    wait_for_log_removal(cluster, database.get_log_status().first_index)
     cluster.run("database", "set-retention", "db", "--retention=86400")
     number = int(server.run_sql("SELECT pg_relation_filenode('items')"))
     return PageKey(Relation(1663, 5, number), Fork.MAIN, 0)

@@ -11,7 +11,7 @@ from tests.faults.test_recovery_sources import wait_for_retention
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import check_promise
 from tests.support.sdk_driver import SdkDriver
-from tests.support.stored_objects import list_objects
+from tests.support.stored_objects import list_objects, wait_for_log_removal
 from tests.support.wal_generator import WalGenerator, make_key
 
 RETRY_SECONDS = 10
@@ -47,6 +47,7 @@ def test_library_reports_corruption(start_cluster, create_client, damage, librar
             writer.append(wal.take_chunk())
     wait_for_retention(cluster, wal)
     wait_until(lambda: database.get_log_status().first_index > 1, "the log is released")
+    wait_for_log_removal(cluster, database.get_log_status().first_index)
 
     nodes = cluster.list_nodes("shard-server")
     cluster.kill_node(*(node.name for node in nodes))

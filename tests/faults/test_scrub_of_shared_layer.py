@@ -11,7 +11,7 @@ from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.recovering import SMALL_CLUSTER
 from tests.support.cluster import wait_until
 from tests.support.postgres import parse_lsn
-from tests.support.stored_objects import flip_bit, list_objects
+from tests.support.stored_objects import flip_bit, list_objects, wait_for_log_removal
 from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
 
 
@@ -32,6 +32,7 @@ def test_scrub_fails_while_a_page_is_unreadable(start_cluster, create_client, sp
         ),
         "retention reaches the commit LSN and the log is released",
     )
+    wait_for_log_removal(cluster, database.get_log_status().first_index)
     cluster.run("database", "set-retention", "db", "--retention=86400")
     if splits_shard:
         cluster.run("shard", "split", "db", "--shard=1")

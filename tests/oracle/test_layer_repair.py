@@ -10,7 +10,13 @@ from tests.oracle.recording import Recording
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import BrokenPromiseError
 from tests.support.postgres import format_lsn, get_import_options, parse_lsn
-from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
+from tests.support.stored_objects import (
+    flip_bit,
+    list_objects,
+    parse_object_id,
+    run_scrub,
+    wait_for_log_removal,
+)
 
 COPY_STATEMENT = "CREATE DATABASE copy TEMPLATE original STRATEGY FILE_COPY"
 # A shard flushes at its idle timeout only after this much log.
@@ -252,6 +258,7 @@ def test_lost_control_page_fails_no_other_page(
         lambda: log.get_log_status().first_index > last_change_index,
         "the log has released the import",
     )
+    wait_for_log_removal(cluster, log.get_log_status().first_index)
     history = database.run_json_command("page", "explain", "--relation=0/1/1", "--block=0")
     layer = cluster.directory / "objects" / history["versions"][0]["source"]
     cluster.kill_node("shard-1")
