@@ -16,8 +16,9 @@ using namespace test_support;
 using testing::HasSubstr;
 
 Result<Buffer> abridge_chunk(const WalCursor& cursor, ByteSpan chunk, size_t part_size = 100'003,
-                             size_t* max_retained_size = nullptr) {
-  ChunkAbridger abridger(cursor);
+                             size_t* max_retained_size = nullptr,
+                             size_t max_size_with_raw_wal = kMaxSizeWithRawWal) {
+  ChunkAbridger abridger(cursor, max_size_with_raw_wal);
   for (size_t offset = 0; offset < chunk.size(); offset += part_size) {
     RETURN_IF_ERROR(
         abridger.append_part(chunk.subspan(offset, std::min(part_size, chunk.size() - offset))));
@@ -33,15 +34,17 @@ Bytes write_chunk(const TestRecord& record) {
   return writer.take_chunk();
 }
 
-// Compares the effects in both forms of a chunk with those of the whole record.
+// Compares the effects in each form of a chunk with those of the whole record. The sizes exclude
+// the raw WAL.
 void expect_original_effects(const TestRecord& record, size_t max_retained_size) {
   const Bytes chunk = write_chunk(record);
   size_t retained_size = 0;
   const Buffer abridged =
-      abridge_chunk(make_initial_cursor(), chunk, 100'003, &retained_size).value();
+      abridge_chunk(make_initial_cursor(), chunk, 100'003, &retained_size, 0).value();
+  const Buffer with_raw_wal = abridge_chunk(make_initial_cursor(), chunk).value();
   EXPECT_LE(retained_size, max_retained_size);
   EXPECT_LT(abridged.size(), 256 * kKiB);
-  for (const ByteSpan bytes : {ByteSpan(chunk), ByteSpan(abridged)}) {
+  for (const ByteSpan bytes : {ByteSpan(chunk), ByteSpan(abridged), ByteSpan(with_raw_wal)}) {
     WalDecoder decoder;
     decoder.start_chunk(make_initial_cursor(), bytes);
     const DecodedRecord& decoded = *decoder.read_record().value();
@@ -176,10 +179,14 @@ TEST(AbridgedChunkTest, RefusesDamageInOmittedBytesAndWrongEnds) {
 
 TEST(AbridgedChunkTest, DetectsDamageOfTheAbridgedForm) {
   const WalCursor cursor = make_initial_cursor();
-  Bytes abridged(abridge_chunk(cursor, write_chunk(make_insert(0, 1, "row"))).value());
-  ASSERT_TRUE(validate_chunk(cursor, abridged));
-  abridged[abridged.size() - 1] ^= 1;
-  EXPECT_FALSE(validate_chunk(cursor, abridged));
+  const Bytes chunk = write_chunk(make_insert(0, 1, "row"));
+  const Buffer without_raw_wal = abridge_chunk(cursor, chunk, kMiB, nullptr, 0).value();
+  for (const Buffer& form : {without_raw_wal, abridge_chunk(cursor, chunk).value()}) {
+    Bytes abridged(form);
+    ASSERT_TRUE(validate_chunk(cursor, abridged));
+    abridged[without_raw_wal.size() - 1] ^= 1;
+    EXPECT_FALSE(validate_chunk(cursor, abridged));
+  }
 }
 
 }  // namespace
