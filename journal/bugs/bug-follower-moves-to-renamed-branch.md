@@ -13,7 +13,8 @@ A restart of the service had the same effect without any deletion.
 
 ## Fix
 
-A follower keeps the ID once it has seen that database's WAL. It still forgets an import that has failed, so that a second attempt under the same name is followed.
+A running follower remembers the ID and the end of its log. It follows another database of that name only if that is no branch, and does not end before that LSN.
+The first version kept the ID for good. `test_restarted_follower_finds_a_later_database_of_its_name` then showed that a new import of the same source is meant to be followed.
 
 A new process knows only the name, but the slot shows what has happened: it is beyond the end of a branch to which nothing has been appended. The follower refuses such a slot. Two cases look the same, and are exempt:
 
@@ -27,4 +28,4 @@ A new process knows only the name, but the slot shows what has happened: it is b
 
 ## Cost
 
-After a database is deleted and imported again, its follower needs a changed table or a restart of the service.
+If a database is deleted and imported again from an older backup, its follower needs a changed table or a restart of the service.

@@ -94,14 +94,16 @@ Task<Status> SupervisedFollower::run_with_client(ClientContext& context) {
                        last_route_ ? last_route_->database_id : database_.database_id,
                        database_.source,
                        std::bind_front(&SupervisedFollower::record_progress, this), identity_);
+  follower.set_former_log(former_log_);
   const Status status = co_await follower.follow_source(kStartupTimeout, stop_source_.get_token());
   may_await_successor_ = identity_ && !follower.has_opened_writer();
   identity_ = follower.get_identity();
-  has_seen_wal_ |= follower.get_acknowledged_lsn() != Lsn{};
   if (const Database* database = follower.find_database()) {
     last_route_ = database->get_route();
-  } else if (!has_seen_wal_ && !status && !is_transient(status.error().code)) {
-    last_route_.reset();  // A failed import can be repeated under the same name.
+    if (const Lsn lsn = follower.get_acknowledged_lsn(); lsn != Lsn{})
+      former_log_ = {last_route_->database_id, lsn};
+  } else if (!status && !is_transient(status.error().code)) {
+    last_route_.reset();  // A later import can have the name.
   }
   cluster_uuid_ = get_cluster_uuid(context.endpoint);
   co_return status;

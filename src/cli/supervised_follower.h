@@ -52,8 +52,7 @@ class SupervisedFollower final : private ClientCommand {
   std::optional<DatabaseRoute> last_route_;  // With it, a restart needs no etcd or controller.
   std::optional<WalFollower::Identity> identity_;
   bool may_await_successor_ = false;
-  // The follower then stays with the database's ID, because a branch can take the name.
-  bool has_seen_wal_ = false;
+  WalFollower::FormerLog former_log_;
   FollowerMetrics& metrics_;
   const MetricLabels labels_{{"database", database_.name}};
   Gauge& streaming_gauge_ = metrics_.streaming.Add(labels_);

@@ -44,6 +44,10 @@ Lsn find_requested_branch_lsn(const DatabaseRoute& route) {
   return has_same_generation ? route.branch_lsn : Lsn{};
 }
 
+Failure make_unfinished_import_error() {
+  return make_error(ErrorCode::kUnavailable, "the import of the base backup is unfinished");
+}
+
 // For a function that blocks for as long as the source is unresponsive.
 Task<> run_on_new_thread(SystemRuntime& runtime, std::function<void()> function) {
   const Promise<bool> completion(runtime);
@@ -154,18 +158,37 @@ Task<Status> WalFollower::run_until_stop_or_deadline(Task<Status> task) {
   co_return *result;
 }
 
+// A branch or an earlier state has the name in order to exclude the source's later WAL.
+Task<Status> WalFollower::check_same_database_or_later_import(Database& database) const {
+  const DatabaseId id = database.get_route().database_id;
+  if (former_log_.database_id == DatabaseId::kNone || former_log_.database_id == id) co_return {};
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
+  if (position.is_importing) co_return make_unfinished_import_error();
+  const Lsn end_lsn = position.cursor.end_lsn;
+  if (database.get_route().branch_lsn == Lsn{} &&
+      (end_lsn == Lsn{} || end_lsn >= former_log_.end_lsn)) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kConflict,
+                       "the followed database_id={} has been deleted at lsn={}, and its name "
+                       "belongs to database_id={} at lsn={}, which is a branch or an earlier "
+                       "state; to follow that one, change its table or restart the service",
+                       former_log_.database_id, former_log_.end_lsn, id, end_lsn);
+}
+
 Task<Status> WalFollower::load_log_position() {
   if (database_ == nullptr) {
-    CO_ASSIGN_OR_RETURN(database_, co_await client_.open_database(database_name_, database_id_));
+    CO_ASSIGN_OR_RETURN(auto database,
+                        co_await client_.open_database(database_name_, database_id_));
+    CO_RETURN_IF_ERROR(co_await check_same_database_or_later_import(*database));
+    database_ = std::move(database);
     // A name can have passed to a branch since the last run.
     source_.branch_lsn = find_requested_branch_lsn(database_->get_route());
     announcements_.spawn(announce_periodically());
     announcements_.spawn(log_failed_validation(runtime_, *database_));
   }
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_->get_wal_position());
-  if (position.is_importing) {
-    co_return make_error(ErrorCode::kUnavailable, "the import of the base backup is unfinished");
-  }
+  if (position.is_importing) co_return make_unfinished_import_error();
   // After a timeout, no append has shown this. An epoch without an append may be from an attempt of
   // open_writer whose response was lost.
   if (writer_epoch_ != 0 && position.active_writer_epoch > writer_epoch_) {

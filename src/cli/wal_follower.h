@@ -25,6 +25,12 @@ class WalFollower {
     TimePoint start_time;
   };
 
+  // The log that this process has followed before its restart.
+  struct FormerLog {
+    DatabaseId database_id = DatabaseId::kNone;
+    Lsn end_lsn;
+  };
+
   WalFollower(SystemRuntime& runtime, Client& client, std::string database_name,
               DatabaseId database_id, wal_source::WalReceiver::Options source,
               ProgressHandler on_progress, std::optional<Identity> identity = std::nullopt)
@@ -35,6 +41,9 @@ class WalFollower {
         source_(std::move(source)),
         on_progress_(std::move(on_progress)),
         identity_(identity.value_or(Identity{runtime.get_random(), runtime.get_time()})) {}
+
+  // Another database of the name is then followed only if it is a later import.
+  void set_former_log(FormerLog log) { former_log_ = log; }
 
   // Succeeds after a stop signal, or a request of stop_token. Retries transient failures: for
   // startup_timeout before the first stream has started, and without a limit afterwards.
@@ -49,6 +58,7 @@ class WalFollower {
  private:
   [[nodiscard]] bool should_stop() const;
   Task<Status> follow_once();
+  Task<Status> check_same_database_or_later_import(Database& database) const;
   Task<Status> load_log_position();
   Task<Status> run_until_stop_or_deadline(Task<Status> task);
   Task<Result<std::shared_ptr<wal_source::WalReceiver>>> open_receiver();
@@ -70,6 +80,7 @@ class WalFollower {
   ProgressHandler on_progress_;
 
   const Identity identity_;
+  FormerLog former_log_;
   std::optional<uint64_t> known_writer_epoch_;  // An active one that is not a successor's.
   TimePoint startup_deadline_;
   std::stop_token stop_token_;
