@@ -1,0 +1,57 @@
+"""A planted replay bug on a compute's database. Each hook affects one delta in 64."""
+
+import json
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster("--shard-servers=1", "--workers=1", "--memory-mib=512", has_hooks=True)
+    cluster.activate_hook("defect.shard.skip_audit")
+    return cluster
+
+
+def list_findings(cluster):
+    command = ["--json", "scrub", "db", "--report-only", "--rate-mib=1000"]
+    return json.loads(cluster.run(*command, check=False).stdout)["findings"]
+
+
+def test_next_change_after_a_checkpoint_exposes_wrong_pages_and_replaces_them(
+    cluster, create_database, start_compute
+):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    compute.run_sql(
+        "CREATE TABLE account (note text) WITH (fillfactor = 10)",
+        "INSERT INTO account SELECT repeat('x', 450) FROM generate_series(1, 1500)",
+    )
+    with compute.open_session() as session:
+        lock_rows = "SELECT FROM account FOR UPDATE"
+        session.run_sql(lock_rows)
+        cluster.activate_hook("defect.replay.skip_delta")
+        session.run_sql(lock_rows, "CHECKPOINT", lock_rows)
+        assert "evidence=previous_lsn" in str(list_findings(cluster))
+    cluster.deactivate_hook("defect.replay.skip_delta")
+    compute.stop()
+    assert start_compute().run_sql("SELECT count(*) FROM account") == [(1500,)]
+
+
+@open_bug("bug-compute-reports-no-replay-mismatch")
+def test_page_that_the_compute_has_found_different_is_quarantined(
+    cluster, create_database, start_compute
+):
+    create_database()
+    compute = start_compute(cache_mib=1, autovacuum="off")
+    with compute.open_session() as session:
+        insert = "INSERT INTO account SELECT repeat('x', 1000) FROM generate_series(1, {})"
+        session.run_sql("CREATE TABLE account (note text)", insert.format(1))
+        cluster.activate_hook("defect.replay.write_wrong_byte")
+        # Later pages evict the earlier ones, which the compute compares with the store's.
+        session.run_sql(insert.format(5000), "CHECKPOINT")
+        metric_name = 'residuals_created_total{cause="unexplained"}'
+        wait_until(lambda: compute.read_metric(metric_name) > 0, "a comparison has failed")
+        check_promise(list_findings(cluster), "the wrong pages are served")
