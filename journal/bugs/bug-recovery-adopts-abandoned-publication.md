@@ -1,4 +1,4 @@
-# After a revert, a recovery adopts a publication of the abandoned history (open)
+# After a revert, a recovery adopts a publication of the abandoned history
 
 Found by an independent test of [the archive's comparison](../newest-version-cache.md#a-revert-that-keeps-the-later-archive-objects), by a model, on real processes.
 
@@ -8,13 +8,19 @@ without a warning. Then 8 pages were wrong at an LSN that the present history ha
 **Cause.** The recovery adopts the pointer copy with the highest write order whose index the log has reached. A shard serves reads up to its pointer's LSN without a comparison with the log, so the
 [earlier form of this bug](bug-recovery-adopts-copy-of-replaced-entries.md) was a wrong answer too, and not only an outage.
 
-**Fixed in part.** A copy whose LSN is above the log's end is now removed, as one with a higher index is. A copy remains adoptable if the present log has passed both its index and its LSN, until the shard has a publication
+**First fix.** A copy whose LSN is above the log's end is removed, as one with a higher index is. A copy remained adoptable if the present log has passed both its index and its LSN, until the shard has a publication
 with a later write order or the collector removes the copy.
 
-| Complete fix | Why it is not built |
+| Complete fix | Why it was not built at first |
 |---|---|
 | The log servers report the first index of each epoch | Changes a stored record, and two histories with one election each have the same epochs |
 | The recovery compares the copy's position with the archive | The present entry may be only in the journals, and the abandoned object then confirms the copy |
 | A shard serves a recovered pointer only after the log has confirmed its position | The most promising. It changes the start of every shard, and needs a way back to the backup's pointer |
 
-**Test.** `tests/faults/test_recovery_after_revert.py`; the case `higher_lsn` is expected to fail.
+**Fix.** The first of these. The log servers report the end of each epoch in their journals, and a copy whose epoch differs from the log's at its index is removed.
+The objection was wrong for the case that matters: an election in the abandoned history is a controller transaction, which the cluster's backup follows within a second, and the nodes then refuse the reverted etcd.
+So a cluster that starts has abandoned no election, and its own election at the start gives the present history another epoch.
+
+**What remains.** A revert that includes the memory of the log's leader continues the same epoch. A position below the journal's base is not compared, and nothing is before version 8 is active.
+
+**Test.** `tests/faults/test_recovery_after_revert.py`.

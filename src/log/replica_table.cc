@@ -4,6 +4,7 @@
 #include "log/entry_reader.h"
 #include "log/journal_end_record.h"
 #include "log/journal_replay.h"
+#include "log/stored_log.h"
 #include "metadata/history_guard.h"
 #include "metadata/worker_catalog.h"
 #include "runtime/retry.h"
@@ -77,11 +78,7 @@ Task<> ReplicaTable::recover_journal() {
 std::vector<StoredLog> ReplicaTable::list_stored_logs() const {
   std::vector<StoredLog> stored_logs;
   for (const auto& [database_id, log] : logs_) {
-    const auto& [tail, map, voters, compute_files] = log.replica->get_last_state();
-    if (!voters) continue;
-    const std::shared_ptr<const ShardMap>& committed_map = log.replica->get_committed_state().map;
-    stored_logs.push_back({database_id, tail.position, tail.first_index, tail.writer_epoch, *voters,
-                           map ? *map : ShardMap{}, committed_map ? committed_map->version : 0});
+    if (log.replica->get_last_state().voters) stored_logs.push_back(make_stored_log(*log.replica));
   }
   return stored_logs;
 }

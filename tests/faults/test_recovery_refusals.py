@@ -4,6 +4,7 @@ import re
 import shutil
 
 import pytest
+from pagestore.native import PROTOCOL_VERSION
 
 from tests.faults.recovering import (
     SMALL_CLUSTER,
@@ -88,7 +89,8 @@ def test_cluster_backup_has_a_version_that_the_erasing_releases_refuse(start_clu
     content = path.read_bytes()
     assert content == add_envelope(b"PSCB", 7, content[12:])
     # Version 1 lacks the byte that follows the address of each server.
-    first_content, server_count = re.subn(rb"(127\.0\.0\.1:\d+)\x07", rb"\1", content[12:])
+    pattern = rb"(127\.0\.0\.1:\d+)" + re.escape(bytes([PROTOCOL_VERSION]))
+    first_content, server_count = re.subn(pattern, rb"\1", content[12:])
     assert server_count == 5
     path.write_bytes(add_envelope(b"PSCB", 1, first_content))
     cluster.run("metadata", "recover")
