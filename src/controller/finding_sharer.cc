@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/layer_read_back.h"
 #include "protocol/audit_messages.h"
 #include "storage/format/branch_manifest.h"
 
@@ -17,18 +18,23 @@ Counter& unshared_counter =
 }  // namespace
 
 Lsn compute_finding_limit(const DatabaseRecord& source, const DatabaseRecord& relative) {
+  std::vector<DatabaseId> source_ids;
+  if (*source.archive_end) source_ids = (*source.archive_end)->list_replaced_ids();
+  source_ids.push_back(source.id);
+  const auto is_source = [&](DatabaseId id) { return std::ranges::count(source_ids, id) > 0; };
   const std::optional<BranchRecord>& branch = *relative.branch;
-  const bool is_descendant = branch && std::ranges::count(branch->ancestors, source.id,
-                                                          &BranchRecord::Ancestor::database_id) > 0;
-  return is_descendant ? compute_shared_lsn(source, relative) : Lsn{};
+  const bool is_descendant = branch && std::ranges::any_of(branch->ancestors, is_source,
+                                                           &BranchRecord::Ancestor::database_id);
+  return is_descendant || is_source(relative.id) ? compute_shared_lsn(source, relative) : Lsn{};
 }
 
 Task<Result<EmptyResponse>> FindingSharer::share_finding(ShareFindingRequest request) {
   const DatabaseRecord* const database = context_.catalog.find_database(request.database_id);
   if (database == nullptr) co_return make_missing_database_error(request.database_id);
   const DatabaseRecord source = *database;
+  const std::set<DatabaseId> replaced_ids = list_replaced_ids(context_.catalog);
   CO_RETURN_IF_ERROR(co_await families_.visit_relatives(source.id, [&](DatabaseId relative_id) {
-    return commit_shared_part(source, request.finding, relative_id);
+    return commit_shared_part(source, request.finding, relative_id, replaced_ids);
   }));
   // A superseded controller does not know the branches that its successor has created.
   CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
@@ -36,17 +42,20 @@ Task<Result<EmptyResponse>> FindingSharer::share_finding(ShareFindingRequest req
 }
 
 Task<Status> FindingSharer::commit_shared_part(const DatabaseRecord& source,
-                                               const LogFinding& finding, DatabaseId relative_id) {
+                                               const LogFinding& finding, DatabaseId relative_id,
+                                               const std::set<DatabaseId>& replaced_ids) {
   const DatabaseRecord* const relative = context_.catalog.find_database(relative_id);
   if (relative == nullptr) co_return {};
   storage::Quarantine failures = storage::limit_quarantine(
       {.failed_keys = finding.failed_keys, .failed_ranges = finding.failed_ranges},
       compute_shared_lsn(source, *relative));
   if (failures.is_empty()) co_return {};
+  const bool is_replaced = replaced_ids.contains(relative_id);
   if (compute_finding_limit(source, *relative) == Lsn{}) {
-    report_unshared_finding(source, *relative, finding);
+    if (!is_replaced) report_unshared_finding(source, *relative, finding);
     co_return {};
   }
+  if (is_replaced) co_return co_await refuse_reads(relative_id, source.id);
   for (FailedKey& failure : failures.failed_keys) failure.is_rebuild_attempted = false;
   const AppendFindingRequest request{
       relative_id, {failures.failed_keys, failures.failed_ranges, finding.hash_range}};
@@ -57,6 +66,24 @@ Task<Status> FindingSharer::commit_shared_part(const DatabaseRecord& source,
       co_await context_.call_log_leader(request, context_.runtime.get_time() + kMaxHandlerWait));
   committed_findings_[encoded_finding].insert(relative_id);
   co_return {};
+}
+
+// A replaced database has no log for the finding, but would serve reads if its disks returned.
+Task<Status> FindingSharer::refuse_reads(DatabaseId database_id, DatabaseId source_id) {
+  const auto is_refused = [](const Validation& validation) {
+    return validation.is_finished() && !validation.is_readable();
+  };
+  if (is_refused(*context_.catalog.find_database(database_id)->validation)) co_return {};
+  co_return co_await context_.writer.update_database(
+      database_id, [is_refused, source_id](CatalogWriter::DatabaseEdit& edit) -> Status {
+        Validation& validation = *edit.record.validation;
+        if (is_refused(validation)) return {};
+        validation.state = ValidationState::kUndecidable;
+        validation.cause = fmt::format(
+            "its log is lost, and lacks a finding of database_id={} in a version that both have",
+            source_id);
+        return {};
+      });
 }
 
 void FindingSharer::report_unshared_finding(const DatabaseRecord& source,

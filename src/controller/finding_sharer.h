@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
+
 #include "controller/branch_families.h"
 #include "protocol/branch_messages.h"
 #include "protocol/scrub_messages.h"
@@ -11,6 +13,7 @@ namespace pagestore {
 // Returns the LSN up to which the findings of source apply to relative, which is 0 unless that is
 // its descendant. The holder of a branch's token can cause any finding in that branch, with any
 // LSNs. Evidence in inherited history is also in an ancestor's log, and spreads from there.
+// A source that was recovered from an archive stands for the databases that it has replaced.
 [[nodiscard]] Lsn compute_finding_limit(const DatabaseRecord& source,
                                         const DatabaseRecord& relative);
 
@@ -29,7 +32,8 @@ class FindingSharer {
   void report_unshared_finding(const DatabaseRecord& source, const DatabaseRecord& relative,
                                const LogFinding& finding);
   Task<Status> commit_shared_part(const DatabaseRecord& source, const LogFinding& finding,
-                                  DatabaseId relative_id);
+                                  DatabaseId relative_id, const std::set<DatabaseId>& replaced_ids);
+  Task<Status> refuse_reads(DatabaseId database_id, DatabaseId source_id);
 
   const TermContext& context_;
   BranchFamilies& families_;

@@ -38,7 +38,9 @@ Status check_placements(const DatabaseRecord& database) {
 std::set<DatabaseId> list_replaced_ids(const Catalog& catalog) {
   std::set<DatabaseId> ids;
   for (const auto& [id, database] : catalog.get_databases()) {
-    if (*database.record.archive_end) ids.insert((*database.record.archive_end)->former_id);
+    if (!*database.record.archive_end) continue;
+    for (const DatabaseId former_id : (*database.record.archive_end)->list_replaced_ids())
+      ids.insert(former_id);
   }
   return ids;
 }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "controller/branch_families.h"
+#include "controller/finding_sharer.h"
 #include "integrity/finding_log.h"
 #include "recovery/quarantine_recovery.h"
 #include "recovery/shard_objects.h"
@@ -84,7 +84,7 @@ Result<storage::Quarantine> PublishedFailures::collect_failures(
   for (const auto& [source_id, source] : sources_) {
     if (source_id == database.id) {
       failures.add_failures(source.failures);
-    } else if (const Lsn lsn = compute_shared_lsn(database, source.record); lsn != Lsn{}) {
+    } else if (const Lsn lsn = compute_finding_limit(source.record, database); lsn != Lsn{}) {
       failures.add_failures(storage::limit_quarantine(source.failures, lsn));
       failures.add_failures(storage::limit_quarantine(source.released_failures, lsn));
     }
