@@ -346,23 +346,37 @@ Task<Status> Archive::verify_object(DatabaseId database_id, ObjectRange range, S
   co_return {};
 }
 
-Status Archive::check_content(DatabaseId database_id, ObjectRange range, const Buffer& content) {
+Status Archive::check_content(DatabaseId database_id, ObjectRange range, const Buffer& content,
+                              const LogPosition& committed_position) {
   ASSIGN_OR_RETURN(const OpenObjectPtr object, parse_head(database_id, std::move(range), content));
   const Buffer frames =
       content.get_slice(object->payload_offset, content.size() - object->payload_offset);
   for (size_t entry = 0; entry < object->index.entries.size(); ++entry) {
-    RETURN_IF_ERROR(object->extract_frame(frames, 0, entry));
+    ASSIGN_OR_RETURN(Buffer payload, object->extract_frame(frames, 0, entry));
+    if (object->range.first_index + entry != committed_position.index) continue;
+    if (!object->payload_sizes.empty()) {
+      ASSIGN_OR_RETURN(payload, decode_frames(payload));
+    }
+    ASSIGN_OR_RETURN(const LogEntryPtr stored, decode_entry(payload));
+    if (stored->position == committed_position) continue;
+    return make_error(ErrorCode::kCorruption,
+                      "object={} has position={}, but the log has {}, because its disks were "
+                      "reverted without the object store; remove that object",
+                      object->range.name, stored->position, committed_position);
   }
   return {};
 }
 
-Task<Status> Archive::read_back_object(DatabaseId database_id, ObjectRange range) {
+Task<Status> Archive::read_back_object(DatabaseId database_id, ObjectRange range,
+                                       LogPosition committed_position) {
   store_.close_object(range.name);
   CO_ASSIGN_OR_RETURN(Buffer content, co_await store_.get(range.name));
   read_back_archive_bytes.Increment(static_cast<double>(content.size()));
   co_return co_await run_offloaded(
-      scheduler_, [database_id, range = std::move(range), content = std::move(content)]() mutable {
-        return check_content(database_id, std::move(range), std::exchange(content, {}));
+      scheduler_, [database_id, committed_position, range = std::move(range),
+                   content = std::move(content)]() mutable {
+        return check_content(database_id, std::move(range), std::exchange(content, {}),
+                             committed_position);
       });
 }
 

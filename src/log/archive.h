@@ -52,8 +52,10 @@ class Archive {
   Task<Result<std::vector<ObjectRange>>> list_unconfirmed(DatabaseId database_id, uint64_t index);
   // Returns kCorruption unless the index and every payload of the object are intact.
   Task<Status> verify_object(DatabaseId database_id, ObjectRange range, ScrubPacer& pacer);
-  // The same with a single request, and without decompression.
-  Task<Status> read_back_object(DatabaseId database_id, ObjectRange range);
+  // The same with a single request. Decompresses only the entry at the index of committed_position,
+  // if the object has it, and returns kCorruption if that entry is of another history.
+  Task<Status> read_back_object(DatabaseId database_id, ObjectRange range,
+                                LogPosition committed_position);
   Task<Status> remove_objects(std::vector<ObjectRange> objects);
 
  private:
@@ -69,7 +71,8 @@ class Archive {
   // head is a prefix of the object.
   static Result<OpenObjectPtr> parse_head(DatabaseId database_id, ObjectRange range,
                                           const Buffer& head);
-  static Status check_content(DatabaseId database_id, ObjectRange range, const Buffer& content);
+  static Status check_content(DatabaseId database_id, ObjectRange range, const Buffer& content,
+                              const LogPosition& committed_position);
   Task<Result<OpenObjectPtr>> open_object(DatabaseId database_id, ObjectRange range);
   Task<Result<std::vector<Buffer>>> read_object(OpenObjectPtr object, uint64_t first_index,
                                                 size_t max_bytes);

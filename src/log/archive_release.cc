@@ -2,8 +2,18 @@
 
 #include <ranges>
 
+#include "integrity/finding_log.h"
+
 namespace pagestore {
 namespace {
+
+// After a revert of the log's disks, an object of the abandoned history can end at a lower LSN than
+// the present entry at its last index. A read of that entry compares all objects that have it.
+Task<Status> check_objects_agree(Archive& archive, DatabaseId database_id, uint64_t index) {
+  const auto payloads = co_await archive.read_payloads(database_id, index, 1);
+  if (!payloads && !is_damage(payloads.error())) co_return Failure(payloads.error());
+  co_return {};
+}
 
 Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(Archive& archive,
                                                                         ReleaseLogRequest request,
@@ -15,9 +25,18 @@ Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(Archive&
                         co_await archive.list_objects(
                             request.database_id, index == 0 ? std::nullopt : std::optional(index)));
     bool has_retained_object = false;
-    for (const Archive::ObjectRange& object : objects) {
+    uint64_t max_last_index = 0;
+    for (auto next = objects.begin(); next != objects.end();) {
+      const Archive::ObjectRange& object = *next++;
+      const bool has_overlap = object.last_index <= max_last_index ||
+                               (next != objects.end() && next->first_index <= object.last_index);
+      max_last_index = std::max(max_last_index, object.last_index);
       if (object.last_index < first_index ||
           (object.last_index < request.first_index && object.last_lsn < request.retention_lsn)) {
+        if (has_overlap && object.last_index >= first_index) {
+          CO_RETURN_IF_ERROR(
+              co_await check_objects_agree(archive, request.database_id, object.last_index));
+        }
         releasable.push_back(object);
       } else {
         has_retained_object = true;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "log/archive_release.h"
 #include "simulation/simulator.h"
 
 namespace pagestore {
@@ -77,6 +78,21 @@ TEST_P(ArchiveTest, EntryOnWhichOverlappingObjectsDisagreeIsRefused) {
   const auto range = archive.make_range(kDatabaseId, 1, {.index = 4});
   ASSERT_TRUE(simulator_.run_task(archive.remove_objects({range})));
   EXPECT_EQ(read_payloads(3).value(), std::vector{current});
+}
+
+TEST_P(ArchiveTest, ReleaseDoesNotTakeTheLsnOfAnAbandonedObject) {
+  Archive archive(node_.get_runtime(), node_.get_object_store(), options_);
+  const auto write_object = [&](Lsn last_lsn, std::vector<Buffer> payloads) {
+    const LogPosition position{.index = payloads.size(), .lsn = last_lsn};
+    ASSERT_TRUE(
+        simulator_.run_task(archive.write_object(kDatabaseId, position, std::move(payloads))));
+  };
+  write_object(Lsn{100}, {payloads_[0], payloads_[0]});
+  write_object(Lsn{900}, {payloads_[0], payloads_[1], payloads_[1]});
+  const ReleaseLogRequest request{kDatabaseId, 10, Lsn{500}};
+  const auto release = simulator_.run_task(find_release_range(archive, request, 1));
+  ASSERT_FALSE(release);
+  EXPECT_EQ(release.error().code, ErrorCode::kUnavailable);
 }
 
 INSTANTIATE_TEST_SUITE_P(Codecs, ArchiveTest,

@@ -163,7 +163,7 @@ Task<Result<uint64_t>> ArchiveVerifier::read_back_next_objects(ReplicaPtr replic
   while (next_index <= last_index && batch.size() < kMaxConcurrentReads) {
     const ObjectRange* object = find_covering_object(objects, next_index);
     if (object == nullptr) break;
-    reads.push_back(read_back_object(database_id, batch.emplace_back(*object)));
+    reads.push_back(read_back_object(*replica, batch.emplace_back(*object)));
     next_index = object->last_index + 1;
   }
   std::erase_if(objects, [&](const ObjectRange& object) { return object.last_index < next_index; });
@@ -189,9 +189,14 @@ Task<Result<uint64_t>> ArchiveVerifier::read_back_next_objects(ReplicaPtr replic
   co_return next_index - 1;
 }
 
-Task<Status> ArchiveVerifier::read_back_object(DatabaseId database_id, ObjectRange range) {
+Task<Status> ArchiveVerifier::read_back_object(const Replica& replica, ObjectRange range) {
   const Semaphore::Permit permit = co_await read_permits_.acquire();
-  co_return co_await environment_.archive.read_back_object(database_id, std::move(range));
+  // Two logs with the same epoch at an index agree up to there.
+  const uint64_t index = std::min(range.last_index, replica.get_commit_index());
+  const LogPosition position =
+      index >= replica.get_base_index() ? replica.get_state(index).tail.position : LogPosition{};
+  co_return co_await environment_.archive.read_back_object(replica.get_database_id(),
+                                                           std::move(range), position);
 }
 
 // If the journal has all entries of a damaged object, the upload replaces it. Otherwise the new
@@ -231,7 +236,7 @@ Task<Result<uint64_t>> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogP
   const ObjectRange restored = environment_.archive.make_range(
       database_id, first_index, replica->get_state(last_index).tail.position);
   CO_RETURN_IF_ERROR(co_await upload_object(replica, first_index, last_index));
-  CO_RETURN_IF_ERROR(co_await read_back_object(database_id, restored));
+  CO_RETURN_IF_ERROR(co_await read_back_object(*replica, restored));
   record_read_back(progress, restored);
   if (is_finding && first_index == damaged.first_index && last_index == damaged.last_index) {
     environment_.findings.report_repair(FindingTarget::kArchive, database_id, damaged.name,

@@ -56,7 +56,7 @@ class ArchiveVerifier {
   // Returns the last index that has been read back, which is at least first_index.
   Task<Result<uint64_t>> read_back_next_objects(ReplicaPtr replica, LogProgress& progress,
                                                 uint64_t first_index, uint64_t last_index);
-  Task<Status> read_back_object(DatabaseId database_id, Archive::ObjectRange range);
+  Task<Status> read_back_object(const Replica& replica, Archive::ObjectRange range);
   // Stores and reads back a prefix of the entries of `damaged` that the journal has. Returns the
   // index up to which no entry needs that any more. Fails if the journal has trimmed needed_index.
   Task<Result<uint64_t>> restore_entries(ReplicaPtr replica, LogProgress& progress,

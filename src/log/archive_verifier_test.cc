@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "log/append_preparation.h"
+#include "log/archive.h"
 #include "log/testing/log_scenario.h"
 #include "log/traffic_counters.h"
 #include "metadata/records.h"
@@ -55,6 +57,24 @@ TEST_F(ArchiveVerifierTest, DamagedObjectsAreReplacedBeforeTheTrim) {
   flip_bits_of_all_objects();
   recycle_journals();
   for (const size_t index : {0, 1, 2}) expect_complete_archive(index);
+}
+
+TEST_F(ArchiveVerifierTest, ObjectOfAnotherHistoryDoesNotPassForThePresentOne) {
+  SimulatedNode& node = log.simulator.add_node("writer");
+  const LogOptions options = make_options();
+  Archive archive(node.get_runtime(), node.get_object_store(), options);
+  const auto range = log.simulator.run_task(archive.list_objects(kDatabaseId, 1)).value().front();
+  store.objects.erase(range.name);
+  LogEntry entry{.position = {.epoch = 99, .lsn = Lsn{8}}};
+  std::vector<Buffer> payloads;
+  while (entry.position.index < range.last_index) {
+    ++entry.position.index;
+    payloads.push_back(encode_entry(entry, /*compresses=*/false).payload);
+  }
+  ASSERT_TRUE(log.simulator.run_task(archive.write_object(kDatabaseId, entry.position, payloads)));
+  recycle_journals();
+  store.objects.erase(archive.make_range(kDatabaseId, 1, entry.position).name);
+  expect_complete_archive(0);
 }
 
 TEST_F(ArchiveVerifierTest, MissingObjectsAreReplacedAfterARestartOfAllServers) {

@@ -118,6 +118,23 @@ Task<Result<std::vector<LogEntryPtr>>> ArchiveCopier::read_entries(uint64_t firs
   co_return entries;
 }
 
+Task<Status> ArchiveCopier::check_history(std::vector<LogPosition> positions) {
+  // The position at which a branch starts has no epoch.
+  std::erase_if(positions, [&](const LogPosition& position) {
+    return position.epoch == 0 || find_last_index(position.index) != position.index;
+  });
+  if (positions.empty()) co_return {};
+  const LogPosition position = std::ranges::max(positions, {}, &LogPosition::index);
+  const auto entries = co_await read_entries(position.index, 1);
+  if (!entries && is_damage(entries.error())) co_return {};
+  CO_RETURN_IF_ERROR(entries);
+  if (entries->front()->position.epoch == position.epoch) co_return {};
+  co_return make_error(ErrorCode::kCorruption,
+                       "its archive and its backup have different histories: the positions {} and "
+                       "{}; the log's disks were reverted without the object store",
+                       entries->front()->position, position);
+}
+
 Task<Result<ArchiveStart>> ArchiveCopier::find_start(uint64_t max_index) {
   for (uint64_t index = find_last_index(max_index + 1); index != 0;
        index = find_last_index(index - 1)) {

@@ -30,6 +30,9 @@ class ArchiveCopier {
   Task<Result<ShardMap>> read_initial_map();
   // Precedes the following calls.
   Task<Status> list_source_objects();
+  // Returns kCorruption if the archive has an entry of another epoch at the index of the last of
+  // positions that it reaches.
+  Task<Status> check_history(std::vector<LogPosition> positions);
   // Returns the highest start up to max_index whose cursor the archive has, or kNotFound.
   Task<Result<ArchiveStart>> find_start(uint64_t max_index);
   // Stores an entry with map after `tail`, and then the appends and findings that follow

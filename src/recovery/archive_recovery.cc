@@ -92,6 +92,10 @@ class SuccessorPlanner {
   // The result has no placements. Returns kNotFound or kCorruption if the objects do not suffice.
   Task<Result<DatabasePlan>> plan_successor(DatabaseId id) {
     CO_RETURN_IF_ERROR(co_await copier_.list_source_objects());
+    std::vector<LogPosition> positions;
+    positions.reserve(former_.pointers.size());
+    for (const PointerRecord& entry : former_.pointers) positions.push_back(entry.pointer.position);
+    CO_RETURN_IF_ERROR(co_await copier_.check_history(std::move(positions)));
     const DatabaseRecord& former = former_.record;
     DatabasePlan plan{{.id = id,
                        .name = former.name,

@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.faults.recovering import SMALL_CLUSTER, open_client
+from tests.faults.recovering import SMALL_CLUSTER, append_pages, open_client, recover_from_archive
 from tests.faults.test_archive_recovery import save_directories
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.wal_generator import XLOG_MANAGER, WalGenerator, count_wrong_pages
 
 XLOG_NOOP = 0x20
@@ -15,11 +15,7 @@ XLOG_NOOP = 0x20
     "filler_bytes",
     [
         pytest.param(1, id="lower_lsn"),
-        pytest.param(
-            400_000,
-            id="higher_lsn",
-            marks=open_bug("bug-recovery-adopts-abandoned-publication", is_race=True),
-        ),
+        pytest.param(400_000, id="higher_lsn"),
     ],
 )
 def test_publication_of_the_abandoned_history_is_not_adopted(start_cluster, tmp_path, filler_bytes):
@@ -52,3 +48,27 @@ def test_publication_of_the_abandoned_history_is_not_adopted(start_cluster, tmp_
     with open_client(cluster) as client:
         wrong_page_count = count_wrong_pages(client.open_database("db"), wal.pages, lsn)
     check_promise(wrong_page_count == 0, f"wrong_page_count={wrong_page_count}")
+
+
+def test_archive_that_contradicts_the_backup_is_not_recovered(start_cluster, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.run("database", "create", "db", "--shards=1")
+    directories = [cluster.directory / name for name in ("data", "objects/metadata")]
+    revert_cluster = save_directories(cluster, directories, tmp_path)
+    append_pages(cluster, "db", WalGenerator(2), chunk_count=40)
+    archive_directory = cluster.directory / "objects/databases/1/log"
+    wait_until(lambda: list(archive_directory.glob("*/0*")), "the log is archived")
+    revert_cluster()
+    abandoned_paths = set(archive_directory.glob("*/0*"))
+
+    cluster.start()
+    append_pages(cluster, "db", WalGenerator(3))
+    cluster.run("database", "branch", "flush", "--from=db")
+    cluster.run("database", "delete", "flush", "--force")
+    cluster.run("database", "set-retention", "db", "--retention=7200")  # Stores the backup.
+    cluster.kill_all_nodes()
+    for path in set(archive_directory.glob("*/0*")) - abandoned_paths:
+        path.unlink()  # As if the disks were lost before the next upload.
+    assert (
+        "different histories" in recover_from_archive(cluster, expected_status=1)["db"]["warning"]
+    )
