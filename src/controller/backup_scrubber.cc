@@ -13,12 +13,19 @@ BackupScrubber::BackupScrubber(const TermContext& context, BackupWriter& backups
 Task<Result<VerifyBackupsRequest::Response>> BackupScrubber::verify_backups(
     VerifyBackupsRequest request) {
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait / 2;
+  const DatabaseRecord* const selected = context_.catalog.find_database(request.database_id);
+  const auto is_ancestor = [branch = selected != nullptr ? *selected->branch
+                                                         : std::nullopt](DatabaseId id) {
+    return branch &&
+           std::ranges::count(branch->ancestors, id, &BranchRecord::Ancestor::database_id) > 0;
+  };
   const auto find_next_id = [&](DatabaseId after_id) {
     const auto& databases = context_.catalog.get_databases();
     for (auto entry = databases.upper_bound(after_id); entry != databases.end(); ++entry) {
       const DatabaseRecord& database = entry->second.record;
       if ((database.is_deleted ? backups_.has_saved(database.id) : database.log.is_created) &&
-          (request.database_id == DatabaseId::kNone || request.database_id == database.id)) {
+          (request.database_id == DatabaseId::kNone || request.database_id == database.id ||
+           (database.is_deleted && is_ancestor(database.id)))) {
         return database.id;
       }
     }

@@ -394,11 +394,12 @@ Task<Status> BackupWriter::replace_outdated_backup(DatabaseId database_id,
                                                    const DatabaseBackup& stored) {
   const Result<DatabaseRecord> record = stored.decode_database();
   const auto saved = saved_digests_.find(database_id);
-  if (saved != saved_digests_.end() && record &&
-      saved->second == compute_digest(*record, stored.shards)) {
-    co_return {};
+  if (saved != saved_digests_.end() &&
+      (!record || saved->second != compute_digest(*record, stored.shards))) {
+    saved_digests_.erase(saved);
   }
-  saved_digests_.erase(database_id);
+  // Also if it is the last one that was stored, because it can name a layer that a repair has
+  // replaced.
   const auto pointers = co_await save_database(database_id);
   if (pointers || context_.catalog.find_database(database_id) == nullptr) co_return {};
   co_return wrap_error(pointers.error(), "cannot replace the outdated backup under {}: {}",

@@ -53,6 +53,18 @@ def list_backups(cluster: Cluster, prefix: str) -> list[Path]:
     return sorted(cluster.directory.glob(f"objects/metadata/{prefix}/0*"))
 
 
+@contextlib.contextmanager
+def keep_database_backup(cluster: Cluster) -> Iterator[None]:
+    """Kills all nodes at the end, and discards the later backups of the first database."""
+    path = list_backups(cluster, "databases/1")[-1]
+    content = path.read_bytes()
+    yield
+    cluster.kill_all_nodes()
+    for later_path in list_backups(cluster, "databases/1"):
+        later_path.unlink()
+    path.write_bytes(content)
+
+
 def encode_key(text: str) -> str:
     return base64.b64encode(text.encode()).decode()
 

@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from tests.faults.recovering import SMALL_CLUSTER
+from tests.faults.recovering import SMALL_CLUSTER, keep_database_backup
 from tests.faults.test_recovery_with_damage import recover_metadata
 from tests.faults.test_unnoticed_damage import LayeredDatabase
 from tests.support.open_bugs import check_promise
@@ -33,8 +33,8 @@ def recover_with_damaged_layer(database):
     cluster = database.cluster
     saved_paths = list_objects(cluster, "manifest")
     flip_bit(database.young_layer, 100_000)
-    assert [finding["repaired_from"] for finding in run_scrub(cluster)["findings"]] == ["log"]
-    cluster.kill_all_nodes()
+    with keep_database_backup(cluster):
+        assert [finding["repaired_from"] for finding in run_scrub(cluster)["findings"]] == ["log"]
     for path in list_objects(cluster, "manifest") - saved_paths:
         path.unlink()
     recover_metadata(cluster)

@@ -12,6 +12,7 @@ from tests.faults.recovering import (
     assert_pages_match,
     create_loaded_database,
     flip_last_bit,
+    keep_database_backup,
     list_backups,
     make_recovery_arguments,
     open_client,
@@ -84,11 +85,11 @@ def test_recovery_keeps_a_repair_from_a_local_copy(start_cluster, create_client)
     for path in list_objects(cluster, "layer"):
         with contextlib.suppress(FileNotFoundError):  # Collected.
             flip_bit(path, 100)
-    report = run_scrub(cluster)
+    with keep_database_backup(cluster):
+        report = run_scrub(cluster)
     assert report["unrepaired_count"] == 0
     assert "local_copy" in {finding["repaired_from"] for finding in report["findings"]}
 
-    cluster.kill_all_nodes()
     for name in ("shard-1", "shard-2"):
         cluster.erase_disk(name)
     assert not recover_metadata(cluster)["databases"][0]["warning"]
@@ -123,10 +124,9 @@ def test_recovery_repeats_a_repair_from_the_log(start_cluster, create_client):
     cluster.run("database", "set-retention", "db", "--retention=90000")  # Stores a backup.
     time.sleep(1)
     flip_bit(max(list_objects(cluster, "layer"), key=parse_object_id), 100_000)
-    assert [finding["repaired_from"] for finding in run_scrub(cluster)["findings"]] == ["log"]
-
-    first_index = get_first_index()
-    cluster.kill_all_nodes()
+    with keep_database_backup(cluster):
+        assert [finding["repaired_from"] for finding in run_scrub(cluster)["findings"]] == ["log"]
+        first_index = get_first_index()
     assert not recover_metadata(cluster)["databases"][0]["warning"]
     # These commands replace the waits for the recovery's lease and for the retention window.
     (lease,) = cluster.run_json("database", "retention", "db")["leases"]

@@ -6,7 +6,12 @@ import pytest
 from pagestore import PagestoreError
 
 from tests.faults import actions
-from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, open_client
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    assert_pages_match,
+    keep_database_backup,
+    open_client,
+)
 from tests.faults.test_recovery_sources import wait_for_retention
 from tests.faults.test_recovery_with_damage import flush_shard, recover_metadata
 from tests.support.cluster import wait_until
@@ -117,8 +122,8 @@ def test_recovery_repeats_a_repair_whose_publication_is_lost(database, extension
     cluster = database.cluster
     saved_paths = list_objects(cluster, extension)
     flip_bit(database.young_layer, 100_000)
-    assert [finding["repaired_from"] for finding in run_scrub(cluster)["findings"]] == ["log"]
-    cluster.kill_all_nodes()
+    with keep_database_backup(cluster):
+        assert [finding["repaired_from"] for finding in run_scrub(cluster)["findings"]] == ["log"]
     for path in list_objects(cluster, extension) - saved_paths:
         path.unlink()
     recover_metadata(cluster)
