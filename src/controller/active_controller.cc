@@ -98,6 +98,7 @@ Task<Status> ActiveController::load_catalog() {
                       co_await context_.metadata_store.list(kRoutingPrefix));
   CO_ASSIGN_OR_RETURN(auto servers, decode_records<ServerRecord>(snapshot, kServerPrefix));
   CO_ASSIGN_OR_RETURN(auto databases, decode_records<DatabaseRecord>(snapshot, kDatabasePrefix));
+  CO_RETURN_IF_ERROR(co_await term_.get_clock().load_time(context_.metadata_store, databases));
   for (auto& server : servers) catalog_.put_server(std::move(server));
   for (size_t index = 0; index < databases.size(); ++index) {
     catalog_.add_usage(databases[index].record, 1);

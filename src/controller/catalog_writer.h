@@ -46,6 +46,7 @@ class CatalogWriter {
   Future<Status> confirm_term();
 
   [[nodiscard]] uint64_t get_term() const { return term_.get_number(); }
+  [[nodiscard]] ClusterClock& get_clock() { return term_.get_clock(); }
   // Returns the etcd revision of which the catalog is a snapshot.
   [[nodiscard]] uint64_t get_revision() const { return term_.get_revision(); }
   [[nodiscard]] Duration get_uninterrupted_duration() const {

@@ -131,14 +131,16 @@ class FleetTest : public ClusterFixture {
     for (const ServerSummary& server : servers) {
       if (server.name.starts_with('s')) EXPECT_LT(server.replica_count, mean_count * 11 / 10);
     }
-    // Four renewals of the term, and two store markers with their claims for the last creations.
-    EXPECT_LE(measure_phase("markers", [&] { simulator_.run_for(1s); }), 4 + 2 * 2);
-    // Only the renewals of the term remain.
+    // Eight renewals of the term, and two store markers with their claims for the last creations.
+    // An advance of the marker takes 500 ms, and the next one follows after up to 500 ms.
+    EXPECT_LE(measure_phase("markers", [&] { simulator_.run_for(2s); }), 8 + 2 * 2);
+    // Only the renewals of the term remain, each with the cluster's time.
     const MetadataStoreState& etcd = simulator_.get_metadata_store_state();
     const uint64_t idle_start_revision = etcd.revision;
     EXPECT_LE(measure_phase("idle", [&] { simulator_.run_for(10s); }), 40);
     for (const auto& [key, entry] : etcd.entries) {
-      if (key != kTermKey) EXPECT_LE(entry.revision, idle_start_revision) << key;
+      if (key == kTermKey || key == "pagestore/cluster-time") continue;
+      EXPECT_LE(entry.revision, idle_start_revision) << key;
     }
     for (MockServer* victim : {&mocks_.front(), &mocks_.back()}) {
       victim->get_node().pause();

@@ -28,6 +28,10 @@ constexpr int kSlowIntervalFactor = 10;
 // After an outage, a running holder renews its lease within this time.
 constexpr Duration kRenewalGracePeriod = 15s;
 
+uint64_t get_cluster_time_ms(const TermContext& context) {
+  return context.writer.get_clock().get_time_ms();
+}
+
 LeaseExpiry get_lease_expiry(const TermContext& context) {
   return context.writer.get_uninterrupted_duration() < kRenewalGracePeriod
              ? LeaseExpiry::kExceptRenewed
@@ -77,7 +81,7 @@ Task<Result<std::vector<ShardPointer>>> save_prepared_pointers(const TermContext
   if (database == nullptr) co_return make_missing_database_error(database_id);
   if (database->retention.lsn == database->retention.target_lsn) co_return pointers;
   DatabaseRecord next = *database;
-  advance_retention(next, pointers, context.runtime.get_unix_time_ms(), get_lease_expiry(context));
+  advance_retention(next, pointers, get_cluster_time_ms(context), get_lease_expiry(context));
   if (next.retention.lsn == database->retention.lsn) co_return std::vector<ShardPointer>();
   co_return co_await backups.save_database(database_id);
 }
@@ -106,7 +110,7 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request)
   }
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
       request.database_id, [this, request](CatalogWriter::DatabaseEdit& edit) {
-        const uint64_t now_ms = context_.runtime.get_unix_time_ms();
+        const uint64_t now_ms = get_cluster_time_ms(context_);
         return add_lease(
             edit.record,
             {.lsn = request.lsn,
@@ -131,8 +135,10 @@ Result<RetentionStatus> RetentionManager::get_status(DatabaseId database_id) con
   std::ranges::sort(leases, {},
                     [](const auto& lease) { return std::tie(lease.lsn, lease.holder); });
   for (const LeaseRecord& lease : leases) {
-    if (lease.expiry_unix_time_ms <= context_.runtime.get_unix_time_ms()) continue;
-    status.leases.push_back({lease.lsn, lease.expiry_unix_time_ms, lease.holder});
+    if (lease.expiry_unix_time_ms <= get_cluster_time_ms(context_)) continue;
+    const uint64_t expiry_ms =
+        context_.writer.get_clock().convert_to_wall_time(lease.expiry_unix_time_ms);
+    status.leases.push_back({lease.lsn, expiry_ms, lease.holder});
   }
   return status;
 }
@@ -146,7 +152,7 @@ Task<Result<RetentionStatus>> RetentionManager::set_retention(SetRetentionReques
 
 Task<Result<RetentionStatus>> RetentionManager::release_lease(ReleaseLeaseRequest request) {
   co_return co_await change_record(request.database_id, [this, request](DatabaseRecord& database) {
-    end_lease(database, request.lsn, request.holder, context_.runtime.get_unix_time_ms(),
+    end_lease(database, request.lsn, request.holder, get_cluster_time_ms(context_),
               get_lease_expiry(context_));
   });
 }
@@ -275,7 +281,7 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
       const uint64_t interval_ms = get_sample_interval(retention) / 1ms;
       due_ms = std::min(due_ms, retention.samples.back().unix_time_ms + interval_ms);
     }
-    const auto wait_ms = static_cast<int64_t>(due_ms - context_.runtime.get_unix_time_ms());
+    const auto wait_ms = static_cast<int64_t>(due_ms - get_cluster_time_ms(context_));
     // A longer wait comes from a clock error.
     const auto window_ms = static_cast<int64_t>(1000 * retention.window_seconds);
     delay = std::max<Duration>(delay, std::min(wait_ms, window_ms) * 1ms);
@@ -294,7 +300,7 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
                       co_await save_prepared_pointers(context_, backups_, database_id, pointers));
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
       database_id, [this, &state, saved_pointers, log_end = log.cursor](auto& edit) -> Status {
-        const uint64_t now_ms = context_.runtime.get_unix_time_ms();
+        const uint64_t now_ms = get_cluster_time_ms(context_);
         add_sample(edit.record.retention, {now_ms, state.commit_lsn});
         const LeaseExpiry expiry = get_lease_expiry(context_);
         remove_elapsed_leases(edit.record, state, expiry);

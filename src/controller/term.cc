@@ -111,6 +111,7 @@ Task<Result<uint64_t>> Term::commit(Transaction transaction) {
     transaction.conditions.push_back({.key = kTermKey, .value = committed_value_});
   }
   transaction.writes.push_back({kTermKey, encode_record(proposed)});
+  clock_.store_time(transaction);
   Backoff backoff(context_.runtime, 10ms, 200ms);
   TimePoint report_time = context_.runtime.get_time() + 1s;
   while (true) {

@@ -2,6 +2,7 @@
 // only decide when a standby tries to take the term.
 #pragma once
 
+#include "controller/cluster_clock.h"
 #include "controller/controller_options.h"
 #include "metadata/history.h"
 #include "metadata/worker_context.h"
@@ -26,6 +27,7 @@ class Term {
     return id <= DatabaseId{committed_database_id_};
   }
 
+  [[nodiscard]] ClusterClock& get_clock() { return clock_; }
   [[nodiscard]] uint64_t get_number() const { return record_.term; }
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
   [[nodiscard]] HistoryPosition get_committed_position() const { return committed_position_; }
@@ -43,6 +45,7 @@ class Term {
   Task<Result<uint64_t>> resolve_conflict(TermRecord proposed);
 
   WorkerContext& context_;
+  ClusterClock clock_{context_.runtime};
   TermRecord record_;
   uint64_t revision_;
   // Unlike a revision, it occurs in no other history of etcd, because it has the term's random ID.
