@@ -44,8 +44,8 @@ class WalAppendCommand : public DatabaseCommand {
     arguments.add_flag("--complete-segments", has_complete_segments_,
                        "DIR is an archive: append up to the end of its last segment");
     arguments.add_option("--timeline", "N", timeline_,
-                         "Follow the history of this timeline (default: the newest, if no other "
-                         "branch continues the log)");
+                         "Follow the history of this timeline. Needed to leave the log's timeline, "
+                         "unless DIR is a server's pg_wal");
     arguments.add_check([this]() -> Status {
       if (!until_lsn_ || !has_complete_segments_) return {};
       return make_error(ErrorCode::kInvalidArgument,
@@ -59,7 +59,7 @@ class WalAppendCommand : public DatabaseCommand {
     const auto reader = std::make_shared<ProvenWalReader>(std::move(opened_reader));
     Status result = co_await append_new_records(context.runtime, database, reader);
     if (result && reader->is_behind_cursor()) {
-      result = co_await check_log_ancestry(database, *reader);
+      result = co_await check_log_ancestry(context, database, *reader);
     }
     if (result) result = co_await wait_for_validation(context.runtime, database);
     if (!result) {

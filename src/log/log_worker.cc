@@ -23,6 +23,7 @@
 #include "protocol/candidate_messages.h"
 #include "protocol/log_release_messages.h"
 #include "protocol/log_wait_messages.h"
+#include "protocol/record_cursors.h"
 #include "protocol/route_copy_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
@@ -50,7 +51,7 @@ class LogWorkerImpl final : public LogWorker {
                       ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
                       FetchPayloadRequest, GetLogTrafficRequest>();
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
-    register_handlers<ReadLeaseRequest, ReadFindingRequest>();
+    register_handlers<ReadLeaseRequest, ReadFindingRequest, ListRecordCursorsRequest>();
     register_handlers<AppendFindingRequest, SetFirstLogIndexRequest>();
     register_handlers<PrepareBranchRequest, GetRouteCopyRequest>();
     register_writer_handlers<OpenWriterRequest, AnnounceWriterRequest, AppendRequest,
@@ -353,6 +354,17 @@ class LogWorkerImpl final : public LogWorker {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
     if (request.skips_peers) co_return co_await read_own_entries(replica, request);
     co_return co_await hedged_reader_.read_entries(replica, request);
+  }
+
+  Task<Result<RecordCursors>> handle(ListRecordCursorsRequest request) {
+    CO_ASSIGN_OR_RETURN(auto entries,
+                        co_await handle(ReadLogRequest{request.database_id, request.index, 1}));
+    if (entries.empty()) {
+      co_return make_error(ErrorCode::kUnavailable, "index={} is not committed", request.index);
+    }
+    co_return co_await run_offloaded(
+        environment_.runtime,
+        std::bind_front(list_record_cursors, std::move(entries.front()), request.lsn));
   }
 
   Task<Result<EmptyResponse>> handle(CheckCandidateRequest request) {

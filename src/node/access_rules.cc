@@ -24,6 +24,7 @@
 #include "protocol/ordered_messages.h"
 #include "protocol/progress_relay_messages.h"
 #include "protocol/read_lease_messages.h"
+#include "protocol/record_cursors.h"
 #include "protocol/retention_messages.h"
 #include "protocol/route_copy_messages.h"
 #include "protocol/scrub_messages.h"
@@ -57,6 +58,7 @@ size_t estimate_reply_bytes(const Request& request) {
                        std::same_as<Request, GetFsmUpdatesRequest> ||
                        std::same_as<Request, ExplainRequest> ||
                        std::same_as<Request, AwaitLogRequest> ||
+                       std::same_as<Request, ListRecordCursorsRequest> ||
                        std::same_as<Request, GetComputeFilesRequest> ||
                        std::same_as<Request, ListForksRequest>) {
     return kLargeReplyBytes;
@@ -123,6 +125,7 @@ AccessRules create_rules() {
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest, GetVersionsRequest>(rules, {kMonitor});
   add_rules<AwaitLogRequest>(rules, {kRead});
+  add_rules<ListRecordCursorsRequest>(rules, {kRead, kWrite});
   add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});

@@ -12,6 +12,8 @@ constexpr std::string_view kUntilLsnSources =
     "the LSN from the server that writes this directory: pg_current_wal_flush_lsn() of a primary, "
     "pg_last_wal_replay_lsn() of a standby (start it if it is stopped), write_lsn in "
     "pg_stat_replication for pg_receivewal, or End-LSN in backup_manifest for a base backup";
+constexpr std::string_view kTimelineSource =
+    "the source's timeline, which pg_controldata prints after a checkpoint";
 
 }  // namespace
 
@@ -26,7 +28,9 @@ Result<ProvenWalReader> ProvenWalReader::open(const std::filesystem::path& path,
   reader.select_end(directory);
   ASSIGN_OR_RETURN(const Lsn content_end_lsn, directory.find_content_end());
   reader.content_end_lsn_ = std::min(reader.end_lsn_, content_end_lsn);
-  reader.is_behind_cursor_ = postgres::find_last_crc_lsn(cursor) >= reader.content_end_lsn_;
+  const std::optional<Lsn> crc_lsn = postgres::find_last_crc_lsn(cursor);
+  reader.is_behind_cursor_ =
+      crc_lsn ? *crc_lsn >= reader.content_end_lsn_ : reader.end_lsn_ < cursor.end_lsn;
   if (reader.history_.back().timeline < cursor.timeline &&
       (reader.end_lsn_ <= cursor.end_lsn || !reader.end_status_)) {
     reader.final_status_ = reader.end_status_;
@@ -96,13 +100,29 @@ Status ProvenWalReader::check_timeline_is_unique(const SegmentDirectory& directo
   // Every other end is that of the selected timeline, and a sibling can have WAL after it.
   const Lsn end_lsn = options_.until_lsn.value_or(kMaxLsn);
   ASSIGN_OR_RETURN(const auto sibling_timeline, directory.find_sibling_timeline(cursor, end_lsn));
-  if (!sibling_timeline) return {};
-  return make_error(
-      ErrorCode::kInvalidWal,
-      "the timeline of {} is ambiguous: timeline {} can continue the log, and is not an "
-      "ancestor of the newest timeline {}; pass --timeline with the source's timeline, "
-      "which pg_controldata prints after a checkpoint",
-      path_.string(), *sibling_timeline, history_.back().timeline);
+  if (sibling_timeline) {
+    return make_error(
+        ErrorCode::kInvalidWal,
+        "the timeline of {} is ambiguous: timeline {} can continue the log, and is not an "
+        "ancestor of the newest timeline {}; pass --timeline with {}",
+        path_.string(), *sibling_timeline, history_.back().timeline, kTimelineSource);
+  }
+  // A test restore writes the same files to an archive as a failover, and the primary's next
+  // segment can still be on its way. Only the WAL of one server has a single history.
+  const bool is_bound = cursor.end_lsn != Lsn{};
+  if ((server_ && !server_->is_base_backup) ||
+      (is_bound && !postgres::check_history_contains(history_, cursor))) {
+    return {};
+  }
+  const uint32_t known_timeline = std::max(
+      is_bound ? cursor.timeline : postgres::find_timeline(history_, directory.get_start_lsn()),
+      options_.pending_backup ? options_.pending_backup->end_timeline : 0);
+  const uint32_t end_timeline = postgres::find_timeline(history_, end_lsn - 1);
+  if (end_timeline <= known_timeline) return {};
+  return make_error(ErrorCode::kInvalidWal,
+                    "the timeline of {} is ambiguous: timeline {} leaves the log's timeline {}, "
+                    "which can continue too, as after a test restore; pass --timeline with {}",
+                    path_.string(), end_timeline, known_timeline, kTimelineSource);
 }
 
 Status ProvenWalReader::start_reader(SegmentDirectory directory,

@@ -3,9 +3,12 @@
 import pytest
 
 from tests.oracle.sources import archive_current_segment, insert_note, promote_server
+from tests.support.admin_api import create_token
 
 
-@pytest.mark.parametrize("end_kind", ["shutdown", "until_lsn", "archive", "older_timeline"])
+@pytest.mark.parametrize(
+    "end_kind", ["shutdown", "until_lsn", "archive", "older_timeline", "write_token"]
+)
 def test_diverged_copy_on_the_same_timeline_is_refused(sources, end_kind):
     primary = sources.start_primary({"wal_keep_size": "100MB"})
     backup_directory = sources.take_backup(primary)
@@ -23,6 +26,9 @@ def test_diverged_copy_on_the_same_timeline_is_refused(sources, end_kind):
         promote_server(standby)
         sources.append_wal(standby.wal_directory)
 
+    if end_kind == "write_token":
+        token = create_token(sources.cluster, "write", "--database=shop")
+        sources.cluster.environment["PAGESTORE_TOKEN"] = token
     if end_kind == "shutdown":
         copy.stop()
         options = [f"--wal-directory={copy.wal_directory}"]
@@ -35,13 +41,15 @@ def test_diverged_copy_on_the_same_timeline_is_refused(sources, end_kind):
 
     sources.append_wal(backup_directory / "pg_wal")
     sources.append_wal(primary.wal_directory, f"--until-lsn={first_lsn}")
+    sources.cluster.environment.pop("PAGESTORE_TOKEN", None)
     assert sources.query_restore() == "first"
 
 
-def test_source_that_ends_before_the_log_starts_is_accepted(sources):
+def test_source_that_ends_before_the_log_starts_is_refused(sources):
     primary = sources.start_primary(sources.archive_settings)
     lsn = insert_note(primary, "before_backup")
     sources.import_backup(sources.take_backup(primary))
-    sources.append_wal(sources.archive_directory, f"--until-lsn={lsn}")
+    options = [f"--wal-directory={sources.archive_directory}", f"--until-lsn={lsn}"]
+    assert "unknown whether the log has" in sources.read_refusal("wal append", *options)
     sources.append_wal(primary.wal_directory)
-    sources.append_wal(sources.archive_directory, f"--until-lsn={lsn}")
+    assert "unknown whether the log has" in sources.read_refusal("wal append", *options)

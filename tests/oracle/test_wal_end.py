@@ -117,6 +117,28 @@ def test_archive_with_two_promotions_needs_its_timeline(sources, primary, backup
     assert sources.query_restore() == "common,second"
 
 
+@pytest.mark.parametrize("has_later_primary_segment", [True, False])
+def test_archive_with_a_test_restore_needs_its_timeline(
+    sources, primary, backup_directory, has_later_primary_segment
+):
+    archive = sources.archive_directory
+    insert_note(primary, "first")
+    archive_current_segment(primary)
+    sources.append_wal(archive, "--complete-segments")
+    restored = sources.start_copy(backup_directory, "recovery.signal", sources.restore_settings)
+    wait_for_result(restored, "SELECT pg_is_in_recovery()", "f")
+    insert_note(restored, "test")
+    archive_current_segment(restored)
+    insert_note(primary, "second")
+    if has_later_primary_segment:
+        archive_current_segment(primary)
+    assert "--timeline" in read_refusal(sources, archive, "--complete-segments")
+    insert_note(primary, "third")
+    archive_current_segment(primary)
+    sources.append_wal(archive, "--complete-segments", "--timeline=1")
+    assert sources.query_restore() == "first,second,third"
+
+
 def test_sibling_with_only_a_history_file_makes_an_archive_ambiguous(
     sources, primary, backup_directory
 ):
