@@ -54,11 +54,8 @@ Result<std::unique_ptr<Overlay>> Overlay::open(OverlayDirectory directory,
       new Overlay(directory, std::move(source), *bitmap_file, has_bitmap_checksums));
   ASSIGN_OR_RETURN(overlay->is_complete_, directory.is_complete());
   if (overlay->is_complete_) return overlay;
-  const uint16_t major_version = *description.major_version == 0 ? 15 : *description.major_version;
   for (const SegmentOrigin& origin : description.list_segments()) {
-    const postgres::ForkSegment segment{origin.first_key.get_fork_id(),
-                                        origin.first_key.block / postgres::kBlocksPerSegment};
-    overlay->entries_[get_segment_path(segment, major_version)].origin = origin;
+    overlay->entries_[description.make_segment_path(origin)].origin = origin;
   }
   return overlay;
 }
@@ -75,6 +72,11 @@ std::optional<std::string> Overlay::find_external_entry(std::string_view path) c
   if (fs::exists(data_path_ / control_path, error)) return std::nullopt;
   if (!fs::exists(get_local_path(kControlFilePath), error)) return std::nullopt;
   return control_path.filename();
+}
+
+std::error_code Overlay::check_removable(std::string_view path) const {
+  const bool is_pinned = !is_complete_ && path == fs::path(kControlFilePath).parent_path().native();
+  return is_pinned ? make_error_code(std::errc::device_or_resource_busy) : std::error_code();
 }
 
 SystemResult<OverlayFile> Overlay::open_file(std::string_view path, int flags, mode_t mode) {
@@ -182,6 +184,11 @@ Status Overlay::copy_remaining_pages(const std::stop_token& stop_token) {
   }
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(sync_file_system());  // Makes the removals durable.
+  // So that the bitmap still proves the completion when PostgreSQL has reused such a path.
+  for (auto& [path, entry] : entries_) {
+    const std::lock_guard lock(entry.mutex);
+    RETURN_IF_ERROR(make_status(release_path_if_removed(path, entry), "release", path));
+  }
   const fs::path control_path = fs::path(data_path_) / kControlFilePath;
   const auto error =
       check_system_call(::link(directory_.get_control_path().c_str(), control_path.c_str()));

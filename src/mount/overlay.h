@@ -26,6 +26,10 @@ class Overlay {
   // Returns the name of an entry of the directory at path that its local directory lacks.
   [[nodiscard]] std::optional<std::string> find_external_entry(std::string_view path) const;
 
+  // Returns EBUSY for the directory of pg_control while that file is outside of it. Its replacement
+  // would bring another pg_control, on which PostgreSQL could start without the mount.
+  [[nodiscard]] std::error_code check_removable(std::string_view path) const;
+
   // flags and mode are those of open(2), without O_TRUNC. The file must not outlive the overlay.
   SystemResult<OverlayFile> open_file(std::string_view path, int flags, mode_t mode = 0);
 

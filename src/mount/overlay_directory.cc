@@ -48,6 +48,12 @@ std::vector<SegmentOrigin> OverlayDescription::list_segments() const {
   return segments;
 }
 
+std::string OverlayDescription::make_segment_path(const SegmentOrigin& origin) const {
+  const postgres::ForkSegment segment{origin.first_key.get_fork_id(),
+                                      origin.first_key.block / postgres::kBlocksPerSegment};
+  return get_segment_path(segment, *major_version == 0 ? 15 : *major_version);
+}
+
 uint64_t OverlayDescription::get_bitmap_size() const {
   uint64_t size = 0;
   for (const SegmentOrigin& segment : list_segments()) size += segment.get_bitmap_size();
@@ -89,10 +95,43 @@ Result<std::optional<OverlayDescription>> OverlayDirectory::read_description() c
 }
 
 Result<bool> OverlayDirectory::is_complete() const {
+  const fs::path control_path = get_data_path() / postgres::kControlFilePath;
   std::error_code error;
-  const bool has_control_file = fs::exists(get_data_path() / postgres::kControlFilePath, error);
+  const bool has_control_file = fs::exists(control_path, error);
   RETURN_IF_ERROR(make_status(error, "read", get_data_path()));
-  return has_control_file;
+  if (!has_control_file || fs::equivalent(control_path, get_control_path(), error)) {
+    return has_control_file;
+  }
+  // A copy of a complete overlay has lost the link, and so has one in which a tool has replaced it.
+  ASSIGN_OR_RETURN(const std::optional<std::string> path, find_incomplete_segment());
+  if (!path) return true;
+  return make_error(
+      ErrorCode::kConflict,
+      "{} exists, although {} has not been copied; remove the former, and mount again",
+      control_path.string(), (get_data_path() / *path).string());
+}
+
+Result<std::optional<std::string>> OverlayDirectory::find_incomplete_segment() const {
+  ASSIGN_OR_RETURN(const std::optional<OverlayDescription> description, read_description());
+  if (!description) return std::nullopt;
+  const auto file = SystemFile::open(get_bitmap_path(), O_RDONLY);
+  if (!file) return Failure(make_status(file.error(), "open", get_bitmap_path()).error());
+  BitmapFile bitmap_file(*file, description->has_bitmap_checksums);
+  for (const SegmentOrigin& origin : description->list_segments()) {
+    std::string path = description->make_segment_path(origin);
+    std::vector<uint8_t> bitmap(origin.get_bitmap_size());
+    RETURN_IF_ERROR(make_status(bitmap_file.load_bitmap(origin.bitmap_offset, bitmap), "read",
+                                get_bitmap_path()));
+    std::error_code error;
+    const uint64_t file_bytes = fs::file_size(get_data_path() / path, error);
+    if (error == std::errc::no_such_file_or_directory) continue;
+    RETURN_IF_ERROR(make_status(error, "read", get_data_path() / path));
+    const uint64_t block_count = std::min<uint64_t>(origin.block_count, file_bytes / kPageSize);
+    for (uint64_t block = 0; block < block_count; ++block) {
+      if ((bitmap[block / 8] >> block % 8 & 1) == 0) return path;
+    }
+  }
+  return std::nullopt;
 }
 
 Result<postgres::DataDirectoryWriter> OverlayDirectory::start_creation(

@@ -27,6 +27,8 @@ struct DatabaseIdentity {
 struct OverlayDescription {
   // Returns the nonempty segments of forks, with consecutive bitmap offsets.
   [[nodiscard]] std::vector<SegmentOrigin> list_segments() const;
+  // Returns the path within the data directory.
+  [[nodiscard]] std::string make_segment_path(const SegmentOrigin& origin) const;
   // Returns the size without checksums.
   [[nodiscard]] uint64_t get_bitmap_size() const;
 
@@ -49,7 +51,8 @@ class OverlayDirectory {
   // Returns nullopt if no creation has finished.
   Result<std::optional<OverlayDescription>> read_description() const;
 
-  // Returns true if every page is local and durable.
+  // Returns true if every page is local and durable. Returns kConflict if the data directory has a
+  // pg_control although it has holes.
   Result<bool> is_complete() const;
 
   // Removes the remains of an interrupted creation, and returns the writer of the data directory.
@@ -79,6 +82,8 @@ class OverlayDirectory {
   OverlayDirectory(std::filesystem::path path, std::shared_ptr<SystemFile> handle)
       : path_(std::move(path)), handle_(std::move(handle)) {}
 
+  // Returns the path of an existing file with a block that is not local.
+  Result<std::optional<std::string>> find_incomplete_segment() const;
   Status replace_file(const std::filesystem::path& path, ByteSpan content) const;
 
   std::filesystem::path path_;

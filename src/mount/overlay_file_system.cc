@@ -206,6 +206,7 @@ void OverlayFileSystem::release_references(NodeId node_id, uint64_t reference_co
 Task<Reply<>> OverlayFileSystem::remove_entry(EntryName name) {
   const std::shared_ptr<Node> node = nodes_.find_child(name);
   const std::error_code error = nodes_.remove_entry(name, [&](const std::string& path) {
+    if (const auto refusal = overlay_.check_removable(path)) return refusal;
     retain_file(overlay_, *node, path);
     return check_system_call(std::remove(overlay_.get_local_path(path).c_str()));
   });
@@ -220,7 +221,9 @@ Task<Reply<>> OverlayFileSystem::rename_entry(EntryName old_name, EntryName new_
   const bool is_exchange = (flags & RENAME_EXCHANGE) != 0;
   const std::shared_ptr<Node> target = nodes_.find_child(new_name);
   const auto rename_path = [&](const std::string& old_path, const std::string& new_path) {
-    std::error_code error = overlay_.copy_subtree(old_path);
+    std::error_code error = overlay_.check_removable(old_path);
+    if (!error) error = overlay_.check_removable(new_path);
+    if (!error) error = overlay_.copy_subtree(old_path);
     if (!error) error = overlay_.copy_subtree(new_path);
     if (error) return error;
     if (!is_exchange) retain_file(overlay_, *target, new_path);

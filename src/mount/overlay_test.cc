@@ -95,6 +95,37 @@ TEST_F(OverlayTest, WriteAndTruncationSurviveKillWithoutSync) {
   EXPECT_EQ(read_first_word(open_file(kPath), 3), 0U);
 }
 
+TEST_F(OverlayTest, ForeignControlFileDoesNotMakeTheOverlayComplete) {
+  create_overlay(9);
+  const fs::path control_path = directory.get_data_path() / "global/pg_control";
+  fs::copy_file(directory.get_control_path(), control_path);
+  EXPECT_EQ(directory.is_complete().error().code, ErrorCode::kConflict);
+  EXPECT_FALSE(Overlay::open(directory, description, read_stored_pages));
+  fs::remove(control_path);
+  reopen_overlay();
+  EXPECT_EQ(read_first_word(open_file(kPath), 8), 9);
+}
+
+TEST_F(OverlayTest, CompleteOverlayStaysCompleteWithoutTheLinkOfItsControlFile) {
+  for (const bool reuses_path : {false, true}) {
+    fs::remove_all(temporary_directory.get_path() + "/data");
+    for (const char* name : {"description", "bitmap", "pg_control"}) {
+      fs::remove(directory.get_path() / name);
+    }
+    create_overlay(9);
+    const fs::path segment_path = directory.get_data_path() / kPath;
+    if (reuses_path) fs::remove(segment_path);
+    ASSERT_TRUE(overlay->copy_remaining_pages({}));
+    if (reuses_path) {
+      ASSERT_TRUE(BlockingFile::open(segment_path, O_WRONLY | O_CREAT)->set_size(kPageSize));
+    }
+    const fs::path control_path = directory.get_data_path() / "global/pg_control";
+    fs::remove(control_path);
+    fs::copy_file(directory.get_control_path(), control_path);
+    EXPECT_TRUE(directory.is_complete().value());
+  }
+}
+
 TEST_F(OverlayTest, DataDirectoryHasControlFileOnlyAfterCompleteCopy) {
   create_overlay(300);
   const fs::path control_path = directory.get_data_path() / "global/pg_control";
