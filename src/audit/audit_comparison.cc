@@ -95,12 +95,14 @@ class WindowComparison {
 
   // Returns nullopt unless both the store and the replay have a value.
   std::optional<PagePair> find_pages(const PageKey& key) {
-    if (!start_.pages.contains(key)) {
+    std::optional<Page> expected;
+    if (start_.pages.contains(key)) {
+      if (const Result<Page> page = replayer_.get_page(key)) expected = *page;
+    }
+    if (!expected) {
       report_.unreadable_key_count += !end_.is_within_backup && !end_.pages.contains(key);
       return std::nullopt;
     }
-    const Result<Page> expected = replayer_.get_page(key);
-    if (!expected) return std::nullopt;
     const auto entry = end_.pages.find(key);
     if (entry != end_.pages.end()) return PagePair{copy_page(entry->second), *expected};
     ++report_.unreadable_key_count;

@@ -276,15 +276,23 @@ Task<Status> complete_passes(Runtime& runtime, RpcEndpoint& endpoint, Client& cl
 Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, RpcEndpoint& endpoint,
                                                            Client& client, ScrubRequest request,
                                                            bool waits_for_pass) {
+  const bool is_full_pass = request.starts_pass && waits_for_pass;
   ScrubOwners owners;
-  if (request.starts_pass && waits_for_pass) {
+  if (is_full_pass) {
     CO_ASSIGN_OR_RETURN(owners, co_await fetch_owners(runtime, client, request.database_id));
   }
   CO_ASSIGN_OR_RETURN(const std::vector<ServerSummary> servers,
                       co_await client.call_controller(ListServersRequest{}));
+  if (!is_full_pass && std::ranges::any_of(servers, &ServerSummary::is_lost)) {
+    CO_ASSIGN_OR_RETURN(owners, co_await fetch_owners(runtime, client, request.database_id));
+  }
+  std::set<std::string> owner_names;
+  for (const auto& [id, worker] : owners) owner_names.insert(worker.node_name);
   std::vector<Task<WorkerScrubResult>> tasks;
   for (const ServerSummary& server : servers) {
-    if (server.role == "controller" || server.is_lost) continue;
+    // A lost server keeps its shards and logs while no other can take them.
+    if (server.role == "controller" || (server.is_lost && !owner_names.contains(server.name)))
+      continue;
     for (uint32_t index = 0; index < server.worker_addresses.size(); ++index) {
       tasks.push_back(scrub_worker(runtime, endpoint,
                                    {server.name, index, server.worker_addresses[index]}, request,
@@ -292,7 +300,7 @@ Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, Rpc
     }
   }
   std::vector<WorkerScrubResult> results = co_await wait_for_all(runtime, std::move(tasks));
-  if (request.starts_pass && waits_for_pass) {
+  if (is_full_pass) {
     CO_RETURN_IF_ERROR(
         co_await complete_passes(runtime, endpoint, client, request, std::move(owners), results));
   }
