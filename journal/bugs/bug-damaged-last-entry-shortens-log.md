@@ -35,6 +35,7 @@ write must precede the acknowledgement, and on two disks, because one may be los
   It no longer requires a log with two damaged disks to continue: both now detect their damage, and the log stops, as documented.
 - `CommitRuleTest.DestructionOfEveryCopyStopsTheLog` no longer waits before the power loss.
 - The three tests of the number of writes expect two. `WriterThatSaturatesTheDiskWaitsOnlyForAWorkingArchive` gets its commit of 2 ms from two writes of 1 ms.
+- `BackpressureTest` and `LeaderWhoseFollowersAnswerLateAsksForNoSuccessor` again have the parameters of release 0.2.1.
 - Both tests of a shared disk first failed for a reason in the product: the meter of the disk's load ignored the writes of the end, and so saw a saturated disk as half idle.
 - `spec/election.pml` holds with three damaged disks, and fails with `UNANIMOUS_WITHOUT_END`. The model lacked that the record which clears a
   replica's incomplete flag follows its entries in the journal.

@@ -59,7 +59,7 @@ TEST(LogProgressTest, LeaderWhoseFollowersAnswerLateAsksForNoSuccessor) {
     }
   };
   // The first reply arrives while the request for the second append waits for its timeout.
-  set_follower_latency(800ms);
+  set_follower_latency(400ms);
   EXPECT_FALSE(log.call(log.make_append(), 500ms));
   set_follower_latency(3s);
   EXPECT_FALSE(log.call(log.make_append(), 1150ms));

@@ -15,7 +15,7 @@ namespace {
 using postgres::test_support::kRelation;
 
 constexpr BlockNumber kBlockCount = 8;
-constexpr size_t kWriterWindowBytes = 120 * kKiB;  // Four appends.
+constexpr size_t kWriterWindowBytes = 256 * kKiB;
 
 double read_counter(const std::string& name) { return get_counter(name, "").Value(); }
 
@@ -28,7 +28,7 @@ class BackpressureTest : public SmallClusterFixture {
     options.controller.warm_replica_delay = 500ms;
     start_cluster();
     for (SimulatedServer& server : servers) {
-      // Limits the writer to about 10 MB/s.
+      // Limits the writer to about 10 MB/s: a commit takes two consecutive writes.
       if (server.get_node().get_name().starts_with("log")) set_disk_latency(server, 10ms);
     }
     database = simulator.run_task(client->create_database({.name = "a", .shard_count = 2})).value();
