@@ -247,7 +247,11 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
                             (error.code == ErrorCode::kUnavailable && lacks_retention_images());
   if (error.code == ErrorCode::kNotFound || needs_images ||
       (error.code == ErrorCode::kCorruption && damage.has_damage() && !versions.is_primary())) {
-    CO_RETURN_IF_ERROR(co_await refresh_pointer());
+    if (const Status status = co_await refresh_pointer(); !status) {
+      if (!is_damage(status.error())) co_return Failure(status.error());
+      co_return make_error(ErrorCode::kUnavailable, "a newer manifest awaits its repair: {}",
+                           status.error().message);
+    }
     // The adoption can have turned an inherited layer that is missing into an orphan.
     if (has_lost_layer()) rewind_to_pointer();
   } else if (is_loaded && error.code != ErrorCode::kCorruption) {
