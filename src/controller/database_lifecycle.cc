@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/quote.h"
+#include "controller/evidence_check.h"
 #include "controller/layer_read_back.h"
 #include "controller/log_archiving.h"
 #include "controller/placement_repair.h"
@@ -166,15 +167,23 @@ Task<Status> DatabaseLifecycle::check_shards_attached(DatabaseId database_id) co
 }
 
 // The deletion ends the log's replicas, so the descendants can then repair only from the archive.
-// If that cannot be completed, their layers are read back while the replicas exist.
+// If that cannot be completed, their layers are read back while the replicas exist. The
+// deletion also ends the shards, which alone check the log's evidence against shared versions.
 Task<Status> DatabaseLifecycle::prepare_deletion(DatabaseId database_id) {
   const DatabaseRecord* const database = context_.catalog.find_database(database_id);
   if (database == nullptr) co_return {};
   const bool is_creating_branch = families_.get_retention_limit(database_id) != kMaxLsn;
-  if (!is_creating_branch && families_.list_descendants(*database).empty()) co_return {};
+  Lsn shared_lsn = is_creating_branch ? kMaxLsn : Lsn{};
+  for (const DatabaseRecord* const descendant : families_.list_descendants(*database)) {
+    shared_lsn = std::max(shared_lsn, compute_shared_lsn(*database, *descendant));
+  }
+  if (shared_lsn == Lsn{}) co_return {};
   if (list_replaced_ids(context_.catalog).contains(database_id)) co_return {};
   const Status archived = co_await archive_journal_entries(context_, database_id);
-  if (archived) co_return {};
+  if (archived) {
+    const Status status = co_await check_all_evidence(context_, database_id, shared_lsn);
+    co_return context_.catalog.find_database(database_id) != nullptr ? status : Status();
+  }
   LayerReadBack read_back(context_, backups_, families_, database_id);
   const Status status = co_await read_back.check_loss_of_journals();
   if (status || context_.catalog.find_database(database_id) == nullptr) co_return {};

@@ -295,6 +295,36 @@ TEST_F(BranchRepairTest, RebuiltManifestKeepsAFindingThatOnlyTheParentHasLogged)
   EXPECT_EQ(page.error().code, ErrorCode::kCorruption);
 }
 
+TEST_F(BranchRepairTest, LogStaysUntilAMergedShardHasBeenPlacedAndReadBack) {
+  const ScopedTestHook compaction_hook("hold.storage.compaction");  // It would find the damage.
+  write_pages(root);
+  write_pages(root, 2);
+  std::optional<ScopedTestHook> release_hook(std::in_place, "hold.retention.backup");
+  set_retention(root, 0);
+  simulator.run_for(1min);
+  std::optional<ScopedTestHook> merge_hook(std::in_place, "hold.merge.built");
+  const std::vector<ShardInfo> shards = list_shards(root);
+  TaskGroup tasks;
+  const MergeShardsRequest request{1, "root", shards.at(0).id, shards.at(1).id};
+  std::ignore = start_task(runtime, tasks, client->call_controller(request));
+  simulator.run_for(5s);
+  const std::string prefix = storage::make_object_prefix(root.get_id()) + "3-";
+  ASSERT_GT(std::erase_if(objects,
+                          [&](const auto& object) {
+                            return object.first.starts_with(prefix) &&
+                                   object.first.ends_with(".layer");
+                          }),
+            0);
+  release_hook.reset();
+  simulator.run_for(1min);
+  EXPECT_EQ(get_first_index(root), 1);
+  merge_hook.reset();
+  simulator.run_for(1min);
+  ASSERT_EQ(list_shards(root).size(), 1);
+  EXPECT_GT(get_first_index(root), 1);
+  expect_stored_rows(root);
+}
+
 class LateDamageTest : public BranchRepairTest, public testing::WithParamInterface<bool> {};
 
 // The parameter selects a takeover between the release and the removal of the objects.
@@ -355,9 +385,12 @@ class BranchDeletionTest : public BranchRepairTest {
 };
 
 TEST_F(BranchDeletionTest, ArchiveStaysAcrossATakeoverUntilTheBranchHasRepairedItsLayers) {
-  remove_layers(branch, /*restarts=*/false);
+  remove_layers(branch);
   ASSERT_EQ(count_log_objects(root), 0);
+  const std::string layer_name = list_layers(branch).front().get_name();
   ASSERT_TRUE(request_deletion(root));
+  erase_shard_disk(/*restarts=*/false);
+  ASSERT_EQ(list_layers(branch).front().get_name(), layer_name);
   simulator.run_for(1min);
   servers.front().crash(CrashKind::kProcessKill);
   servers.front().start();

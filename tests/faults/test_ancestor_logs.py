@@ -1,0 +1,86 @@
+"""What a branch still needs from the log of an ancestor that is deleted, replaced or released."""
+
+import copy
+
+import pytest
+from pagestore import ErrorCode, PagestoreError
+
+from tests.faults.recovering import (
+    append_pages,
+    assert_pages_match,
+    create_loaded_database,
+    erase_all_disks,
+    get_archive_lsn,
+    open_client,
+)
+from tests.faults.test_branch_faults import flush_database
+from tests.faults.test_quarantine import create_database, source
+from tests.faults.test_unnoticed_damage import start_small_archive_cluster
+from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.stored_objects import flip_bit, list_objects, wait_for_log_removal
+
+__all__ = ["create_database", "source"]
+
+
+@pytest.mark.parametrize("deletes_former", [False, True])
+def test_archive_of_a_replaced_database_repairs_its_successor(start_cluster, deletes_former):
+    cluster = start_small_archive_cluster(start_cluster)
+    wal = create_loaded_database(cluster, "db")
+    former_id = cluster.show_database("db")["id"]
+    flush_database(cluster, "db")
+    cluster.run("database", "set-retention", "db", "--retention=7d")  # Saves a backup.
+    stored_wal = copy.deepcopy(wal)
+    append_pages(cluster, "db", wal, chunk_count=8)
+    wait_until(lambda: get_archive_lsn(cluster, "db") > stored_wal.end_lsn, "the log is archived")
+    erase_all_disks(cluster)
+    cluster.run("metadata", "recover", "--from-archive")
+    cluster.kill_node("shard-1", "shard-2")
+    for path in list_objects(cluster, "layer"):
+        if path.parent.parent.name == str(former_id):
+            flip_bit(path, path.stat().st_size // 2)
+    cluster.run("cluster", "up")
+    if deletes_former:
+        cluster.run("database", "delete", f"db-lost-{former_id}", "--force")
+        directory = cluster.directory / f"objects/databases/{former_id}/log"
+        wait_until(lambda: not list(directory.glob("*/*")), "the former archive is erased")
+    else:
+        cluster.run("scrub", "db", "--rate-mib=4000")
+    assert_pages_match(cluster, "db", stored_wal)
+
+
+def test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch(create_database):
+    database = create_database("--shard-server-options=idle-timeout=1")
+    cluster = database.cluster
+    lsn = database.append_altered_record()
+    branch_id = cluster.run_json("database", "branch", "copy", "--from=db")["id"]
+    wait_until(
+        lambda: cluster.sum_metric("pagestore_shard_closed_replicas") == 2, "all shards are closed"
+    )
+    database.append_evidence()
+    cluster.run("database", "delete", "db", "--force")
+    cluster.run("database", "rename", "copy", "db")
+    database.set_database_id(branch_id)
+    assert database.read_page_state(lsn) == "quarantined"
+
+
+@open_bug("bug-single-copy-after-release")
+def test_flipped_bits_after_the_removal_of_the_log_lose_no_page(start_cluster):
+    cluster = start_small_archive_cluster(start_cluster)
+    wal = create_loaded_database(cluster, "db", "--retention=0")
+    append_pages(cluster, "db", wal, chunk_count=8)
+    flush_database(cluster, "db")
+    with open_client(cluster) as client:
+        database = client.open_database("db")
+        wait_until(lambda: database.get_log_status().first_index > 3, "the log is released")
+        wait_for_log_removal(cluster, database.get_log_status().first_index)
+    cluster.kill_node("shard-1", "shard-2")
+    for path in list_objects(cluster, "layer"):
+        for tenth in range(1, 10):
+            flip_bit(path, path.stat().st_size * tenth // 10)
+    cluster.run("cluster", "up")
+    try:
+        assert_pages_match(cluster, "db", wal)
+    except PagestoreError as error:
+        check_promise(error.code != ErrorCode.CORRUPTION, str(error))
+        raise
