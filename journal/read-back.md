@@ -124,3 +124,15 @@ Of these last three, the slow backup did lose pages in the simulator (`ReleaseRe
 its test passed before any change. The age of the reads is now checked after the backup, and the next step is the log entry that releases. Before, the leader first listed the archive, which could also be slow.
 The tolerance of 1 s doubles with each repetition up to a minute, since a fixed one would never release with a backup that always takes 2 s. A merged shard without a placement counts as a failure
 of the attempt; that case has no test of its own.
+
+## Later changes
+
+The check now covers [descendants](bugs/bug-release-ignores-branches.md), [merged layers of a branch](bugs/bug-branch-releases-log-of-merged-layer.md),
+[deletions](bugs/bug-parent-deletion-loses-branch-pages.md) and [unreadable entries](bugs/bug-unreadable-entry-trims-journal.md). A [second read](bugs/bug-damage-between-read-back-and-release.md)
+closes the interval that "cannot be removed" above. The merged shard without a placement has a test, `LogStaysUntilAMergedShardHasBeenPlacedAndReadBack`.
+
+Two suspicions remained:
+
+- **A publication was refused for a missing `.images` object** ([build pacing](build-pacing.md)). By reading, no live object was deleted. A publication reads no object. Its only such error is the check
+  after each upload (`GuardedObjectStore::guard_upload`), so the object was in no manifest yet. The collector deletes such an object only once its writer's term has ended, and that writer cannot publish. The run was not repeated.
+- **A long tail whose shard cannot flush has the archive as its only copy.** That is so, and is a case of [the single copy](bugs/bug-single-copy-after-release.md).

@@ -19,8 +19,21 @@ from tests.faults.test_unnoticed_damage import start_small_archive_cluster
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import check_promise, open_bug
 from tests.support.stored_objects import flip_bit, list_objects, wait_for_log_removal
+from tests.support.wal_generator import WalGenerator, make_key
 
 __all__ = ["create_database", "source"]
+
+
+def damage_layers(cluster, database_id):
+    """Flips a bit in every block, and leaves no intact copy."""
+    cluster.kill_node("shard-1", "shard-2")
+    for name in ("shard-1", "shard-2"):
+        cluster.erase_disk(name)
+    for path in list_objects(cluster, "layer"):
+        if path.parent.parent.name == str(database_id):
+            for offset in range(100, path.stat().st_size, 4096):
+                flip_bit(path, offset)
+    cluster.run("cluster", "up")
 
 
 @pytest.mark.parametrize("deletes_former", [False, True])
@@ -35,11 +48,7 @@ def test_archive_of_a_replaced_database_repairs_its_successor(start_cluster, del
     wait_until(lambda: get_archive_lsn(cluster, "db") > stored_wal.end_lsn, "the log is archived")
     erase_all_disks(cluster)
     cluster.run("metadata", "recover", "--from-archive")
-    cluster.kill_node("shard-1", "shard-2")
-    for path in list_objects(cluster, "layer"):
-        if path.parent.parent.name == str(former_id):
-            flip_bit(path, path.stat().st_size // 2)
-    cluster.run("cluster", "up")
+    damage_layers(cluster, former_id)
     if deletes_former:
         cluster.run("database", "delete", f"db-lost-{former_id}", "--force")
         directory = cluster.directory / f"objects/databases/{former_id}/log"
@@ -67,18 +76,16 @@ def test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch(create_datab
 @open_bug("bug-single-copy-after-release")
 def test_flipped_bits_after_the_removal_of_the_log_lose_no_page(start_cluster):
     cluster = start_small_archive_cluster(start_cluster)
-    wal = create_loaded_database(cluster, "db", "--retention=0")
+    cluster.run("database", "create", "db", "--shards=1", "--retention=0")
+    wal = WalGenerator()
+    wal.append_page_image(make_key(5000))  # No later record changes it.
     append_pages(cluster, "db", wal, chunk_count=8)
     flush_database(cluster, "db")
     with open_client(cluster) as client:
         database = client.open_database("db")
         wait_until(lambda: database.get_log_status().first_index > 3, "the log is released")
         wait_for_log_removal(cluster, database.get_log_status().first_index)
-    cluster.kill_node("shard-1", "shard-2")
-    for path in list_objects(cluster, "layer"):
-        for tenth in range(1, 10):
-            flip_bit(path, path.stat().st_size * tenth // 10)
-    cluster.run("cluster", "up")
+    damage_layers(cluster, cluster.show_database("db")["id"])
     try:
         assert_pages_match(cluster, "db", wal)
     except PagestoreError as error:

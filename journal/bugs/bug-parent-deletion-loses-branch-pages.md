@@ -1,0 +1,33 @@
+# The deletion of a parent makes repairable damage of its branch permanent
+
+Suspected by reading, and reproduced on real processes by a model.
+
+## How it shows
+
+One bit of a shared layer flips, and `database delete` of the parent follows. The branch's `scrub` cannot repair the layer, and its `restore` fails with `corruption`.
+
+## Cause
+
+The deletion erased the log without a read-back, and a repair refused the log of a deleted database.
+
+## Fix
+
+1. Before the deletion, the leader uploads its unarchived entries, and reads back the objects of its journal.
+2. The purge spares the archive until the descendants have passed a `LayerReadBack`. The deleted record stays meanwhile, so a later controller continues.
+3. A repair reads the archive of a deleted ancestor directly.
+
+If the first step fails, as without a log majority or with a full store, the descendants read back before the deletion. Damage then refuses the command.
+
+| Rejected | Why |
+|---|---|
+| Always read back before the deletion | The command would last for terabytes of reads |
+| Keep the log's replicas until the reads end | Every part of the controller and of the log servers would need a further state |
+| Only keep the archive | A small database has no archive yet, as in the reproduction |
+
+## Cost
+
+The archive of a parent is erased after those reads, and not while a descendant's shard has no server. The command reads what the leader's journal has of that log.
+
+## Tests
+
+`BranchDeletionTest` and `RandomBranchRepairTest`.
