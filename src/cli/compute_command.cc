@@ -18,9 +18,9 @@ class CommandHost final : public compute::ComputeHost {
   CommandHost(ClientContext& context, Database& database, const compute::ComputeOptions& options)
       : context_(context), database_(database), options_(options) {}
 
-  Task<Status> check_restorable(Lsn lsn) override {
-    CO_RETURN_IF_ERROR(co_await read_control_state(*make_reader(lsn)));
-    co_return {};
+  Task<Result<postgres::Checkpoint>> read_checkpoint(Lsn lsn) override {
+    CO_ASSIGN_OR_RETURN(const auto state, co_await read_control_state(*make_reader(lsn)));
+    co_return state.checkpoint;
   }
 
   Task<Result<compute::StartupState>> restore_state(const postgres::DataDirectoryWriter& writer,
@@ -138,7 +138,8 @@ class ComputeCommand : public DatabaseCommand {
     arguments.add_flag("--read-only", options_.is_read_only,
                        "Run a hot standby that follows the log, and fence no writer");
     arguments.add_flag("--replace-writer", options_.replaces_other_writer,
-                       "Fence a running follower or `wal append` of the database");
+                       "Fence a running follower or `wal append` of the database, and accept the "
+                       "loss of the source's WAL that the log lacks");
     arguments.add_option("--http-port", "PORT", options_.http_port,
                          "Serve /health and /metrics on this port; 0 selects a free one");
     arguments.add_option("--http-host", "HOST", options_.http_host,

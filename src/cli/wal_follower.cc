@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cli/stop_signal.h"
 #include "cli/validation_report.h"
+#include "client/follower_mark.h"
 #include "metadata/history.h"
 #include "protocol/writer_messages.h"
 
@@ -46,6 +47,13 @@ Lsn find_requested_branch_lsn(const DatabaseRoute& route) {
 
 Failure make_unfinished_import_error() {
   return make_error(ErrorCode::kUnavailable, "the import of the base backup is unfinished");
+}
+
+// Makes the first compute require the source's shutdown checkpoint.
+Task<Status> mark_log(Database& database, uint64_t writer_epoch) {
+  CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
+  CO_RETURN_IF_ERROR(co_await set_follower_mark(database, writer_epoch, std::move(files), true));
+  co_return {};
 }
 
 // For a function that blocks for as long as the source is unresponsive.
@@ -257,6 +265,10 @@ Task<Status> WalFollower::open_writer() {
   if (log.cursor != cursor_) co_return has_advanced;
   CO_ASSIGN_OR_RETURN(writer_, co_await database_->open_writer());
   writer_epoch_ = writer_->get_epoch();
+  if (const Status status = co_await mark_log(*database_, writer_epoch_); !status) {
+    writer_.reset();
+    co_return status;
+  }
   if (writer_->get_initial_cursor() == cursor_) co_return {};
   // Only the log knows the state of the base backup at its new end.
   if (const Status status = co_await load_log_position(); !status) {

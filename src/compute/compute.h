@@ -60,8 +60,8 @@ class ComputeHost {
  public:
   virtual ~ComputeHost() = default;
 
-  // Fails if no data directory can be restored at lsn.
-  virtual Task<Status> check_restorable(Lsn lsn) = 0;
+  // Returns ControlState::checkpoint. Fails if no data directory can be restored at lsn.
+  virtual Task<Result<postgres::Checkpoint>> read_checkpoint(Lsn lsn) = 0;
   // Restores the state at read_lsn. Is never cancelled.
   virtual Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer,
                                                    Lsn read_lsn, postgres::RestorePoint point) = 0;

@@ -1,6 +1,8 @@
 #include "base/log.h"
+#include "client/follower_mark.h"
 #include "compute/listener_check.h"
 #include "compute/role.h"
+#include "compute/start_check.h"
 #include "compute/wal_appender.h"
 #include "compute/writer_lease.h"
 #include "postgres/redo/resource_manager.h"
@@ -26,6 +28,10 @@ class PrimaryRole final : public Role {
     writer_epoch_ = writer_->get_epoch();
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
+    CO_RETURN_IF_ERROR(
+        co_await check_source_has_shut_down(context_, files, writer_->get_initial_cursor()));
+    // Precedes the first append, after which the log no longer ends with the source's checkpoint.
+    CO_ASSIGN_OR_RETURN(files, co_await set_follower_mark(database, writer_epoch_, files, false));
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
     // Only an append shows the predecessor that it has been replaced, so one precedes the restore.

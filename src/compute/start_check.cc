@@ -1,6 +1,7 @@
 #include "compute/start_check.h"
 
 #include "base/parse_number.h"
+#include "client/follower_mark.h"
 #include "compute/archive_mode.h"
 #include "compute/listener_check.h"
 #include "compute/mounted_directory.h"
@@ -32,12 +33,33 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
                          "--initdb, or import a base backup and append its WAL",
                          database.get_route().name);
   }
-  CO_RETURN_IF_ERROR(co_await context.host.check_restorable(position.cursor.end_lsn));
+  CO_RETURN_IF_ERROR(co_await context.host.read_checkpoint(position.cursor.end_lsn));
   CO_RETURN_IF_ERROR(check_program_version(command.front(), position.cursor.major_version));
   CO_RETURN_IF_ERROR(read_setting(option_check, owner));
   if (context.options.is_read_only) co_return false;
   CO_ASSIGN_OR_RETURN(const auto writers, co_await database.announce_compute(0));
+  // open_first_writer refuses a connected follower.
+  if (!writers.has_other_writer) {
+    CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
+    CO_RETURN_IF_ERROR(co_await check_source_has_shut_down(context, files, position.cursor));
+  }
   co_return writers.has_predecessor || writers.has_other_writer;
+}
+
+Task<Status> check_source_has_shut_down(const ComputeContext& context, const ComputeFiles& files,
+                                        postgres::WalCursor log_end) {
+  if (context.options.replaces_other_writer || !has_follower_mark(files)) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto checkpoint,
+                      co_await context.host.read_checkpoint(log_end.end_lsn));
+  // Only a shutdown checkpoint is its own redo point.
+  if (checkpoint.redo_lsn == log_end.last_record_lsn) co_return {};
+  co_return make_error(
+      ErrorCode::kConflict,
+      "database '{}' follows a source, and its log ends at lsn={} without that server's shutdown "
+      "checkpoint, so it can lack commits. Shut the source down cleanly, and append its pg_wal "
+      "with "
+      "`wal append`. If the source is lost, pass --replace-writer. For a copy, use a branch",
+      context.database.get_route().name, log_end.end_lsn);
 }
 
 Task<Status> check_configuration(const ComputeContext& context,

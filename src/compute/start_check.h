@@ -18,4 +18,9 @@ Task<Status> check_configuration(const ComputeContext& context,
                                  const CacheDirectory& cache_directory,
                                  std::vector<std::string> command);
 
+// Fails if a follower has written the log last, unless the log ends with a shutdown checkpoint or
+// the options accept a loss. files are those of the log.
+Task<Status> check_source_has_shut_down(const ComputeContext& context, const ComputeFiles& files,
+                                        postgres::WalCursor log_end);
+
 }  // namespace pagestore::compute

@@ -1,0 +1,38 @@
+"""The first compute of a followed database has all commits of the source, or does not start."""
+
+import pytest
+
+from tests.oracle.conftest import sources
+from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, insert_note
+from tests.support.compute import Compute
+
+__all__ = ["sources"]
+
+
+@pytest.mark.parametrize("is_source_lost", [False, True])
+def test_compute_refuses_a_log_without_the_shutdown_checkpoint(
+    sources, scratch_directory, is_source_lost
+):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    with sources.start_follower(primary) as follower:
+        sources.wait_for_log(follower, insert_note(primary, "followed"))
+        follower.terminate()
+    insert_note(primary, "missed")
+    primary.stop()
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        with pytest.raises(RuntimeError, match="without that server's shutdown checkpoint"):
+            compute.start()
+        sources.cluster.run("database", "branch", "copy", f"--from={DATABASE_NAME}")
+        with Compute(sources.cluster, "copy", scratch_directory / "copy") as copy:
+            copy.start()
+        if is_source_lost:
+            compute.start("--replace-writer")
+        else:
+            sources.run_command("wal append", f"--wal-directory={primary.wal_directory}")
+            compute.start()
+        compute.kill()
+        compute.start()
+        assert compute.run_sql(NOTES_QUERY) == [
+            ("followed" if is_source_lost else "followed,missed",)
+        ]
