@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "log/append_preparation.h"
 #include "log/backlog_archiver.h"
@@ -48,6 +49,12 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Result<PrepareBranchRequest::Response>> prepare_branch(std::optional<Lsn> lsn);
   Task<Result<ComputeFiles>> get_compute_files();
   Task<Result<EmptyResponse>> save_compute_files(SaveComputeFilesRequest request);
+  // A compute or a follower has announced itself on channel. The log's state then records a
+  // connected writer until every such channel has closed.
+  void watch_writer(const RpcChannelPtr& channel);
+  // Returns true if an earlier leader has recorded a connected writer, of which this one has not
+  // heard. That writer is paused or cut off, or has exited while no leader could see it.
+  [[nodiscard]] bool has_silent_writer() const;
   Task<Result<LogStatus>> get_status();
   Task<Result<WalPosition>> get_wal_position();
   // Succeeds when index is committed, or after timeout if this is still the leader.
@@ -132,6 +139,10 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   void probe_follower_space();
   [[nodiscard]] Result<bool> is_repeated(const AppendEntry& entry) const;
 
+  // leader_compute_files.cc
+  static Task<> wait_for_disconnection(std::weak_ptr<Leader> weak_self, RpcChannelPtr channel);
+  Task<> store_writer_presence(std::shared_ptr<Leader> self);
+
   // leader_parts.cc
   // Returns nullptr before the last part. After it, entry has the abridged chunk, and the result
   // holds the memory reservation for its validation. The caller holds proposal_mutex_.
@@ -180,6 +191,11 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   TimePoint redelegation_time_ = TimePoint::min();  // No follower becomes a delegate before this.
   // Archive objects below this index have been removed by this leader; 0 before the first release.
   uint64_t swept_index_ = 0;
+
+  const TimePoint start_time_ = environment_.runtime.get_time();
+  // Of the open channels of watch_writer. Absent before its first call.
+  std::optional<std::set<const RpcChannel*>> writer_channels_;
+  int presence_task_count_ = 0;
 
   Callback on_activity_;
   std::optional<TimePoint> activity_time_;

@@ -117,6 +117,13 @@ class LogWorkerImpl final : public LogWorker {
      ...);
   }
 
+  // Returns true if the sender has opened a writer, and repeats request to every later leader.
+  template <typename Request>
+  static bool is_periodic_announcement(const Request& request) {
+    if constexpr (std::is_same_v<Request, AnnounceComputeRequest>) return request.writer_epoch != 0;
+    return std::is_same_v<Request, AnnounceFollowerRequest>;
+  }
+
   template <typename... Requests>
   void register_writer_handlers() {
     (environment_.context.endpoint.handle_request<Requests>(
@@ -124,6 +131,11 @@ class LogWorkerImpl final : public LogWorker {
          [this](Requests request, const RpcChannelPtr& channel) {
            if (!is_loaded_ || table_.find_stored_replica(request.database_id)) {
              writer_connections_.record_request(request, channel, environment_.runtime.get_time());
+           }
+           if (const auto leader = is_periodic_announcement(request)
+                                       ? table_.find_leader(request.database_id)
+                                       : nullptr) {
+             leader->watch_writer(channel);
            }
            return dispatch(std::move(request));
          }),
@@ -217,8 +229,10 @@ class LogWorkerImpl final : public LogWorker {
   }
 
   Task<Result<GetWriterStatusRequest::Response>> handle(GetWriterStatusRequest request) const {
+    const auto leader = table_.find_leader(request.database_id);
     co_return GetWriterStatusRequest::Response{
-        writer_connections_.has_open_connection(request.database_id)};
+        writer_connections_.has_open_connection(request.database_id) ||
+        (leader && leader->has_silent_writer())};
   }
 
   Task<Result<EmptyResponse>> handle(AnnounceWriterRequest request) {
