@@ -42,5 +42,22 @@ deletions after a restart would need `--force`. Instead, both blocking libraries
 its own connections. The first announcement comes after 250 ms, so a short-lived writer opens none. They end when the writer fails or is destroyed.
 
 That costs a thread, a connection and four requests a second: for each C++ writer, and in Python for each client and leader. A
-program on the asynchronous client calls `announce_writer` itself. Writers of 0.2.0, and paused processes, are still missed after a restart.
+program on the asynchronous client calls `announce_writer` itself. Writers of 0.2.0 are still missed after a restart.
 `tests/admin/test_command_guards.py` and `test_delete_guard.py` have the tests.
+
+## Paused computes and followers
+
+An independent test, by a model, paused a compute during a rolling restart of the log servers, and the deletion succeeded.
+
+The objection above holds only for a server's own disk. The leader now marks a connected writer in the log's state at the first announcement of a compute or of a follower
+that has opened a writer, and removes the mark when it sees the last such connection close. So a writer that exits or is killed blocks nothing, also after a restart. A leader that
+has inherited the mark and has heard no announcement reports a live writer, for an hour from its start.
+
+The mark is an empty file among the compute's files, which needs no new format. A field of `LogTail` would have changed the journal, and worked only after `version activate`.
+The test is `tests/compute/test_delete_guard_of_compute.py`.
+
+- It costs two log entries for each run of such a writer.
+- A writer that ends while no leader can see it, as in a power loss of all machines, cannot be told from a paused one. The deletion then needs `--force` for that hour after each change of the leader,
+  or another compute's start and exit.
+- A paused writer of the libraries, or a follower that has appended nothing yet, is still missed after a restart. A library's writer stops announcing itself when it fails, so its mark would often outlive it.
+- The check is still not atomic with the deletion.
