@@ -43,6 +43,8 @@ class BranchRepairTest : public SmallClusterFixture {
     options.shard.storage.max_flush_age = 1s;
     options.shard.storage.log_bytes_per_aged_flush = 0;
     options.shard.storage.compaction_fanout = 4;
+    options.shard.storage.target_block_bytes = 128;
+    options.shard.storage.max_block_bytes = 256;
     options.log.max_archive_delay = archive_delay;
     start_cluster();
     root.database = run(client->create_database({.name = "root",
@@ -251,7 +253,9 @@ TEST_F(BranchRepairTest, ReleaseOfABranchRepairsALayerThatIsMergedWithInheritedO
   std::erase_if(layers, [](const auto& layer) { return layer.start_index > 0 || *layer.origin; });
   ASSERT_EQ(layers.size(), 1);
   const ScopedTestHook hook("hold.storage.compaction");  // It would find the damage.
-  objects.erase(layers.front().get_name());
+  Bytes bytes(objects.at(layers.front().get_name()));
+  bytes[bytes.size() / 4] ^= 1;  // In a block of heap pages, which no background job reads.
+  objects[layers.front().get_name()] = std::move(bytes);
   erase_shard_disk();
   release_log(branch);
   expect_stored_rows(branch);

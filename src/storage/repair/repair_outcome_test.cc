@@ -24,6 +24,12 @@ class RepairOutcomeTest : public StoreFixture {
     flush(primary);
     return decode_manifest(get_objects().at(get_pointer().object_name))->layers.back().get_name();
   }
+  // In a layer, that bit is in the first data block.
+  void flip_bit(const std::string& name) {
+    Bytes bytes(get_objects().at(name));
+    bytes[12] ^= 1;
+    get_objects()[name] = std::move(bytes);
+  }
   Status scrub() {
     ScrubPacer pacer(primary.node.get_runtime(), kGiB);
     return cluster.simulator.run_task(primary.store->scrub(pacer));
@@ -46,12 +52,8 @@ class RepairOutcomeTest : public StoreFixture {
 
 TEST_F(RepairOutcomeTest, ReadWaitsForTheRepairOfEachOfItsLayers) {
   std::vector<std::string> names{write_layer(make_base(make_key(0), 1))};
-  while (names.size() < 12) names.push_back(write_layer(make_delta(make_key(0), draw_content())));
-  for (const std::string& name : names) {
-    Bytes bytes(get_objects().at(name));
-    for (uint8_t& byte : bytes) byte ^= 1;
-    get_objects()[name] = std::move(bytes);
-  }
+  while (names.size() < 80) names.push_back(write_layer(make_delta(make_key(0), draw_content())));
+  for (const std::string& name : names) flip_bit(name);
   restart(primary);
   const Result<ValuePtr> value = try_read(primary, make_key(0), get_last_lsn());
   ASSERT_TRUE(value) << to_string(value.error());
@@ -76,7 +78,7 @@ TEST_F(RepairOutcomeTest, LostLayerMakesNoOutageOfAnotherRepairFinal) {
 
 TEST_F(RepairOutcomeTest, DamagedOutputOfAManifestRepairIsTransient) {
   write_layer(make_base(make_key(0), 1));
-  get_objects().erase(get_pointer().object_name);
+  flip_bit(get_pointer().object_name);
   restart(primary);
   SimulatedDisk& disk = primary.node.get_disk();
   TaskGroup tasks;
