@@ -46,7 +46,7 @@ A model that wrote none of these changes read them, and ran no test. It skipped 
 | `LoadBalancerTest`, all 8 cases | Sets `max_partition_count = 1` | **Weaker, and not restored.** The assertions are the same, but no longer apply to the default options. `PartitionTest` has one split for load with partitions. It lacks the moving hot spot, short bursts, the merge of cold children, read replicas and rebalancing |
 | Python tests that start a cluster without `--workers` | d9cac1ad raises the default to at most 8 workers, and `Cluster.start` passes `--workers=2` on 16 or more cores | The same clusters as before, so **these tests do not cover the new default** |
 | `FaultInjector::fail_disk` | Half of the faults go to the unreliable log server, because no seed of `RunsExerciseEveryBackgroundMechanism` had a failed journal write any longer | **Stricter for that server, weaker for the others, and not restored:** each gets half as many disk failures. An additional fault for the log server would keep both |
-| `StorageModelTest` | A run can continue as a branch, except with `kObjectDamage`. After that, `merge_shards` saves the merged shard's manifest (19b00472, after seed 17 failed), and `ObjectDamage` spares barrier files that precede the branch's own log (ff3c6fbe) | As strict until a run's first branch, and **weaker after it,** with the same number of seeds. The saved manifest agrees with `MergeCoordinator`, which saves a backup. The second exemption avoids a real limit: a shard stops if it loses a barrier file that no log reproduces |
+| `StorageModelTest` | A run can continue as a branch, except with `kObjectDamage`. After that, `merge_shards` saves the merged shard's manifest (19b00472, after seed 17 failed), and `ObjectDamage` spares barrier files that precede the branch's own log (ff3c6fbe) | As strict until a run's first branch, and **weaker after it,** with the same number of seeds. The saved manifest agrees with `MergeCoordinator`, which saves a backup. The second exemption avoids a real limit: a shard stops if it loses a barrier file that no log reproduces. **Restored:** the model searches its ancestors' logs, and has none of these exemptions |
 | `BackpressureTest` | The writer's window is 120 KiB instead of 256 KiB, for the former rate with one write for each commit | Restored to 256 KiB, together with [the second write](bugs/bug-damaged-last-entry-shortens-log.md) |
 
 These are as strict as before:
