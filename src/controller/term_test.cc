@@ -151,7 +151,8 @@ TEST_F(TermTest, DeletionReturnsAllSpaceEvenIfControllerDies) {
   });
   EXPECT_THAT(objects,
               testing::ElementsAre(testing::Key(testing::StartsWith("metadata/cluster/")),
-                                   testing::Key(testing::StartsWith("metadata/identity/"))));
+                                   testing::Key(testing::StartsWith("metadata/identity/")),
+                                   testing::Key(testing::StartsWith("metadata/versions/"))));
   EXPECT_THAT(
       *simulator_.run_task(load_manifest_pointers(node_.get_metadata_store(), get_database_id())),
       testing::IsEmpty());
