@@ -14,7 +14,7 @@ The command omitted lost servers, and checked the coverage only of the workers t
 
 It omits a lost server only if that is the primary of no selected shard and the leader of no selected log. `--report-only` does the same.
 
-Not changed, and only read: a log server that has restarted and is not appointed yet skips the archives of its logs.
+[A log without a leader](bug-scrub-skips-log-without-leader.md) was a second omission.
 
 ## Tests
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "net/cluster_binding.h"
 #include "protocol/admin_messages.h"
 #include "runtime/concurrency.h"
 
@@ -100,6 +101,14 @@ RepeatedPasses& find_or_add_passes(std::vector<RepeatedPasses>& plan,
   return passes != plan.end() ? *passes : plan.emplace_back(RepeatedPasses{worker, {}});
 }
 
+void add_pass(std::vector<RepeatedPasses>& plan, const WorkerLocation& worker,
+              DatabaseId database_id, bool is_log_worker) {
+  std::set<DatabaseId>& database_ids = find_or_add_passes(plan, worker).database_ids;
+  database_ids.insert(database_id);
+  // Each pass of a log worker verifies its whole journal, so several logs share one pass.
+  if (is_log_worker && database_ids.size() > 1) database_ids = {DatabaseId::kNone};
+}
+
 // A shard or log that has moved since `owners` was fetched can have been skipped by both workers.
 // Returns the passes that the new workers must repeat.
 std::vector<RepeatedPasses> plan_repeated_passes(const ScrubOwners& owners,
@@ -108,22 +117,20 @@ std::vector<RepeatedPasses> plan_repeated_passes(const ScrubOwners& owners,
   for (const auto& [id, worker] : new_owners) {
     const auto owner = owners.find(id);
     if (worker == WorkerLocation{} || (owner != owners.end() && owner->second == worker)) continue;
-    std::set<DatabaseId>& database_ids = find_or_add_passes(plan, worker).database_ids;
-    database_ids.insert(id.first);
-    // Each pass of a log worker verifies its whole journal, so several logs share one pass.
-    if (id.second == ShardId::kNone && database_ids.size() > 1) database_ids = {DatabaseId::kNone};
+    add_pass(plan, worker, id.first, id.second == ShardId::kNone);
   }
   return plan;
 }
 
-// Adds to plan the databases of the shards that result's worker has skipped although it owns them:
-// they have left and returned, or were not attached.
+// Adds to plan the databases of the shards and logs that result's worker has skipped although it
+// owns them: they have left and returned, were not attached, or had no leader yet.
 Task<Status> plan_skipped_shards(RpcEndpoint& endpoint, const ScrubOwners& owners,
                                  WorkerScrubResult& result, std::vector<RepeatedPasses>& plan) {
   if (!result.report || !result.report->error.empty()) co_return {};
   std::vector<ListSkippedDatabasesRequest> requests;
+  const bool includes_logs = get_cluster_version(endpoint) >= 8;
   for (const auto& [id, worker] : owners) {
-    if (id.second == ShardId::kNone || worker != result.worker) continue;
+    if ((id.second == ShardId::kNone && !includes_logs) || worker != result.worker) continue;
     if (requests.empty() ||
         requests.back().shards.size() == ListSkippedDatabasesRequest::kMaxShardCount) {
       requests.push_back({result.report->requested_pass_number});
@@ -137,7 +144,7 @@ Task<Status> plan_skipped_shards(RpcEndpoint& endpoint, const ScrubOwners& owner
       break;
     }
     for (const DatabaseId id : *database_ids) {
-      find_or_add_passes(plan, result.worker).database_ids.insert(id);
+      add_pass(plan, result.worker, id, request.shards.front().shard_id == ShardId::kNone);
     }
   }
   co_return {};
@@ -173,7 +180,8 @@ Task<Status> scrub_moved_data(Runtime& runtime, RpcEndpoint& endpoint, Client& c
     if (plan.empty()) co_return {};
     if (repetition_count == kMaxRepetitionCount) {
       co_return make_error(ErrorCode::kUnavailable,
-                           "data is still moving to server={}, or is not attached there, after "
+                           "data is still moving to server={}, or is not attached or led there, "
+                           "after "
                            "repetition_count={}",
                            plan.front().worker.node_name, repetition_count);
     }

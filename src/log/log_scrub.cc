@@ -146,21 +146,35 @@ Task<Status> scrub_journal(LogEnvironment& environment, ScrubPacer& pacer) {
 
 }  // namespace
 
-Task<Status> scrub_logs(LogEnvironment& environment, const ReplicaTable& table,
-                        DatabaseId database_id, ScrubPacer& pacer) {
+Task<Status> LogScrub::run_pass(uint64_t pass_number, DatabaseId database_id, ScrubPacer& pacer) {
+  absl::erase_if(pass_numbers_,
+                 [this](const auto& entry) { return !table_.find_stored_replica(entry.first); });
   Status first_failure;
   const std::vector<DatabaseId> ids =
-      database_id == DatabaseId::kNone ? table.get_database_ids() : std::vector{database_id};
+      database_id == DatabaseId::kNone ? table_.get_database_ids() : std::vector{database_id};
   for (const DatabaseId id : ids) {
-    co_await yield_to_io(environment.runtime);
-    const ReplicaPtr replica = table.find_member_replica(id);
-    if (!replica || !table.find_leader(id)) continue;
+    co_await yield_to_io(environment_.runtime);
+    const ReplicaPtr replica = table_.find_member_replica(id);
+    if (!replica || !table_.find_leader(id)) continue;
     ArchiveScrub scrub(replica, pacer);
     const Status status = co_await scrub.run();
+    pass_numbers_[id] = std::max(pass_numbers_[id], pass_number);
     if (first_failure) first_failure = status;
   }
-  const Status status = co_await scrub_journal(environment, pacer);
+  const Status status = co_await scrub_journal(environment_, pacer);
   co_return first_failure ? status : first_failure;
+}
+
+std::vector<DatabaseId> LogScrub::list_skipped_databases(
+    const ListSkippedDatabasesRequest& request) const {
+  std::vector<DatabaseId> database_ids;
+  for (const ListSkippedDatabasesRequest::Shard& log : request.shards) {
+    const auto entry = pass_numbers_.find(log.database_id);
+    if (entry == pass_numbers_.end() || entry->second < request.first_pass_number) {
+      database_ids.push_back(log.database_id);
+    }
+  }
+  return database_ids;
 }
 
 }  // namespace pagestore

@@ -53,7 +53,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
     register_handlers<ReadLeaseRequest, ReadFindingRequest, ListRecordCursorsRequest>();
     register_handlers<AppendFindingRequest, SetFirstLogIndexRequest>();
-    register_handlers<PrepareBranchRequest, GetRouteCopyRequest>();
+    register_handlers<PrepareBranchRequest, GetRouteCopyRequest, ListSkippedDatabasesRequest>();
     register_writer_handlers<OpenWriterRequest, AnnounceWriterRequest, AppendRequest,
                              AppendPartRequest, CompressibleAppendRequest>();
     register_handlers<AwaitLogRequest, GetComputeFilesRequest, SaveComputeFilesRequest>();
@@ -163,7 +163,11 @@ class LogWorkerImpl final : public LogWorker {
 
   Task<Status> scrub(DatabaseId database_id, ScrubPacer& pacer) {
     while (!is_loaded_) co_await load_signal_.wait();
-    co_return co_await scrub_logs(environment_, table_, database_id, pacer);
+    co_return co_await log_scrub_.run_pass(scrubber_.get_pass_number(), database_id, pacer);
+  }
+
+  Task<Result<std::vector<DatabaseId>>> handle(ListSkippedDatabasesRequest request) {
+    co_return log_scrub_.list_skipped_databases(request);
   }
 
   [[nodiscard]] Result<ReplicaPtr> get_replica(DatabaseId database_id) const {
@@ -459,6 +463,7 @@ class LogWorkerImpl final : public LogWorker {
   HedgedLogReader hedged_reader_;
   bool is_loaded_ = false;
   Signal load_signal_;
+  LogScrub log_scrub_{environment_, table_};
   Scrubber scrubber_;
 };
 
