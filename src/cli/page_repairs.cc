@@ -253,6 +253,15 @@ Task<Status> DatabaseCheck::repair_index(postgres::IndexRepair& index) {
   co_return {};
 }
 
+Task<Status> add_database_repairs(DatabaseCheck check, std::vector<PageRepair>& repairs,
+                                  std::map<uint32_t, PageRepair>& class_map_repairs) {
+  CO_ASSIGN_OR_RETURN(auto database_repairs, co_await check.read_repairs());
+  std::ranges::move(database_repairs, std::back_inserter(repairs));
+  if (const auto& repair = check.get_class_map_repair())
+    class_map_repairs[repair->key.relation.directory.database_oid] = *repair;
+  co_return {};
+}
+
 // A standby can have the bits that were not logged, and this server would never log their clearing.
 // The keys of class_map_repairs are database OIDs. Those pages are last, since they end the repair.
 Task<Status> add_visibility_maps(SnapshotReader& reader,
@@ -291,13 +300,9 @@ Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
   }
   std::vector<PageRepair> repairs;
   std::map<uint32_t, PageRepair> class_map_repairs;
-  const auto check_database = [&](size_t index) -> Task<Status> {
-    DatabaseCheck check(reader, content, scope, first_unlogged_lsn, directories[index]);
-    CO_ASSIGN_OR_RETURN(auto database_repairs, co_await check.read_repairs());
-    std::ranges::move(database_repairs, std::back_inserter(repairs));
-    if (const auto& repair = check.get_class_map_repair())
-      class_map_repairs[directories[index].database_oid] = *repair;
-    co_return {};
+  const auto check_database = [&](size_t index) {
+    return add_database_repairs({reader, content, scope, first_unlogged_lsn, directories[index]},
+                                repairs, class_map_repairs);
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(reader.get_scheduler(), directories.size(),
                                                kConcurrentScanCount, check_database));
