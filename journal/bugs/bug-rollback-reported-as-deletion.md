@@ -11,4 +11,5 @@ the branch. The client's `RouteCache` takes that answer as final, so its handle 
 | Answer `unavailable` for an ID that etcd has never assigned | Rejected: `open_database` with a wrong ID must fail at once with `not found` |
 | Add the reason `kUnassignedId` to that answer, which an open handle ignores | Chosen |
 
-The window remains if that controller creates a database before it stops, because the new ID can exceed the lost one. The test is `TermTest.UnassignedIdIsNotReportedAsDeleted`.
+A window remained if that controller created a database before it stopped, because the new ID can exceed the lost one. Until its term has stored the cluster's backup, a controller therefore counts only the IDs of earlier terms as assigned.
+A second controller that takes over from such a one, before either has read the backup, can still give the wrong answer. The tests are `TermTest.UnassignedIdIsNotReportedAsDeleted` and `UnassignedIdTest`.

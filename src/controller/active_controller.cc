@@ -245,8 +245,11 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
   const DatabaseRecord* database = catalog_.find_database(request.name, request.database_id);
   if (database == nullptr) {
     Error error = make_missing_database_error(request.name).value();
-    // This node can serve before it has detected a rollback of etcd.
-    if (!term_.has_allocated(request.database_id)) error.reason = ErrorReason::kUnassignedId;
+    // This node can serve, and allocate IDs above a lost one, before it has detected a rollback.
+    const bool is_assigned = backups_.has_saved_cluster()
+                                 ? term_.has_allocated(request.database_id)
+                                 : term_.has_inherited(request.database_id);
+    if (!is_assigned) error.reason = ErrorReason::kUnassignedId;
     co_return Failure(std::move(error));
   }
   // A client that waits for a failover asks for the route, which moves its repair to the front.

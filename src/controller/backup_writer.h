@@ -35,6 +35,8 @@ class BackupWriter {
   Task<Status> save_leases(DatabaseId database_id);
   // Returns true if save_database has succeeded in this term.
   [[nodiscard]] bool has_saved(DatabaseId id) const { return saved_digests_.contains(id); }
+  // Returns true if this term has stored the cluster's backup, so that etcd is not rolled back.
+  [[nodiscard]] bool has_saved_cluster() const { return has_recorded_backup_name_; }
   // For a deleted database whose data is gone.
   Task<Status> remove_database(DatabaseId database_id, ListingMethod list = &ObjectStore::list);
   // Like remove_database, for a deletion that cannot be saved. Checks first, as a backup does, that
