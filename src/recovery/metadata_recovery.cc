@@ -22,6 +22,7 @@ namespace {
 
 constexpr size_t kMaxTransactionWriteCount = 120;
 constexpr size_t kMaxTransactionBytes = 512 * kKiB;
+constexpr size_t kMaxStoredWarningBytes = 64 * kKiB;
 constexpr size_t kConcurrentLoadCount = 32;
 constexpr Duration kMinSecondReportTimeout = 30s;
 
@@ -179,17 +180,24 @@ RecoveryReport make_report(uint64_t generation_base, const ClusterInventory& inv
   return report;
 }
 
-// A run that is killed after its last write prints no report, and cannot be repeated.
-void log_warnings(const RecoveryReport& report) {
-  const auto log_each = [](const auto& databases) {
+// Returns one line for each database with a warning, as far as kMaxStoredWarningBytes allows.
+std::string format_warnings(const RecoveryReport& report) {
+  std::string text;
+  size_t skipped_count = 0;
+  const auto append_lines = [&](const auto& databases) {
     for (const auto& database : databases) {
       if (database.warning.empty()) continue;
-      log_warning("recovery_warning",
-                  {{"database_id", database.database_id}, {"warning", database.warning}});
+      if (text.size() >= kMaxStoredWarningBytes) {
+        ++skipped_count;
+      } else {
+        text += fmt::format("\ndatabase_id={}: {}", database.database_id, database.warning);
+      }
     }
   };
-  log_each(report.databases);
-  log_each(report.omitted_databases);
+  append_lines(report.omitted_databases);
+  append_lines(report.databases);
+  if (skipped_count > 0) text += fmt::format("\nand database_count={} more", skipped_count);
+  return text;
 }
 
 }  // namespace
@@ -241,13 +249,14 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
     CO_RETURN_IF_ERROR(co_await save_successors(runtime, object_store, plans));
   }
   const RecoveryReport report = make_report(base, inventory, plans, options);
-  log_warnings(report);
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
 
   // Only an interrupted run of this recovery has written such keys.
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kRoutingPrefix, is_current_run));
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kPointerPrefix, is_current_run));
   Writes writes = make_writes(inventory.servers, plans);
+  const std::string warnings = format_warnings(report);
+  writes.push_back({kWarningsKey, warnings.empty() ? std::nullopt : std::optional(warnings)});
   writes.push_back({kRecoveryKey});
   CO_RETURN_IF_ERROR(co_await commit_writes(store, std::move(writes), is_current_run));
   if (const Status status = co_await erase_keys(store, kInventoryPrefix); !status) {

@@ -10,6 +10,9 @@
 
 namespace pagestore::recovery {
 
+// Holds the report's warnings as text, because the command can be killed before it prints them.
+constexpr const char* kWarningsKey = "pagestore/warnings-of-recovery";
+
 struct RecoveryOptions {
   // Log servers whose disks are gone. The recovery waits for all others.
   std::vector<std::string> lost_node_names;

@@ -39,8 +39,12 @@ Task<Status> check_unfinished_recovery(MetadataStore& store, ObjectStore& object
   }
   CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));
   if (!marker) {
-    co_return make_refusal(ErrorCode::kConflict,
-                           position + ", and needs no recovery unless nodes refuse it");
+    Failure refusal = make_refusal(ErrorCode::kConflict,
+                                   position + ", and needs no recovery unless nodes refuse it");
+    CO_ASSIGN_OR_RETURN(const auto warnings, co_await store.get(kWarningsKey));
+    if (warnings)
+      refusal.value().message += ". Its last recovery had these warnings:" + warnings->value;
+    co_return refusal;
   }
   CO_ASSIGN_OR_RETURN(const auto identity,
                       co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey));

@@ -81,6 +81,8 @@ def test_database_without_backup_and_log_is_named_without_the_archive(start_clus
     remove_backups(cluster, 1)
     (row,) = cluster.run_json("metadata", "recover")["omitted_databases"]
     assert row["id"] == 1 and "no readable backup" in row["warning"]
+    # The operator of a run that is killed before its report can only repeat the command.
+    assert row["warning"] in cluster.run("metadata", "recover", check=False).stderr.decode()
 
 
 @pytest.mark.parametrize("uses_archive", [False, True])
