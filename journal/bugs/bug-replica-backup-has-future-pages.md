@@ -19,4 +19,4 @@ never decreases and is not above the replay position is right for PostgreSQL's o
 **Test.** `test_no_page_of_a_replica_is_ahead_of_the_end_of_a_backup` in `tests/compute/test_wal_copies.py`.
 
 **Cost.** A written page of a file that was created or truncated after the minimum recovery point stays a residual until that point advances:
-with the next write of a newer page, or the next restartpoint. After `CREATE DATABASE ... STRATEGY FILE_COPY`, that can hold quota for a `checkpoint_timeout`.
+with the next write of a newer page, or the next restartpoint. After `CREATE DATABASE ... STRATEGY FILE_COPY`, that can last a `checkpoint_timeout`. Two copies of `template1` left 1,620 residuals of 400 KB in total, where 0.3.0 had none.

@@ -19,6 +19,11 @@
 **Tests.** `test_every_reader_passes_an_incompressible_record_of_100_mb` in `tests/compute/test_large_records.py`, and the tests of the trailer in `AbridgedChunkTest`.
 
 **Cost.** The log, its archive and the leader's memory hold the compressed record, where they held almost nothing of a logical message or an old row. One that exceeds 16 MiB after
-compression needs the worker's one bulk permit, and its memory is [outside the budget](bug-large-record-exceeds-memory-budget.md).
+compression needs the worker's one bulk permit. With the default budget, the leader's `VmHWM` for 100 MB of random bytes rose from 176 to 842 MiB, and the statement took 1.5 s
+instead of 0.7 s, in one run each on a loaded machine.
 
-**What remains.** A chunk that would exceed 256 MiB with its trailer is stored without it, as are those that a log server of 0.3.0 or earlier has received. Readers get an error there.
+My first limit was a fixed 256 MiB. A leader with a budget of 512 MiB then took 442 MiB for 100 MB, and 792 MiB for 250 MB, so under a cgroup one statement could have
+ended each leader in turn. The limit is now also a quarter of the budget, which `test_raw_wal_of_an_incompressible_record_fits_the_budget` checks. Several workers that receive
+such records at once can still exceed it.
+
+**What remains.** A chunk that would exceed that limit with its trailer is stored without it, as are those that a log server of 0.3.0 or earlier has received. Readers get an error there.

@@ -66,7 +66,9 @@ Task<Result<std::shared_ptr<Leader::StagedChunk>>> Leader::stage_part(AppendEntr
     const LogTail& tail = replica_->get_last_state().tail;
     if (part.offset == 0) CO_RETURN_IF_ERROR(check_chunk_start(tail, chunk));
     const size_t max_size_with_raw_wal =
-        is_test_hook_active("defect.log.omit_raw_wal") ? 0 : postgres::kMaxSizeWithRawWal;
+        is_test_hook_active("defect.log.omit_raw_wal")
+            ? 0
+            : std::min(postgres::kMaxSizeWithRawWal, environment_.options.max_bytes_with_raw_wal);
     staged_chunk_ = std::make_shared<StagedChunk>(
         StagedChunk{entry.writer_epoch, entry.sequence,
                     std::make_shared<postgres::ChunkAbridger>(tail.cursor, max_size_with_raw_wal)});

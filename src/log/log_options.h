@@ -49,6 +49,8 @@ struct LogOptions {
   size_t max_uncommitted_bytes = 64 * kMiB;
   // Appends are refused while the worker holds more waiting appends than this.
   size_t max_waiting_append_bytes = 512 * kMiB;
+  // A chunk in parts that would be larger with its raw WAL is stored without it.
+  size_t max_bytes_with_raw_wal = SIZE_MAX;
   // Recent entries that stay in memory, over all logs. They cover 3 s of a busy log, so that a
   // brief lag of a shard or the archiver adds no disk reads; see journal/read-back-on-one-disk.md.
   size_t cache_bytes = 512 * kMiB;

@@ -113,6 +113,8 @@ Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
   set_client_buffer_limit(resources.memory_bytes / 8);
   set_shard_budgets(resources, roles.shard);
   set_log_budgets(resources, roles.log, roles.streams);
+  // A leader holds up to four copies of an entry. Such entries are rare, so workers share this.
+  roles.log.max_bytes_with_raw_wal = memory_mib * kMiB / 4;
   return {};
 }
 

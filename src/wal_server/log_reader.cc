@@ -98,11 +98,12 @@ Status LogReader::append_abridged_wal(Bytes& output, const WalChunk& chunk, Lsn 
     raw_wal_start_lsn_ = chunk.start_lsn;
   }
   if (!raw_wal_) {
-    return make_error(ErrorCode::kNotFound,
-                      "the log has no raw WAL at lsn={}, because it abridges the chunk at "
-                      "start_lsn={}, which exceeds {} MiB after compression, or exceeds 16 MiB and "
-                      "was stored by an earlier release",
-                      lsn, chunk.start_lsn, postgres::kMaxSizeWithRawWal / kMiB);
+    return make_error(
+        ErrorCode::kNotFound,
+        "the log has no raw WAL at lsn={}, because it abridges the chunk at start_lsn={}: after "
+        "compression it exceeds {} MiB or a quarter of the log server's memory-mib, or it exceeds "
+        "16 MiB and was stored by an earlier release",
+        lsn, chunk.start_lsn, postgres::kMaxSizeWithRawWal / kMiB);
   }
   while (lsn < end_lsn) {
     ASSIGN_OR_RETURN(const ByteSpan bytes, raw_wal_->read_from(lsn - chunk.start_lsn));

@@ -1,9 +1,11 @@
 """The memory that one valid record with large effects takes."""
 
+import random
 import struct
 
 from pagestore import Fork, ForkId
 
+from tests.faults.test_log_limits import XLOG_NOOP
 from tests.faults.test_memory_outside_budget import MEMORY_OPTIONS, check_peak_memory
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
@@ -12,6 +14,7 @@ from tests.support.wal_generator import (
     RELATION,
     TABLESPACE_OID,
     TRANSACTION_MANAGER,
+    XLOG_MANAGER,
     WalGenerator,
     count_wrong_pages,
     make_key,
@@ -47,5 +50,14 @@ def test_large_prepared_transaction_fits_the_budget_of_a_log_server(start_cluste
     byte_count = 140 << 20
     header = struct.pack("<III", 0x57F94534, byte_count + 4, 1000)
     wal.append_main_data(TRANSACTION_MANAGER, 0x10, header.ljust(byte_count, b"\0"))
+    writer.append(wal.take_chunk())
+    check_peak_memory(cluster, "log-server")
+
+
+def test_raw_wal_of_an_incompressible_record_fits_the_budget(start_cluster, create_client):
+    cluster = start_cluster(*SIZE_OPTIONS, "--log-server-options=memory-mib=256")
+    cluster.run("database", "create", "db", "--shards=1")
+    writer, wal = create_client(cluster, 120).open_database("db").open_writer(), WalGenerator()
+    wal.append_main_data(XLOG_MANAGER, XLOG_NOOP, random.Random(1).randbytes(200 << 20))
     writer.append(wal.take_chunk())
     check_peak_memory(cluster, "log-server")
