@@ -17,6 +17,7 @@
 Both cases give a false checksum error, and no wrong data.
 
 - A backup reads a page that is dirty in shared buffers, while the kernel has only the first half of its fetched version.
+  `test_changed_heap_page_has_a_valid_checksum_after_a_partial_eviction` is expected to fail.
 - A `read` stalls for over 2 s between the halves of [an evicted page](../compute-eviction.md#halves-of-pages).
 
 | Option | Why not |

@@ -14,6 +14,7 @@ from tests.compute.test_replica import wait_for_replay
 from tests.compute.test_wal_serve import format_conninfo, password_path, start_wal_server
 from tests.support import postgres
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import parse_lsn
 
 __all__ = ["password_path", "start_wal_server"]
@@ -132,3 +133,26 @@ def test_free_space_map_has_a_valid_checksum_after_a_partial_eviction(
     compute.drop_kernel_cache([path], offset=2 * PAGE_SIZE + PAGE_SIZE // 2)
     compute.run_client("pg_basebackup", "--target=blackhole", "-Xnone", "-cfast")
     assert path.read_bytes() != old_content
+
+
+@open_bug("bug-half-cached-page-fails-checksum")
+def test_changed_heap_page_has_a_valid_checksum_after_a_partial_eviction(
+    create_database, start_compute
+):
+    create_database("--data-checksums")
+    compute = start_compute(autovacuum="off")
+    compute.run_sql(
+        "create table t as select generate_series(1, 10) id",
+        "create table filler as select generate_series(1, 100000)",
+        "vacuum freeze",
+    )
+    compute.stop()
+    compute = start_compute(cache_mib=1, autovacuum="off")
+    path = get_file_path(compute, "t")
+    old_page = path.read_bytes()
+    compute.run_sql("insert into t values (11)")
+    get_file_path(compute, "filler").read_bytes()
+    compute.drop_kernel_cache([path], offset=PAGE_SIZE // 2)
+    page = path.read_bytes()
+    compute.drop_kernel_cache([path])
+    check_promise(page in (old_page, path.read_bytes()), "the page has halves of two versions")
