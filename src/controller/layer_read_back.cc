@@ -105,7 +105,8 @@ Task<Result<bool>> LayerReadBack::poll_shards(Releases releases,
                         key.second, is_finished.error().message);
   }
   CO_RETURN_IF_ERROR(status);
-  co_return calls.empty();
+  const bool has_finished = calls.empty();
+  co_return has_finished;
 }
 
 Task<Result<Duration>> LayerReadBack::run_attempt() {
