@@ -464,8 +464,10 @@ Task<Result<bool>> Database::announce_follower(uint64_t follower_id, TimePoint s
   co_return response.has_successor;
 }
 
-Task<Result<AnnounceComputeRequest::Response>> Database::announce_compute(uint64_t writer_epoch) {
-  return call_leader(AnnounceComputeRequest{get_route().database_id, writer_epoch});
+Task<Result<AnnounceComputeRequest::Response>> Database::announce_compute(
+    uint64_t writer_epoch, uint64_t exited_server_id) {
+  return call_leader(
+      AnnounceComputeRequest{get_route().database_id, writer_epoch, {exited_server_id}});
 }
 
 Task<Result<LogStatus>> Database::get_log_status() {

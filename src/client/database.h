@@ -81,7 +81,8 @@ class Database {
   Task<Result<EmptyResponse>> announce_writer();
   // Returns AnnounceFollowerRequest::Response::has_successor.
   Task<Result<bool>> announce_follower(uint64_t follower_id, TimePoint start_time);
-  Task<Result<AnnounceComputeRequest::Response>> announce_compute(uint64_t writer_epoch);
+  Task<Result<AnnounceComputeRequest::Response>> announce_compute(uint64_t writer_epoch,
+                                                                  uint64_t exited_server_id = 0);
   Task<Result<ComputeFiles>> get_compute_files();
   // See SaveComputeFilesRequest.
   Task<Result<EmptyResponse>> save_compute_files(uint64_t writer_epoch, ComputeFiles files);

@@ -24,6 +24,7 @@ namespace {
 using Outcome = GuardedProcess::Outcome;
 
 constexpr int kWatchdogSocket = STDERR_FILENO + 1;
+constexpr int kLockDescriptor = kWatchdogSocket + 1;
 
 struct Instruction {
   TimePoint deadline;
@@ -95,16 +96,18 @@ bool wait_for_exit(pid_t server_id, int server_descriptor, TimePoint deadline) {
 }
 
 // Runs in a forked child, where allocation is safe, but the log and the thread pools are not.
-Outcome run_watchdog(int socket, const std::vector<std::string>& command,
+Outcome run_watchdog(int socket, const Descriptor* lock, const std::vector<std::string>& command,
                      const fuse::FileOwner& owner, TimePoint deadline) {
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_IGN);
   reset_thread_role();
+  const int lock_copy = lock ? ::fcntl(lock->get_number(), F_DUPFD, kLockDescriptor + 1) : -1;
   const bool is_prepared =
       ::setsid() >= 0 && ::chdir("/") == 0 && ::prctl(PR_SET_CHILD_SUBREAPER, 1) == 0 &&
       ::prctl(PR_SET_NAME, "pagestore-guard") == 0 && ::dup2(socket, kWatchdogSocket) >= 0 &&
       ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO) >= 0 &&
-      ::dup2(STDERR_FILENO, STDOUT_FILENO) >= 0;
-  ::closefrom(kWatchdogSocket + 1);
+      ::dup2(STDERR_FILENO, STDOUT_FILENO) >= 0 &&
+      (!lock || ::dup2(lock_copy, kLockDescriptor) >= 0);
+  ::closefrom(lock ? kLockDescriptor + 1 : kLockDescriptor);
   const pid_t server_id = is_prepared ? ::fork() : -1;
   if (server_id < 0) return Outcome::kFailed;
   if (server_id == 0) execute_server(command, owner);
@@ -130,14 +133,15 @@ Failure make_start_error(const std::string& program) {
 }  // namespace
 
 Result<GuardedProcess> GuardedProcess::start(const std::vector<std::string>& command,
-                                             const fuse::FileOwner& owner, TimePoint deadline) {
+                                             const fuse::FileOwner& owner, TimePoint deadline,
+                                             const Descriptor* lock) {
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0)
     return make_start_error(command.at(0));
   GuardedProcess process(Descriptor(sockets[0]), deadline);
   process.watchdog_id_ = ::fork();
   if (process.watchdog_id_ == 0)
-    ::_exit(static_cast<int>(run_watchdog(sockets[1], command, owner, deadline)));
+    ::_exit(static_cast<int>(run_watchdog(sockets[1], lock, command, owner, deadline)));
   ::close(sockets[1]);
   if (::recv(sockets[0], &process.server_id_, sizeof(pid_t), 0) > 0) return process;
   return make_start_error(command.at(0));

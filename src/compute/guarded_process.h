@@ -15,9 +15,11 @@ class GuardedProcess {
 
   enum class Outcome : uint8_t { kSucceeded, kFailed, kTerminated };
 
-  // Runs the program with the path command[0] as owner, with its output on standard error.
+  // Runs the program with the path command[0] as owner, with its output on standard error. The
+  // watchdog and all processes of the server inherit lock.
   static Result<GuardedProcess> start(const std::vector<std::string>& command,
-                                      const fuse::FileOwner& owner, TimePoint deadline);
+                                      const fuse::FileOwner& owner, TimePoint deadline,
+                                      const Descriptor* lock);
 
   [[nodiscard]] pid_t get_server_id() const { return server_id_; }
   void set_deadline(TimePoint deadline);

@@ -39,6 +39,10 @@ Task<Status> Instance::run_server(std::vector<std::string> command) {
   directory_ = nullptr;
   while (process_ && !process_->poll_outcome())
     co_await sleep_for(runtime_, kTransitionPollInterval);
+  if (status || status.error().code == ErrorCode::kFenced || !history_.has_served ||
+      context_.host.should_stop()) {
+    co_await role_->report_server_exit();
+  }
   co_return status;
 }
 
@@ -72,8 +76,8 @@ Task<Status> Instance::start_and_supervise(std::vector<std::string> command) {
   CO_RETURN_IF_ERROR(co_await check_archive_mode(context_, command));
   update_size_limit_settings();
   for (int attempt_count = 1; status_ && !context_.host.should_stop(); ++attempt_count) {
-    CO_ASSIGN_OR_RETURN(process_,
-                        GuardedProcess::start(command, context_.options.owner, get_deadline()));
+    CO_ASSIGN_OR_RETURN(process_, GuardedProcess::start(command, context_.options.owner,
+                                                        get_deadline(), role_->find_server_lock()));
     directory_->set_postmaster_id(process_->get_server_id());
     const Status status = co_await supervise_process(log_end->end_lsn);
     if (status || !status_ || !process_->poll_outcome() || attempt_count == kStartAttemptCount ||

@@ -129,7 +129,8 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
     settings->content = Buffer::copy_from(
         to_bytes(saved_files_->load_settings(to_text(*settings->content), control.parameters)));
     for (const auto& [path, content] : saved_files_->get_files()) {
-      if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath)
+      if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
+          path != kServerRecordPath)
         files.push_back({path, Buffer::copy_from(to_bytes(content))});
     }
   }

@@ -6,6 +6,7 @@
 #include "compute/wal_appender.h"
 #include "compute/writer_lease.h"
 #include "postgres/redo/resource_manager.h"
+#include "runtime/concurrency.h"
 #include "wal_server/timelines.h"
 
 namespace pagestore::compute {
@@ -13,6 +14,8 @@ namespace {
 
 constexpr uint8_t kXlogNoOperation = 0x20;
 constexpr size_t kRepairChunkSize = 512 * kKiB;
+constexpr Duration kPredecessorPollInterval = 5ms;
+constexpr Duration kExitReportTimeout = 2s;
 
 class PrimaryRole final : public Role {
  public:
@@ -32,12 +35,14 @@ class PrimaryRole final : public Role {
         co_await check_source_has_shut_down(context_, files, writer_->get_initial_cursor()));
     // Precedes the first append, after which the log no longer ends with the source's checkpoint.
     CO_ASSIGN_OR_RETURN(files, co_await set_follower_mark(database, writer_epoch_, files, false));
+    CO_ASSIGN_OR_RETURN(previous_server_, ServerRecord::find_in_files(files));
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
     // Only an append shows the predecessor that it has been replaced, so one precedes the restore.
     CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor()));
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
+    fencing_time_ = context_.runtime.get_time();
     lease_.emplace(context_.runtime, database, writer_epoch_, send_time, on_failure_);
     CO_ASSIGN_OR_RETURN(const StartupChanges changes,
                         co_await context_.host.read_startup_changes(appended_lsn_));
@@ -81,8 +86,35 @@ class PrimaryRole final : public Role {
   [[nodiscard]] SavedFiles* find_saved_files() override { return &*saved_files_; }
 
   Task<Result<std::vector<std::string>>> prepare_server() override {
-    co_await lease_->wait_for_predecessor(get_confirmation_time() + context_.options.store_timeout);
+    // The previous record stays until then, so a successor of this compute waits for that server.
+    if (co_await wait_for_predecessor()) {
+      const auto record = ServerRecord::make_local(context_.runtime.get_random() | 1,
+                                                   context_.options.store_timeout);
+      CO_ASSIGN_OR_RETURN(server_lock_, record.acquire_lock());
+      server_ = record;
+      CO_RETURN_IF_ERROR(co_await saved_files_->save_server_record(record));
+    }
     co_return std::vector<std::string>();
+  }
+
+  [[nodiscard]] const Descriptor* find_server_lock() const override {
+    CHECK(server_lock_.is_open());
+    return &server_lock_;
+  }
+
+  Task<> report_server_exit() override {
+    server_lock_ = Descriptor(-1);
+    // A process of the server can outlive a watchdog that was killed.
+    if (!server_ || !server_->acquire_lock()) co_return;
+    std::optional<Status> status;
+    Signal finished(context_.runtime);
+    TaskGroup tasks;
+    tasks.spawn(store_result(send_exit_report(), status, finished));
+    if (!status) co_await finished.wait_until(context_.runtime.get_time() + kExitReportTimeout);
+    if (!status || !*status) {
+      log_warning("server_exit_not_reported",
+                  {{"effect", "a successor on another machine waits for --store-timeout"}});
+    }
   }
 
   [[nodiscard]] TimePoint get_confirmation_time() const override {
@@ -101,6 +133,47 @@ class PrimaryRole final : public Role {
   }
 
  private:
+  [[nodiscard]] std::optional<std::string_view> find_proof_of_exit(Duration elapsed) const {
+    if (previous_server_->has_exited_locally()) return "local_exit";
+    if (lease_->get_exited_server_id() == previous_server_->server_id) return "reported_exit";
+    if (elapsed >= previous_server_->get_max_stale_duration()) return "timeout";
+    return std::nullopt;
+  }
+
+  // Returns true when no earlier server answers any more. Returns false if this compute must stop.
+  Task<bool> wait_for_predecessor() {
+    Scheduler& scheduler = context_.runtime;
+    const TimePoint start_time = scheduler.get_time();
+    for (bool is_logged = false; !context_.host.should_stop() && !lease_->is_fenced();
+         co_await sleep_for(scheduler, kPredecessorPollInterval)) {
+      const Duration elapsed = scheduler.get_time() - fencing_time_;
+      if (const auto proof = previous_server_ ? find_proof_of_exit(elapsed) : std::nullopt) {
+        log_info("predecessor_ended", {{"proof", *proof}});
+        previous_server_.reset();
+      }
+      // A compute of release 0.3.0 saves no record.
+      if (!previous_server_ &&
+          (!lease_->has_predecessor() || elapsed >= context_.options.store_timeout)) {
+        co_return true;
+      }
+      if (previous_server_ && scheduler.get_time() - start_time > 1s &&
+          !std::exchange(is_logged, true)) {
+        log_info("waiting_for_predecessor",
+                 {{"remaining_ms", (previous_server_->get_max_stale_duration() - elapsed) / 1ms}});
+      }
+    }
+    co_return false;
+  }
+
+  // A fenced compute cannot change the log, so the leader passes its report on from memory.
+  Task<Status> send_exit_report() {
+    if (!lease_->is_fenced() && co_await saved_files_->save_server_record(std::nullopt))
+      co_return {};
+    CO_RETURN_IF_ERROR(
+        co_await context_.database.announce_compute(writer_epoch_, server_->server_id));
+    co_return {};
+  }
+
   // A copy leaves the timeline of its origin before any other record of its own.
   Status write_first_record(const postgres::WalCursor& cursor) {
     const DatabaseRoute& route = context_.database.get_route();
@@ -138,6 +211,10 @@ class PrimaryRole final : public Role {
   std::unique_ptr<Writer> writer_;
   postgres::WalWriter startup_wal_;
   Lsn appended_lsn_;
+  TimePoint fencing_time_;  // No earlier compute is confirmed for a request that it sends later.
+  std::optional<ServerRecord> previous_server_;
+  std::optional<ServerRecord> server_;
+  Descriptor server_lock_{-1};
   std::optional<WriterLease> lease_;
   std::optional<SavedFiles> saved_files_;
   std::optional<WalAppender> appender_;

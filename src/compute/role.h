@@ -2,6 +2,7 @@
 #pragma once
 
 #include "compute/mounted_directory.h"
+#include "node/descriptor.h"
 
 namespace pagestore::compute {
 
@@ -18,12 +19,16 @@ class Role {
   [[nodiscard]] virtual SavedFiles* find_saved_files() { return nullptr; }
   // Returns further settings of the server, as NAME=VALUE, when it may start.
   virtual Task<Result<std::vector<std::string>>> prepare_server() = 0;
+  // Returns the descriptor that the server's processes must inherit, if any.
+  [[nodiscard]] virtual const Descriptor* find_server_lock() const { return nullptr; }
 
   // Returns when the last request was sent whose answer allows the server to run.
   [[nodiscard]] virtual TimePoint get_confirmation_time() const = 0;
   [[nodiscard]] virtual bool exceeds_size_limit() const { return false; }
   // Is called every few milliseconds. A failure replaces the server.
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
+  // Tells a successor that the server has exited. Is called only if this process exits too.
+  virtual Task<> report_server_exit() { co_return; }
 };
 
 // writer_epoch is 0 or that of the previous server of this process, and receives the new one.

@@ -133,8 +133,9 @@ Task<Status> SavedFiles::save_changes(FileTree& tree) {
         co_await append_file(tree, std::string(kAutomaticSettingsPath), next.files));
     if (exists) next.files.back().content = settings_.make_saved_content(next.files.back().content);
   }
-  if (const auto record = find_incomplete_record())
-    next.files.push_back({std::string(kIncompleteRecordPath), record->format_text()});
+  std::ranges::copy_if(saved_.files, std::back_inserter(next.files), [](const auto& file) {
+    return file.path == kIncompleteRecordPath || file.path == kServerRecordPath;
+  });
   co_return co_await save_next_version(std::move(next));
 }
 
@@ -145,10 +146,19 @@ std::optional<IncompleteRecord> SavedFiles::find_incomplete_record() const {
 }
 
 Task<Status> SavedFiles::save_incomplete_record(IncompleteRecord record) {
+  return replace_file(kIncompleteRecordPath, record.format_text());
+}
+
+Task<Status> SavedFiles::save_server_record(std::optional<ServerRecord> record) {
+  return replace_file(kServerRecordPath,
+                      record ? std::optional(record->format_text()) : std::nullopt);
+}
+
+Task<Status> SavedFiles::replace_file(std::string_view path, std::optional<std::string> content) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
   ComputeFiles next{.files = saved_.files};
-  std::erase_if(next.files, [](const auto& file) { return file.path == kIncompleteRecordPath; });
-  next.files.push_back({std::string(kIncompleteRecordPath), record.format_text()});
+  std::erase_if(next.files, [path](const auto& file) { return file.path == path; });
+  if (content) next.files.push_back({std::string(path), std::move(*content)});
   co_return co_await save_next_version(std::move(next));
 }
 

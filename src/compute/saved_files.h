@@ -6,6 +6,7 @@
 #include "compute/file_tree.h"
 #include "compute/incomplete_record.h"
 #include "compute/local_file.h"
+#include "compute/server_record.h"
 #include "protocol/compute_messages.h"
 
 namespace pagestore::compute {
@@ -45,8 +46,11 @@ class SavedFiles {
   // Returns the last saved one, which a later append can have completed.
   [[nodiscard]] std::optional<IncompleteRecord> find_incomplete_record() const;
   Task<Status> save_incomplete_record(IncompleteRecord record);
+  // nullopt removes the record.
+  Task<Status> save_server_record(std::optional<ServerRecord> record);
 
  private:
+  Task<Status> replace_file(std::string_view path, std::optional<std::string> content);
   Task<Status> save_next_version(ComputeFiles next);
   [[nodiscard]] Lsn get_segment_start(Lsn lsn) const {
     return lsn == kMaxLsn ? lsn : lsn - lsn.value % segment_size_;

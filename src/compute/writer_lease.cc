@@ -43,8 +43,7 @@ WriterLease::WriterLease(Scheduler& scheduler, Database& database, uint64_t epoc
       database_(database),
       epoch_(epoch),
       confirmation_time_(confirmation_time),
-      on_fenced_(std::move(on_fenced)),
-      predecessor_stopped_(scheduler) {
+      on_fenced_(std::move(on_fenced)) {
   tasks_.spawn(announce_periodically());
 }
 
@@ -55,23 +54,20 @@ Task<> WriterLease::announce_periodically() {
     const TimePoint send_time = scheduler_.get_time();
     const auto response = co_await database_.announce_compute(epoch_);
     if (response && response->active_writer_epoch != epoch_) {
+      is_fenced_ = true;
       on_fenced_({ErrorCode::kFenced,
                   fmt::format("writer_epoch={} has been replaced by another writer", epoch_)});
     } else if (response) {
       confirmation_time_ = send_time;
       exceeds_size_limit_ = response->exceeds_size_limit;
     }
-    if (response && !response->has_predecessor) {
-      has_predecessor_ = false;
-      predecessor_stopped_.notify_all();
+    if (response) {
+      has_predecessor_ &= response->has_predecessor;
+      exited_server_id_ = *response->exited_server_id;
     }
     co_await sleep_for(scheduler_,
                        has_predecessor_ ? kPredecessorPollInterval : kWriterAnnouncementInterval);
   }
-}
-
-Task<> WriterLease::wait_for_predecessor(TimePoint deadline) {
-  if (has_predecessor_) co_await predecessor_stopped_.wait_until(deadline);
 }
 
 }  // namespace pagestore::compute

@@ -22,8 +22,10 @@ class WriterLease {
   // Returns the last time at which the log is known to have had no later writer.
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
   [[nodiscard]] bool exceeds_size_limit() const { return exceeds_size_limit_; }
-  // Returns when no earlier compute announces itself any more, or at deadline.
-  Task<> wait_for_predecessor(TimePoint deadline);
+  [[nodiscard]] bool is_fenced() const { return is_fenced_; }
+  // These two are from the last AnnounceComputeRequest::Response.
+  [[nodiscard]] bool has_predecessor() const { return has_predecessor_; }
+  [[nodiscard]] uint64_t get_exited_server_id() const { return exited_server_id_; }
 
  private:
   Task<> announce_periodically();
@@ -35,7 +37,8 @@ class WriterLease {
   const std::function<void(const Error&)> on_fenced_;
   bool has_predecessor_ = true;
   bool exceeds_size_limit_ = false;
-  Signal predecessor_stopped_;
+  bool is_fenced_ = false;
+  uint64_t exited_server_id_ = 0;
   TaskGroup tasks_;
 };
 

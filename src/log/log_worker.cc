@@ -259,7 +259,8 @@ class LogWorkerImpl final : public LogWorker {
         position.active_writer_epoch,
         writer_connections_.has_other_writer(request.database_id, now),
         writer_connections_.has_predecessor(request, now),
-        replica && replica->find_route()->exceeds_size_limit};
+        replica && replica->find_route()->exceeds_size_limit,
+        {writer_connections_.get_exited_server_id(request.database_id)}};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {

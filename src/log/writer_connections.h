@@ -24,9 +24,19 @@ class WriterConnections {
     peer->request_time = now;
     if constexpr (std::is_same_v<Request, AnnounceComputeRequest>) {
       peer->compute_epoch = request.writer_epoch;
+      if (*request.exited_server_id != 0)
+        exited_server_ids_[request.database_id] = *request.exited_server_id;
     }
   }
-  void remove_database(DatabaseId database_id) { peers_.erase(database_id); }
+  void remove_database(DatabaseId database_id) {
+    peers_.erase(database_id);
+    exited_server_ids_.erase(database_id);
+  }
+
+  [[nodiscard]] uint64_t get_exited_server_id(DatabaseId database_id) const {
+    const auto entry = exited_server_ids_.find(database_id);
+    return entry == exited_server_ids_.end() ? 0 : entry->second;
+  }
 
   [[nodiscard]] bool has_open_connection(DatabaseId database_id) const {
     return has_peer(database_id, [](const Peer& /*peer*/) { return true; });
@@ -58,7 +68,7 @@ class WriterConnections {
   };
 
   static constexpr Duration kWriterSilenceTimeout = 10s;
-  // A successor waits this long for a compute whose machine has failed.
+  // A successor waits this long for a silent compute of release 0.3.0, which has no server record.
   static constexpr Duration kComputeSilenceTimeout = 4 * kWriterAnnouncementInterval;
 
   template <typename Predicate>
@@ -70,6 +80,7 @@ class WriterConnections {
   }
 
   absl::flat_hash_map<DatabaseId, std::vector<Peer>> peers_;
+  absl::flat_hash_map<DatabaseId, uint64_t> exited_server_ids_;
 };
 
 }  // namespace pagestore

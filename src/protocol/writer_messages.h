@@ -45,13 +45,16 @@ struct AnnounceComputeRequest {
   struct Response {
     uint64_t active_writer_epoch = 0;  // As in WalPosition.
     // These two are from the leader's memory of open connections with recent requests.
-    bool has_other_writer = false;    // One that is not a compute, such as a follower.
-    bool has_predecessor = false;     // A compute with a lower writer epoch; any for epoch 0.
-    bool exceeds_size_limit = false;  // As in the leader's route.
+    bool has_other_writer = false;        // One that is not a compute, such as a follower.
+    bool has_predecessor = false;         // A compute with a lower writer epoch; any for epoch 0.
+    bool exceeds_size_limit = false;      // As in the leader's route.
+    Since<8, uint64_t> exited_server_id;  // The last that a request has reported, or 0.
   };
 
   DatabaseId database_id = DatabaseId::kNone;
   uint64_t writer_epoch = 0;  // 0 before the compute has opened a writer.
+  // Of the sender's compute::ServerRecord, once all processes of that server have exited; else 0.
+  Since<8, uint64_t> exited_server_id;
 };
 
 }  // namespace pagestore

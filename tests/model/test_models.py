@@ -54,6 +54,7 @@ def run_verifier(directory, model_name, definitions, optimization):
         ("read_lease.pml", []),
         ("read_lease.pml", MEMBERSHIP_BOUNDS),
         ("successor_check.pml", []),
+        ("compute_lease.pml", []),
     ],
     ids=[
         "election",
@@ -66,6 +67,7 @@ def run_verifier(directory, model_name, definitions, optimization):
         "read_lease",
         "read_lease_membership",
         "successor_check",
+        "compute_lease",
     ],
 )
 def test_model_holds(tmp_path, model_name, definitions):
