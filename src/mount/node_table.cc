@@ -15,6 +15,7 @@ std::shared_ptr<Node> NodeTable::get_node(NodeId node_id) {
 }
 
 SystemResult<LockedPath> NodeTable::lock_path(NodeId node_id, const LockedPath& held_path) {
+  if (refuses_paths_) return tl::unexpected(make_error_code(std::errc::io_error));
   LockedPath result;
   for (auto node = get_node(node_id); node->id != fuse::kRootNodeId; node = node->parent) {
     if (std::ranges::none_of(held_path.locks,

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <shared_mutex>
 
 #include "fuse/file_system.h"
@@ -60,6 +61,8 @@ class NodeTable {
   // ESTALE if the node has been removed or replaced, after which the kernel repeats its lookup.
   // The components of held_path, which must outlive the result, are not locked again.
   SystemResult<LockedPath> lock_path(fuse::NodeId node_id, const LockedPath& held_path = {});
+  // Makes every later lock_path fail with EIO.
+  void refuse_paths() { refuses_paths_ = true; }
 
   // Creates the node if name has none.
   fuse::NodeId add_reference(const fuse::EntryName& name);
@@ -77,6 +80,7 @@ class NodeTable {
   void attach_node(const std::shared_ptr<Node>& node, const fuse::EntryName& name);
   void erase_name(const Node& node);
 
+  std::atomic<bool> refuses_paths_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held during I/O.
   absl::flat_hash_map<fuse::NodeId, std::shared_ptr<Node>> nodes_;
   absl::flat_hash_map<std::pair<fuse::NodeId, std::string>, std::shared_ptr<Node>> children_;

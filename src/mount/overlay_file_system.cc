@@ -6,6 +6,9 @@
 
 #include <cstdio>
 
+#include "base/log.h"
+#include "base/test_hook.h"
+
 namespace pagestore::mount {
 namespace {
 
@@ -232,8 +235,17 @@ Task<Reply<>> OverlayFileSystem::rename_entry(EntryName old_name, EntryName new_
                                          flags));
   };
   Reply<> reply = make_reply(nodes_.rename_entry(old_name, new_name, is_exchange, rename_path));
-  if (reply) reply = co_await sync_directory(new_name.parent_id);
-  if (reply) reply = co_await sync_directory(old_name.parent_id);
+  if (reply) {
+    reply = co_await sync_directory(new_name.parent_id);
+    if (reply) reply = co_await sync_directory(old_name.parent_id);
+    if (!reply) {
+      // After an error the kernel keeps the old names, which would lead to the renamed files.
+      nodes_.refuse_paths();
+      log_warning(
+          "rename_not_synced",
+          {{"name", new_name.name}, {"effect", "every path fails with EIO until the next mount"}});
+    }
+  }
   if (!reply) set_removed_file(*target, nullptr);
   co_return reply;
 }
@@ -321,7 +333,11 @@ Task<Reply<std::vector<fuse::DirectoryEntry>>> OverlayFileSystem::list_directory
 
 Task<Reply<>> OverlayFileSystem::sync_directory(NodeId node_id) {
   const auto directory = nodes_.lock_path(node_id);
-  if (!directory) co_return Reply<>();  // Its removal is durable.
+  if (!directory && directory.error().value() == ESTALE)
+    co_return Reply<>();  // Its removal is durable.
+  if (!directory) co_return make_failure(directory.error());
+  if (is_test_hook_active("fault.mount.directory_sync"))
+    co_return fuse::ErrorReply(std::errc::io_error);
   co_return make_reply(sync_local_path(overlay_.get_local_path(directory->path)));
 }
 
