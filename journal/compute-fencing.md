@@ -23,7 +23,8 @@ It uses `RecordReader` and not a new `WalChunker` for each write: that parsed a 
 | **Both poll, and the successor waits while the leader still hears its predecessor** | None if the predecessor is reachable; otherwise until its timeout | At once, because the connection is closed; at most 1 s after a machine's failure |
 
 Each compute sends four announcements a second, and the leader confirms its leadership for each. The leader's memory of them is lost in a failover, so
-for 250 ms it can miss a predecessor or a follower. That affects no commit.
+for 250 ms it can miss a predecessor or a follower. That affects no commit. The stale reads ended when the successor
+[began to wait out the lease](bugs/bug-compute-answers-after-its-successor.md) of a predecessor whose exit is not proven.
 
 A timer in the compute does not fire while it is paused, and PostgreSQL keeps answering. A parent-death signal covers only a kill, and reaches only the postmaster: a
 backend in a long loop survives it. So PostgreSQL's parent is a watchdog process that holds the deadline, adopts orphans and kills them.
