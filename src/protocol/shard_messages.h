@@ -117,6 +117,9 @@ struct FsmUpdateFilter {
   bool includes_overwritten = false;
   // Heap pages that have to be replayed share the server's background rate.
   bool is_background = false;
+  // The sender has the leaf, whose history starts at after_lsn, and gets no updates. The request
+  // fails if evidence contradicts a version from which a slot comes. slots is ignored.
+  Since<8, bool> checks_evidence_only;
 };
 
 // Each key is a heap page, and stands for the pages that share its stripe and its FSM leaf. Returns

@@ -124,6 +124,30 @@ Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<c
   co_return {};
 }
 
+Task<Status> check_fsm_leaf_evidence(FsmReplayContext context, PageKey leaf_key,
+                                     Lsn history_start_lsn, Lsn lsn) {
+  constexpr uint64_t kSlotCount = postgres::kSlotsPerFsmPage;
+  // The root precedes the first middle page, and each middle page precedes its leaves.
+  const uint64_t leaf_index = leaf_key.block - 2 - (leaf_key.block - 2) / (kSlotCount + 1);
+  PageKey heap_key{leaf_key.relation, Fork::kMain, 0};
+  CO_ASSIGN_OR_RETURN(const ForkSize size,
+                      co_await context.database.get_size(heap_key.get_fork_id(), lsn, {},
+                                                         context.options.deadline));
+  const uint64_t stripe_size = context.database.get_route().map.stripe_size_pages;
+  const uint64_t end_block = std::min<uint64_t>((leaf_index + 1) * kSlotCount, size.block_count);
+  std::vector<PageKey> slot_groups;
+  for (uint64_t block = leaf_index * kSlotCount; block < end_block;
+       block += stripe_size - block % stripe_size) {
+    heap_key.block = static_cast<BlockNumber>(block);
+    slot_groups.push_back(heap_key);
+  }
+  if (slot_groups.empty()) co_return {};
+  CO_RETURN_IF_ERROR(co_await context.database.get_fsm_updates(
+      std::move(slot_groups), {.after_lsn = history_start_lsn, .checks_evidence_only = true}, lsn,
+      context.options.deadline));
+  co_return {};
+}
+
 Task<Result<ForkSize>> resolve_fork_size(FsmReplayContext context, ForkId fork_id, ForkSize size,
                                          BlockNumber candidate_block_count, Lsn lsn) {
   // Only a leaf can extend the fork: an upper page is either logged, or is written by a truncation

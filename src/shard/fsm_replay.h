@@ -21,6 +21,11 @@ struct FsmReplayContext {
 Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<const Piece> pieces,
                               Lsn lsn, Value& value);
 
+// Fails if the owners of the heap pages of leaf_key have evidence against a slot of its value at
+// lsn. That value can be from a cache or an image, and so be older than the evidence.
+Task<Status> check_fsm_leaf_evidence(FsmReplayContext context, PageKey leaf_key,
+                                     Lsn history_start_lsn, Lsn lsn);
+
 // Returns the size of a fork at lsn, given the value of its size key there.
 Task<Result<ForkSize>> resolve_fork_size(FsmReplayContext context, ForkId fork_id, ForkSize size,
                                          BlockNumber candidate_block_count, Lsn lsn);

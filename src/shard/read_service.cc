@@ -4,8 +4,11 @@
 #include "base/metrics.h"
 #include "base/test_hook.h"
 #include "base/trace.h"
+#include "base/version.h"
 #include "net/byte_stream.h"
+#include "postgres/free_space_map.h"
 #include "postgres/page_verification.h"
+#include "runtime/concurrency.h"
 #include "shard/fsm_replay.h"
 #include "shard/validation_wait.h"
 #include "storage/verification/evidence.h"
@@ -98,6 +101,8 @@ struct ReadSource : ReadSnapshot {
   bool is_delayed = false;                      // See was_delayed.
   const ReplyLimiter* reply_limiter = nullptr;  // Set if the request has a reservation.
   bool (*is_short_of_memory)() = nullptr;
+  // Value::history_start_lsn of the FSM leaves that a client has read, for check_fsm_leaves.
+  mutable std::vector<std::pair<PageKey, Lsn>> fsm_leaves;
 };
 
 // Call it after each wait in a queue, so that no work is spent on an answer that nobody receives.
@@ -108,8 +113,8 @@ Status check_caller_waits(const ReadSource& source, TimePoint now) {
   return make_error(ErrorCode::kOverloaded, "the read was still queued at its deadline");
 }
 
-Result<PageReply> make_page_reply(const GetPagesRequest& request, const PageKey& key,
-                                  const ValuePtr& value) {
+Result<PageReply> make_page_reply(const ReadSource& source, const GetPagesRequest& request,
+                                  const PageKey& key, const ValuePtr& value) {
   const Lsn lsn = request.target.lsn;
   if (value->orphan_delta_lsn != Lsn{}) {
     return make_error(ErrorCode::kCorruption, ErrorReason::kOrphanDelta,
@@ -120,6 +125,10 @@ Result<PageReply> make_page_reply(const GetPagesRequest& request, const PageKey&
       !request.target.skips_range_check) [[unlikely]] {
     return postgres::make_invalid_page_error(key, lsn);
   }
+  if (key.fork == Fork::kFsm && postgres::is_fsm_leaf_block(key.block) &&
+      !request.target.skips_range_check && get_active_version() >= 8) [[unlikely]] {
+    source.fsm_leaves.emplace_back(key, value->history_start_lsn);
+  }
   return PageReply{.page = value->page ? Buffer(value, *value->page) : Buffer(),
                    .crc = compute_reply_crc(value->page_crc, request.target.database_id, key, lsn)};
 }
@@ -128,7 +137,7 @@ Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesReques
                                   PageKey key) {
   CO_ASSIGN_OR_RETURN(const ValuePtr value,
                       co_await source.store->read_value(key, source.lsn, source.deadline));
-  co_return make_page_reply(request, key, value);
+  co_return make_page_reply(source, request, key, value);
 }
 
 Task<Result<ForkSize>> read_item(const ReadSource& source, const GetSizesRequest& /*request*/,
@@ -163,6 +172,28 @@ KeyResult<Item> make_key_result(Result<Item> result) {
   if (result) return KeyResult<Item>(std::in_place_index<0>, std::move(*result));
   get_metrics().failed_keys.Increment();
   return make_read_error(std::move(result.error()));
+}
+
+// Replaces the result of each leaf whose check fails. Waits for other shards, so the caller must
+// hold no slot of the scheduler.
+template <typename Item>
+Task<Result<bool>> check_fsm_leaves(Runtime& runtime, const ReadSource& source,
+                                    std::span<const PageKey> keys,
+                                    std::vector<KeyResult<Item>>& results) {
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
+  const auto check_leaf = [&](size_t leaf_index) -> Task<Status> {
+    const auto [key, history_start_lsn] = source.fsm_leaves[leaf_index];
+    const Status status = co_await check_fsm_leaf_evidence(
+        {source.replica->get_database().get_client(), {source.deadline}}, key, history_start_lsn,
+        source.lsn);
+    for (size_t index = 0; index < keys.size() && !status; ++index) {
+      if (keys[index] == key) results[index] = make_key_result<Item>(Failure(status.error()));
+    }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(runtime, source.fsm_leaves.size(),
+                                               kMaxConcurrentKeyCount, check_leaf));
+  co_return true;
 }
 
 bool has_verification_failure(const auto& results) {
@@ -333,7 +364,7 @@ Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadS
           index, start_task(runtime, tasks,
                             run_in_slot(std::move(slot), read_item(source, request, keys[index]))));
     } else if constexpr (std::is_same_v<Request, GetPagesRequest>) {
-      results[index] = make_key_result(make_page_reply(request, keys[index], value));
+      results[index] = make_key_result(make_page_reply(source, request, keys[index], value));
     }
     ++index;
   }
@@ -512,6 +543,12 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     auto read = read_each_key(context_.runtime, scheduler_, source, request);
     if (lacks_stored_layers(replica)) read = run_while_attached(request.target, std::move(read));
     auto results = co_await canceller.run_until(deadline, std::move(read));
+    if (results && !source.fsm_leaves.empty()) {
+      fsm_permit.reset();
+      const auto checked = co_await canceller_.run_until(
+          deadline, check_fsm_leaves(context_.runtime, source, request.keys, *results));
+      if (!checked) results = Failure(checked.error());
+    }
     if (results) {
       CO_RETURN_IF_ERROR(finish_results(source, request, *results));
       co_return make_response(replica, std::move(*results));
@@ -526,6 +563,13 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (lacks_stored_layers(replica)) read = run_while_attached(request.target, std::move(read));
   std::vector<KeyResult<typename Request::Item>> results;
   results.push_back(make_key_result(co_await canceller.run_until(deadline, std::move(read))));
+  if (!source.fsm_leaves.empty()) [[unlikely]] {
+    slot.reset();
+    fsm_permit.reset();
+    const auto checked = co_await canceller_.run_until(
+        deadline, check_fsm_leaves(context_.runtime, source, request.keys, results));
+    if (!checked) results.front() = make_read_error(checked.error());
+  }
   CO_RETURN_IF_ERROR(finish_results(source, request, results));
   trace_read(TraceEvent::kReadFinished, request);
   co_return make_response(replica, std::move(results));

@@ -114,6 +114,13 @@ def test_fsm_leaf_is_refused_while_the_evidence_against_a_slot_is_queued(create_
     assert read_fsm_leaf(database, database.append_evidence()).returncode == 1
 
 
+def test_cached_fsm_leaf_is_refused_while_the_evidence_against_a_slot_is_queued(create_database):
+    database = create_database(holds_verifier=True)
+    append_altered_prune(database)
+    assert read_fsm_leaf(database, database.append_wal()).returncode == 0
+    assert b"is quarantined" in read_fsm_leaf(database, database.append_evidence()).stderr
+
+
 def test_cached_fsm_leaf_is_refused_once_its_heap_page_is(create_database):
     database = create_database(holds_verifier=True)
     failed_lsn = append_altered_prune(database)

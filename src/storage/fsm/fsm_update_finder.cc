@@ -5,6 +5,7 @@
 
 #include "storage/fsm/fsm_entry_reader.h"
 #include "storage/fsm/heap_page_replay.h"
+#include "storage/verification/recheck.h"
 #include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
@@ -262,12 +263,54 @@ class GroupSearch {
   std::vector<FsmSlotUpdate> updates_;
 };
 
+// Implements FsmUpdateFilter::checks_evidence_only for one slot group.
+Task<Status> check_slot_evidence(StoreState& state, PageKey group, Lsn history_start_lsn, Lsn lsn) {
+  if (!state.get_layers()->is_loaded && !has_verified_mark(state.get_pointer()))
+    CO_RETURN_IF_ERROR(co_await state.load_layers());
+  if (Verifier* const verifier = state.find_verifier()) {
+    CO_RETURN_IF_ERROR(co_await verifier->finish_scan());
+    const Lsn after_lsn = std::max(history_start_lsn, state.retention_lsn);
+    SlotSet slots;
+    for (PageKey key = group;
+         !key.is_size_key() && get_slot_group(key, state.identity.stripe_size_pages) == group;
+         ++key.block) {
+      slots[get_slot(key.block)] = verifier->has_indexed_evidence(key, after_lsn);
+    }
+    // The search checks the versions from which those slots come.
+    GroupSearch search(state, {group, after_lsn, lsn}, slots, GroupSearch::Goal::kLastUpdates,
+                       false);
+    const auto updates = co_await search.run();
+    if (!updates && !is_damage(updates.error())) co_return Failure(updates.error());
+    if (updates && history_start_lsn < after_lsn) {
+      // The other slots come from expired history, which the oldest retained version continues.
+      for (const FsmSlotUpdate& update : *updates) slots.reset(get_slot(update.heap_block));
+      std::vector<PageKey> keys;
+      for (size_t slot = 0; slot < slots.size(); ++slot) {
+        const auto block = static_cast<BlockNumber>(group.block - get_slot(group.block) + slot);
+        if (slots[slot]) keys.push_back({group.relation, Fork::kMain, block});
+      }
+      const Status status = co_await verifier->verify_keys(keys, after_lsn);
+      if (!status && !is_damage(status.error())) co_return status;
+    }
+  }
+  // The finding need not have reached the leaf's shard yet.
+  const QuarantinePtr quarantine = state.get_layers()->quarantine;
+  if (!quarantine || has_unconfirmed_failures(state)) co_return {};
+  const PageKey leaf_key{group.relation, Fork::kFsm, postgres::get_fsm_leaf_block(group.block)};
+  co_return derive_fsm_failures(*quarantine).check_history(leaf_key, lsn, history_start_lsn);
+}
+
 }  // namespace
 
 Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(StoreState& state, PageKey heap_key,
                                                           FsmUpdateFilter filter, Lsn lsn) {
   if (heap_key.fork != Fork::kMain) {
     co_return make_error(ErrorCode::kInvalidArgument, "key={} is not a heap page", heap_key);
+  }
+  const PageKey group = get_slot_group(heap_key, state.identity.stripe_size_pages);
+  if (*filter.checks_evidence_only) {
+    CO_RETURN_IF_ERROR(co_await check_slot_evidence(state, group, filter.after_lsn, lsn));
+    co_return std::vector<FsmSlotUpdate>();
   }
   SlotSet slots;
   for (const uint16_t slot : filter.slots) {
@@ -277,7 +320,6 @@ Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(StoreState& state, Pag
     slots.set(slot);
   }
   state.context.metrics.listed_fsm_lookups.Increment();
-  const PageKey group = get_slot_group(heap_key, state.identity.stripe_size_pages);
   GroupSearch search(state, {group, filter.after_lsn, lsn}, slots,
                      filter.includes_overwritten ? GroupSearch::Goal::kAllUpdates
                                                  : GroupSearch::Goal::kLastUpdates,

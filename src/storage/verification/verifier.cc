@@ -186,6 +186,25 @@ Task<Status> Verifier::scan_next_layer() {
   co_return {};
 }
 
+Task<Status> Verifier::finish_scan() {
+  while (needs_scan()) {
+    if (!state_.versions.is_primary()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the primary of shard_id={} has not published its scan for evidence",
+                           state_.identity.shard_id);
+    }
+    const Status status = co_await scan_next_layer();
+    if (!status) co_return is_damage(status.error()) ? Status() : status;
+  }
+  co_return {};
+}
+
+bool Verifier::has_copies(const PageKey& key, Lsn lsn) const {
+  const LayerSet& layers = *state_.get_layers();
+  return get_key_class(key) == KeyClass::kPage && (layers.is_copy_source(key, {}, kMaxLsn) ||
+                                                   !layers.list_possible_sources(key, lsn).empty());
+}
+
 Task<Status> Verifier::verify_through(Lsn lsn) {
   while (scanned_lsn_ < std::min(lsn, indexed_lsn_)) {
     if (!state_.versions.is_primary()) {
@@ -229,6 +248,7 @@ bool Verifier::has_indexed_evidence(const PageKey& key, Lsn lsn) const {
 }
 
 Task<Status> Verifier::verify_value(const PageKey& key, Lsn lsn, const Value& value) {
+  if (needs_scan() && has_copies(key, lsn)) CO_RETURN_IF_ERROR(co_await finish_scan());
   std::vector<CopySource> histories = state_.get_layers()->list_copy_sources(key, value);
   histories.push_back({key, lsn, value.history_start_lsn});
   std::vector<PendingVersion> versions = index_.find_versions(key);

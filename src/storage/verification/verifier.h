@@ -60,13 +60,16 @@ class Verifier {
   // Returns true if a loaded layer has evidence that only scan_next_layer finds.
   [[nodiscard]] bool needs_scan() const { return last_unscanned_lsn_ != Lsn{}; }
   Task<Status> scan_next_layer();
+  // For a read that the evidence of other keys can affect. Succeeds after the scan, or if that
+  // awaits the repair of a layer. Only a primary scans, so a secondary returns kUnavailable.
+  Task<Status> finish_scan();
 
   // Returns false if verify_value has nothing to check for key at lsn.
   [[nodiscard]] bool can_affect_read(const PageKey& key, Lsn lsn) const {
-    return can_have_unscanned_evidence(key, lsn) || has_indexed_evidence(key, lsn);
+    return can_have_unscanned_evidence(key, lsn) || has_indexed_evidence(key, lsn) ||
+           (needs_scan() && has_copies(key, lsn));
   }
-  // Checks the evidence whose failure could quarantine value, the state of key at lsn. Outside the
-  // index, that is only the later evidence of key itself.
+  // Checks the evidence whose failure could quarantine value, the state of key at lsn.
   Task<Status> verify_value(const PageKey& key, Lsn lsn, const Value& value);
   // Returns false if verify_keys has nothing to check for key at lsn.
   [[nodiscard]] bool has_indexed_evidence(const PageKey& key, Lsn lsn) const;
@@ -86,6 +89,8 @@ class Verifier {
   [[nodiscard]] bool can_have_unscanned_evidence(const PageKey& key, Lsn lsn) const {
     return lsn < last_unscanned_lsn_ && get_key_class(key) == KeyClass::kPage;
   }
+  // Returns true if key is a page of a directory that is a copy, or that has been copied.
+  [[nodiscard]] bool has_copies(const PageKey& key, Lsn lsn) const;
   void add_evidence(const Piece& piece);
   // Replaces index_ by the suspects and the shard's versions of source in (after_lsn, position].
   void rebuild_index(const EvidenceIndex& source, Lsn after_lsn);
