@@ -64,6 +64,8 @@ class BoundedWorkTest : public SmallClusterFixture {
                    .run_task(client->create_database(
                        {.name = "a", .shard_count = 4, .stripe_size_pages = kStripeSizePages}))
                    .value();
+    replay_reader = simulator.run_task(client->open_database("a")).value();
+    replay_reader->skip_range_check();
     writer = simulator.run_task(database->open_writer()).value();
     simulator.run_task(await_append(ImportEnd{cursor}));
   }
@@ -100,7 +102,8 @@ class BoundedWorkTest : public SmallClusterFixture {
     simulator.run_for(10s);
   }
 
-  // Checks the answer if lsn is the end of the log.
+  // Checks the answer if lsn is the end of the log. Omits the check of an FSM leaf's evidence,
+  // which measure_leaf_check has.
   Work measure_read(const PageKey& key, Lsn lsn) {
     const Work start = Work::get_totals();
     if (key.is_size_key()) {
@@ -111,7 +114,9 @@ class BoundedWorkTest : public SmallClusterFixture {
       }
       return Work::get_increase(start);
     }
-    const Result<PageData> data = simulator.run_task(database->get_page(key, lsn));
+    const bool is_leaf = key.fork == Fork::kFsm && postgres::is_fsm_leaf_block(key.block);
+    const Result<PageData> data =
+        simulator.run_task((is_leaf ? replay_reader : database)->get_page(key, lsn));
     CHECK(data, "{}", data.error());
     if (lsn == cursor.end_lsn) {
       EXPECT_EQ(postgres::compute_page_digest(key.fork, load<Page>(data->bytes.data())),
@@ -119,6 +124,17 @@ class BoundedWorkTest : public SmallClusterFixture {
           << to_string(key);
     }
     return Work::get_increase(start);
+  }
+
+  // Returns the work that a client's read of a leaf adds, once the queued evidence is checked.
+  Work measure_leaf_check(const PageKey& leaf) {
+    CHECK(simulator.run_task(database->get_page(leaf, cursor.end_lsn)));
+    const Work replay = measure_read(leaf, cursor.end_lsn);
+    const Work start = Work::get_totals();
+    CHECK(simulator.run_task(database->get_page(leaf, cursor.end_lsn)));
+    const Work total = Work::get_increase(start);
+    return {total.piece_count - replay.piece_count, total.block_count - replay.block_count,
+            total.key_count - replay.key_count};
   }
 
   // Returns the most work of a read of any key, at the end of the log or at earlier LSNs.
@@ -144,6 +160,7 @@ class BoundedWorkTest : public SmallClusterFixture {
 
   SimulatedServer* shard_server = nullptr;
   std::shared_ptr<Database> database;
+  std::shared_ptr<Database> replay_reader;  // Reads as another shard does.
   std::unique_ptr<Writer> writer;
   postgres::WalWriter wal_writer;
   postgres::WalCursor cursor = wal_writer.get_cursor();
@@ -168,6 +185,17 @@ TEST_F(BoundedWorkTest, FsmReadsCostTheSameAfterTenAndAfterManyTruncations) {
   const Work work = measure_all_keys(200);
   EXPECT_LE(work.key_count, 3);  // A size, its last leaf, and that leaf's slot group.
   EXPECT_LE(work.piece_count, 2 * kImageInterval);
+}
+
+TEST_F(BoundedWorkTest, CheckOfALeafCostsTheSameAfterTenAndAfterManyTruncations) {
+  for (const size_t truncation_count : {10, 2000}) {
+    append_truncations(truncation_count);
+    settle_and_restart();
+    const Work work = measure_leaf_check({kRelation, Fork::kFsm, postgres::get_fsm_leaf_block(0)});
+    EXPECT_EQ(work.key_count, 2) << truncation_count;  // The heap's size, and its slot group.
+    EXPECT_LE(work.piece_count, kImageInterval) << truncation_count;
+    EXPECT_LE(work.block_count, kMaxLayerCount) << truncation_count;
+  }
 }
 
 TEST_F(BoundedWorkTest, ConcurrentReadsResolveEachTruncationOnce) {
