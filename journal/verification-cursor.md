@@ -69,7 +69,7 @@ With a publisher that stores the flushed position as the verified LSN, all 25 fa
 
 ## What remains
 
-- Until a scan has passed, the images of a database copy and those behind an FSM slot are not checked before a read.
+- Reads of a database copy and of an FSM leaf [wait for the scan](bugs/bug-fsm-slot-of-failed-version.md#third-fix-evidence-that-is-still-queued).
 - A check whose previous version is lost or quarantined is impossible, and the cursor passes it. That version is not served.
 - Digests stay sampled. Every read checks those of the records that it replays, and merges check their links. The remaining case is a read between a dropped piece and a next record in
   another layer. Closing it takes one replay for each key of each layer; I did not build that, since stock WAL has no digests.

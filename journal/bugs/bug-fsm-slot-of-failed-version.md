@@ -1,6 +1,6 @@
 # An FSM slot comes from a version that has failed verification
 
-Found by a model's review of the documents. Fixed once the heap page has failed, and open while its evidence is queued.
+Found by a model's review of the documents. Fixed, in three steps.
 
 ## How it shows
 
@@ -48,15 +48,30 @@ The simulator's test covers two consequences. Retention skips a refused leaf, wh
 `unavailable`, so a read checks the quarantine before replay. An upper page or a size that a truncation derives from such a leaf gets an
 entry of its own when retention skips it.
 
-## What remains
+## Third fix: evidence that is still queued
 
-A read of a heap page first checks that page's queued evidence, and the lookup of slots for a read of a leaf now does so too. My first version
+A read of a heap page first checks that page's queued evidence, and the lookup of slots for a read of a leaf does so too. My first version
 checked the evidence against the read's LSN, and changed nothing: the slot comes from an earlier version. The second
 [checked too much](bug-fsm-read-checks-unused-version.md).
 
-A leaf that was cached before the evidence arrived, or that the background has imaged, needs no lookup. It is served until the verifier reaches the
-evidence, which takes up to about a minute, and the failure reaches the leaf's shard. Closing that needs a request to the shard of each heap page for every
-FSM read, so a cached leaf would fail with any of those shards; that was not built. Errors that cancel each other before the image leave no evidence.
+A leaf that was cached before the evidence arrived, or that the background has imaged, needs no lookup. It was served until the verifier reached the
+evidence and the failure reached the leaf's shard. After a restart, move, split or merge, no read checked the stored evidence of heap pages or of copies.
+
+Each read of a leaf by a client now ends with a request to the owners of its heap pages. An owner finishes its scan for stored evidence, checks the
+last update of each page that has queued evidence, and refuses if its own quarantine covers the leaf. A read of a page in a directory that
+is a copy, or has been copied, waits for the scan too.
+
+| Option | Why not |
+|---|---|
+| Check all evidence of the owner, as a sealed shard asks its successors to | An unrelated page that needs the object store would stop the read |
+| Make that check a part of each read lease | Every read of a database would stop with any of its shards, and the leaf would still be served for one lease |
+
+## What remains
+
+- Errors that cancel each other before the image leave no evidence.
+- Evidence in a layer that awaits its repair delays no read of a leaf or a copy.
+- Upper pages and sizes, which a truncation derives from a leaf, get no such check. Nor does a copied leaf get one for its source's quarantine before the finding arrives.
+- The check of a leaf starts with the activation of version 8.
 
 ## Tests
 
@@ -64,12 +79,16 @@ FSM read, so a cached leaf would fail with any of those shards; that was not bui
 `test_cached_fsm_leaf_of_a_failed_version_is_refused_until_its_next_image` in `tests/faults/test_quarantine_evidence.py`. There,
 `test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record` has four kinds of image, and
 `test_fsm_slot_does_not_come_from_a_version_in_a_failed_range` a range. `test_audit_reports_a_wrong_free_space` checks the audit's cause.
-`tests/faults/test_unchecked_evidence.py` has the digest, and the queued evidence, whose case with a cached leaf is expected to fail. Retention is in
+`tests/faults/test_unchecked_evidence.py` has the digest, and the queued evidence, also with a cached leaf. That case was once an expected failure, and then
+read the heap page first, which hid the bug. `tests/faults/test_unscanned_evidence.py` has the restart. Retention is in
 `FsmQuarantineTest.RetentionWaitsOnceAndKeepsTheCauseOfEachSkippedKey`. The missed `VISIBLE` and `PRUNE` records have no test.
 
 ## Cost
 
 A read of a leaf waits for the checks of its heap pages, each of which runs only once.
+Even a cached leaf now needs the heap's size and a reply from each owner of its pages, so it is unavailable with any of them, and with the object store if queued evidence needs that.
+`BoundedWorkTest` therefore measures a leaf's replay as another shard reads it, with the former limits, and bounds the check in a test of its own.
+Until the primary has published its scan, a secondary refuses those requests, and reads of copies.
 After such a failure, `export` and `verify` fail until the leaf has an image or its relation is rewritten, and retention waits once for an hour.
 A rebuild of the heap page does not end the leaf's entry. The leaf is also refused if the failed version has updated no slot, or has the right free space by chance.
 A source without hint logging never logs an image of it, so there only a rewrite, such as `VACUUM FULL`, helps.
