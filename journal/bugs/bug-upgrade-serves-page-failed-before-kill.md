@@ -1,0 +1,35 @@
+# After an upgrade, a sealed shard serves a page that 0.2.1 had failed just before a kill
+
+Found by the independent test of [read leases](../read-leases.md), by a model. Fixed from the activation of version 8 on, and open before it.
+
+## How it shows
+
+With the programs of release 0.2.1, a shard has a wrong version and splits, and the log gets the page's true image. A read of the old LSN
+returns `corruption`, and all nodes are killed at once. The first read after the upgrade:
+
+| Upgrade to | Result |
+|---|---|
+| 0.3.0 | The wrong page |
+| Version 8, not activated | The wrong page |
+| Version 8, directly after `version activate 8` | The wrong page, under the lease from before the activation |
+| Version 8, 11 s after the activation, or after a restart that follows it | Refused |
+
+Each row ran once with that kill, and once with a kill before any shard had replayed the image. The results were equal.
+
+## Cause
+
+Release 0.2.1 commits no finding, and the sealed shard's manifest lacked the failure. Its closed children replay nothing after the restart.
+
+## Fix
+
+A sealed shard [makes its successors check their evidence](bug-sealed-shard-ignores-idle-successor.md) before it uses a lease.
+That needs the commit LSN in a grant, and a request that nodes of 0.3.0 do not know, so it starts with version 8.
+
+## What remains
+
+The time until one lease after the activation. A check at version 7 would have to refuse every sealed shard whose successor or log replica still runs
+0.3.0, or to skip those. The second would close this case, where all nodes have the new program, and was not built.
+
+## Tests
+
+`tests/faults/test_evidence_of_successors.py` has the state after that upgrade: evidence that only the log of closed children has. No test runs the programs of 0.2.1.
