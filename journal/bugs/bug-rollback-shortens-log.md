@@ -25,13 +25,22 @@ and an election with two of those does not end. No commit waits for etcd.
 | Store each log's commit position | Exact for each log, but thousands of writes a second |
 
 My first version stored the end after any write. A start on the wrong disks then wrote checkpoints, raised the stored end, and made the right
-disks count as rolled back. A worker now stores nothing before it has appended an entry.
+disks count as rolled back. The second stored nothing before the worker had appended an entry. An independent test of the fix, by a model, showed that
+an entry of any other log defeats that: 4 of 8 logs stayed stopped after their disks had returned. A worker now stores nothing while one of its replicas is incomplete.
+A set of the unchanged logs in the record would be exact, but needs damage that applies to only some logs of a journal.
+
+The same test refuted my claim that nothing can show a rollback within an outage of etcd: archiving continues, and the log restarted 34 MB below its own archive.
+An election with a lost voter and without a current majority now lists the archive after the longest log. Other elections do not, because a plain
+power loss must not wait for the object store.
 
 I first chose 2 s. The reproduction rolls back by 2.3 s, which an interval of 2 s misses if a write precedes the copy.
 
 ## What remains
 
-The copy can lag by a second, or by an outage of etcd, and a rollback to a state within that lag is not detected. Take two histories: one in
+The copy can lag by a second, by an outage of etcd, or while the worker has an incomplete replica. A rollback to a state within that lag is not detected,
+unless another disk is lost and the archive is longer. A shard server that keeps running then has pages of the lost entries, and does not notice.
+
+For the lag of a second no fix exists; the second reader agreed. Take two histories: one in
 which entries were acknowledged in that interval and then lost with one disk and rolled back on the other, and one in which the servers crashed
 before those entries. All disks, etcd and the object store are equal in both, and the second must continue without an operator. Only a third
 durable copy before the acknowledgement tells them apart, which is a commit that waits for etcd or for all three replicas. The same holds if etcd is reverted
@@ -48,5 +57,5 @@ more random number moved the first periodic scrub into its hour; that pass now s
 ## Cost
 
 One etcd transaction a second for each log worker with appends, one read at its start, and one key for each worker of each disk that has ever
-run. It starts with the activation of version 8. A rollback makes all replicas of the worker incomplete, so a log with a second bad disk
+run. It starts with the activation of version 8. After a power loss with one lost disk, elections need the object store. A rollback makes all replicas of the worker incomplete, so a log with a second bad disk
 now stops even if the third replica has every entry.

@@ -28,10 +28,13 @@ Duration get_fetch_timeout(const LogEnvironment& environment) {
 
 }  // namespace
 
+bool VoteCount::has_current_majority() const {
+  return current_count >=
+         get_majority(current_count + recovering_count + lost_count + missing_count);
+}
+
 bool VoteCount::is_quorum() const {
-  const size_t majority =
-      get_majority(current_count + recovering_count + lost_count + missing_count);
-  if (current_count >= majority) return true;
+  if (has_current_majority()) return true;
   if (missing_count > 0 || current_count + recovering_count == 0) return false;
   // A voter that seems lost may instead have left the log, in a change of membership that a
   // rolled-back voter has forgotten. Then only the member that replaced it has the later entries.
@@ -57,7 +60,8 @@ Task<Result<Voters>> Election::run() {
     const Participant& best = find_best_participant();
     Voters voters = get_voters(best);
     is_fetching_ = true;
-    const Status status = co_await adopt_log(best);
+    Status status = co_await compare_with_archive(best);
+    if (status) status = co_await adopt_log(best);
     is_fetching_ = false;
     CO_RETURN_IF_ERROR(check_not_cancelled());
     if (status) {
@@ -233,6 +237,25 @@ std::string Election::describe_votes(const Voters& voters) const {
                         member.location.node_name, state);
   }
   return text;
+}
+
+// With one lost voter, a restarted one can have the only copy of committed entries. Its rollback
+// to a state within an outage of etcd shows only in the archive.
+Task<Status> Election::compare_with_archive(const Participant& best) {
+  const VoteCount count = count_votes(get_voters(best));
+  if (count.has_current_majority() || count.lost_count == 0) co_return {};
+  const uint64_t last_index = get_log_end(*best.vote).second;
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<Archive::ObjectRange> objects,
+      co_await environment_.archive.list_objects(replica_->get_database_id(), last_index + 1));
+  for (const Archive::ObjectRange& object : objects) {
+    if (object.last_index <= last_index) continue;
+    co_return make_error(ErrorCode::kCorruption,
+                         "a disk is lost and another is rolled back: the longest log ends at "
+                         "index={}, below the archive's object={}",
+                         last_index, object.name);
+  }
+  co_return check_not_cancelled();
 }
 
 Task<Status> Election::adopt_log(const Participant& source) {

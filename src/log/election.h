@@ -20,6 +20,7 @@ struct VoteCount {
   // Returns true if one of the fenced voters has every committed entry, provided that at most one
   // voter has lost entries: a majority is current, or all but at most one lost voter are fenced.
   [[nodiscard]] bool is_quorum() const;
+  [[nodiscard]] bool has_current_majority() const;
 };
 
 // Makes the replica of an appointed leader hold the most up-to-date log of a fenced quorum.
@@ -59,6 +60,7 @@ class Election {
   [[nodiscard]] Voters get_voters(const Participant& best) const;
   [[nodiscard]] VoteCount count_votes(const Voters& voters) const;
   [[nodiscard]] std::string describe_votes(const Voters& voters) const;
+  Task<Status> compare_with_archive(const Participant& best);
   Task<Status> adopt_log(const Participant& source);
   [[nodiscard]] Status check_not_cancelled() const;
 

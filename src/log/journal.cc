@@ -40,7 +40,6 @@ Journal::Journal(Runtime& runtime, std::string directory, std::string_view disk_
 Journal::Ticket Journal::append(uint64_t key, Buffer metadata, Buffer payload,
                                 SyncHandler on_synced) {
   if (pending_.empty()) progress_time_ = runtime_.get_time();
-  if (!payload.empty()) payload_ticket_ = get_last_ticket() + 1;
   unsynced_bytes_ += sizeof(PendingRecord) + metadata.size() + payload.size();
   pending_.push_back({.record = {key, std::move(metadata)},
                       .payload = std::move(payload),

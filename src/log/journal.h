@@ -69,8 +69,7 @@ class Journal {
   Future<bool> wait_until_synced(Ticket ticket);
   // Writes the durable end as soon as the record is synced, instead of after durable_end_delay.
   Future<bool> wait_until_durable(Ticket ticket);
-  // Returns a durable end above previous_end. It advances only until it covers the last payload of
-  // this process, so a start on an old disk whose logs all stop does not supersede the right disk.
+  // Returns the durable end once it is above previous_end.
   Task<SegmentEnd> wait_for_later_end(SegmentEnd previous_end);
 
   // Returns the payloads, unverified; one whose segment has been released is an error or garbage.
@@ -245,8 +244,6 @@ class Journal {
   Duration allocation_duration_{};                  // Of the completed waits.
 
   SegmentEnd durable_end_;
-  Ticket payload_ticket_ = 0;  // Of the last record with a payload.
-  SegmentEnd payload_end_;     // See wait_for_later_end.
   Ticket durable_ticket_ = 0;
   absl::btree_set<Ticket> awaited_tickets_;  // Of durability_waiters_.
   PositionWaiters<Ticket> durability_waiters_{runtime_};

@@ -12,8 +12,8 @@ Future<bool> Journal::wait_until_durable(Ticket ticket) {
 }
 
 Task<SegmentEnd> Journal::wait_for_later_end(SegmentEnd previous_end) {
-  while (payload_end_ <= previous_end) co_await end_completion_signal_.wait();
-  co_return payload_end_;
+  while (durable_end_ <= previous_end) co_await end_completion_signal_.wait();
+  co_return durable_end_;
 }
 
 bool Journal::is_end_write_stalled(Duration timeout) const {
@@ -41,7 +41,6 @@ Task<> Journal::store_durable_ends() {
     meter_.add_write(kDirectIoAlignment, *end_write_start_time_, runtime_.get_time());
     end_write_start_time_.reset();
     durable_end_ = end;
-    if (payload_ticket_ > durable_ticket_) payload_end_ = end;
     durable_ticket_ = ticket;
     awaited_tickets_.erase(awaited_tickets_.begin(), awaited_tickets_.upper_bound(ticket));
     durability_waiters_.notify_through(ticket);

@@ -33,10 +33,12 @@ Task<SegmentEnd> load_journal_end(const WorkerContext& context) {
 // The transaction needs no condition: one that takes effect late stores a lower end, which is still
 // one that the journal has had.
 Task<> publish_journal_ends(const WorkerContext& context, Journal& journal,
-                            SegmentEnd published_end) {
+                            SegmentEnd published_end,
+                            absl::AnyInvocable<bool()> has_incomplete_replica) {
   for (;; co_await sleep_for(context.runtime, kJournalEndInterval)) {
     const JournalEndRecord record{co_await journal.wait_for_later_end(published_end)};
     if (get_active_version() >= JournalEndRecord::kFirstClusterVersion &&
+        !has_incomplete_replica() &&
         co_await context.metadata_store.commit(
             {.writes = {{make_journal_end_key(context), encode_record(record)}}})) {
       published_end = record.end;

@@ -17,7 +17,11 @@ Task<SegmentEnd> load_journal_end(const WorkerContext& context);
 
 // Keeps the copy current, from published_end on. Never returns, and does nothing while the journal
 // is idle. No commit waits for it.
+//
+// It pauses while has_incomplete_replica, because the worker may have started on an old copy of its
+// disk. A higher end would make the right disk count as rolled back when that returns.
 Task<> publish_journal_ends(const WorkerContext& context, Journal& journal,
-                            SegmentEnd published_end);
+                            SegmentEnd published_end,
+                            absl::AnyInvocable<bool()> has_incomplete_replica);
 
 }  // namespace pagestore

@@ -42,16 +42,18 @@ ReplicaTable::ReplicaTable(LogEnvironment& environment)
 }
 
 Task<> ReplicaTable::load() {
-  co_await recover_journal();
+  const SegmentEnd min_end = co_await load_journal_end(environment_.context);
+  co_await recover_journal(min_end);
   co_await report_logs_during_recovery(environment_.context, [this] { return list_stored_logs(); });
   co_await load_routes();
+  environment_.tasks.spawn(publish_journal_ends(environment_.context, environment_.journal, min_end,
+                                                [this] { return has_incomplete_replica(); }));
   environment_.tasks.spawn(request_handshakes());
   environment_.tasks.spawn(repair_suspect_entries());
   environment_.tasks.spawn(poll_removed_worker_logs());
 }
 
-Task<> ReplicaTable::recover_journal() {
-  const SegmentEnd min_end = co_await load_journal_end(environment_.context);
+Task<> ReplicaTable::recover_journal(SegmentEnd min_end) {
   JournalReplay replay;
   co_await retry_until_success(
       environment_.runtime, 100ms, 5s, [&] { return environment_.journal.open(replay, min_end); },
@@ -59,8 +61,6 @@ Task<> ReplicaTable::recover_journal() {
         log_error("journal_recovery_failed", {{"error", error}});
         replay = {};
       });
-  environment_.tasks.spawn(
-      publish_journal_ends(environment_.context, environment_.journal, min_end));
   has_journal_damage_ = replay.has_damage();
   while (auto recovered = replay.take_log()) {
     auto& [database_id, log] = *recovered;
@@ -73,6 +73,13 @@ Task<> ReplicaTable::recover_journal() {
     logs_[database_id].replica = replica;
     if (logs_.size() % kLogsPerYield == 0) co_await yield_to_io(environment_.runtime);
   }
+}
+
+bool ReplicaTable::has_incomplete_replica() const {
+  return has_journal_damage_ && std::ranges::any_of(logs_, [](const auto& entry) {
+           const Replica& replica = *entry.second.replica;
+           return replica.find_route() != nullptr && replica.is_incomplete();
+         });
 }
 
 std::vector<StoredLog> ReplicaTable::list_stored_logs() const {

@@ -59,7 +59,8 @@ class ReplicaTable {
   };
   enum class RouteOrigin : uint8_t { kStart, kLater };
 
-  Task<> recover_journal();
+  Task<> recover_journal(SegmentEnd min_end);
+  [[nodiscard]] bool has_incomplete_replica() const;
   [[nodiscard]] std::vector<StoredLog> list_stored_logs() const;
   Task<> load_routes();
   Task<> repair_suspect_entries();

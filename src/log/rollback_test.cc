@@ -31,7 +31,7 @@ class RollbackTest : public testing::TestWithParam<size_t> {
     return log_.get_status();
   }
 
-  LogScenario log_{{.segment_bytes = 64 * kKiB}};
+  LogScenario log_{{.segment_bytes = 64 * kKiB, .archive_object_bytes = 32 * kKiB}};
   std::vector<DiskSnapshot> snapshots_;
 };
 
@@ -67,6 +67,41 @@ TEST_P(RollbackTest, RollbackOfAllDisksStopsTheLogUntilTheyReturn) {
   }
   ASSERT_TRUE(restart_log());
   log_.expect_complete_log(2);
+}
+
+TEST_P(RollbackTest, ActivityOfAnotherLogOnOldDisksDoesNotOutdateTheRightOnes) {
+  append_and_crash();
+  std::vector<DiskSnapshot> newest_snapshots;
+  for (size_t index = 0; index < 2; ++index) {
+    newest_snapshots.push_back(log_.servers[index].node.get_disk().take_snapshot());
+    roll_back_disk(index);
+  }
+  EXPECT_FALSE(restart_log());
+  const DatabaseId other_id{2};
+  log_.publish(log_.make_first_route(other_id));
+  ASSERT_TRUE(log_.call(OpenWriterRequest{other_id}));
+  log_.simulator.run_for(3 * kJournalEndInterval);
+  snapshots_ = std::move(newest_snapshots);
+  for (size_t index = 0; index < 2; ++index) {
+    log_.servers[index].crash();
+    roll_back_disk(index);
+  }
+  ASSERT_TRUE(restart_log());
+  log_.expect_complete_log(2);
+}
+
+TEST_P(RollbackTest, RollbackWithinAnOutageOfEtcdShowsInTheArchive) {
+  log_.separate(2);
+  MetadataStoreState& etcd = log_.simulator.get_metadata_store_state();
+  const auto entries = etcd.entries;
+  log_.append(100);  // Several archive objects.
+  append_and_crash();
+  for (const auto& [key, entry] : entries) {
+    if (key.starts_with(kJournalEndPrefix)) etcd.entries[key] = entry;
+  }
+  log_.servers[0].replace_disk();
+  roll_back_disk(1);
+  EXPECT_FALSE(restart_log());
 }
 
 TEST_P(RollbackTest, EachDiskInTurnCanBeRolledBack) {
