@@ -29,6 +29,9 @@ such a finding:
 
 Each could be closed, but no list of them could be shown to be complete. The direction needs no such list.
 
+The reports were first kept in the controller's memory. An independent test of the fix, by a model, restarted it, and `scrub` passed. They are now in etcd;
+after a recovery of etcd, the branch's shards repeat them when they open.
+
 ## What remains
 
 - A relative does not rebuild the accused version by itself. If the branch's evidence is true, the relative serves the version until its own log

@@ -72,8 +72,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<VerifyBackupsRequest::Response>> handle_request(VerifyBackupsRequest request) {
     CO_ASSIGN_OR_RETURN(auto response, co_await backup_scrubber_.verify_backups(request));
     if (request.after_id == DatabaseId::kNone) {
-      std::ranges::move(finding_sharer_.list_unshared_findings(request.database_id),
-                        std::back_inserter(response.findings));
+      CO_ASSIGN_OR_RETURN(std::vector<Finding> findings,
+                          co_await finding_sharer_.list_unshared_findings(request.database_id));
+      std::ranges::move(findings, std::back_inserter(response.findings));
     }
     co_return response;
   }

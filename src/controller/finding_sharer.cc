@@ -10,6 +10,21 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kMaxRememberedFindingCount = 1024;
+constexpr const char* kUnsharedFindingPrefix = "pagestore/unshared-findings/";
+
+// The first one for a pair of a relative and a source.
+struct UnsharedFindingRecord {
+  static constexpr Format kFormat{"PSUF", 1};
+
+  DatabaseId relative_id = DatabaseId::kNone;
+  DatabaseId source_id = DatabaseId::kNone;
+  std::string key_name;
+  uint64_t unix_time_ms = 0;
+
+  [[nodiscard]] std::string make_key() const {
+    return fmt::format("{}{}/{}", kUnsharedFindingPrefix, relative_id, source_id);
+  }
+};
 
 Counter& unshared_counter =
     get_counter("controller_unshared_findings_total",
@@ -52,8 +67,8 @@ Task<Status> FindingSharer::commit_shared_part(const DatabaseRecord& source,
   if (failures.is_empty()) co_return {};
   const bool is_replaced = replaced_ids.contains(relative_id);
   if (compute_finding_limit(source, *relative) == Lsn{}) {
-    if (!is_replaced) report_unshared_finding(source, *relative, finding);
-    co_return {};
+    if (is_replaced) co_return {};
+    co_return co_await report_unshared_finding(source, *relative, finding);
   }
   if (is_replaced) co_return co_await refuse_reads(relative_id, source.id);
   for (FailedKey& failure : failures.failed_keys) failure.is_rebuild_attempted = false;
@@ -86,9 +101,9 @@ Task<Status> FindingSharer::refuse_reads(DatabaseId database_id, DatabaseId sour
       });
 }
 
-void FindingSharer::report_unshared_finding(const DatabaseRecord& source,
-                                            const DatabaseRecord& relative,
-                                            const LogFinding& finding) {
+Task<Status> FindingSharer::report_unshared_finding(const DatabaseRecord& source,
+                                                    const DatabaseRecord& relative,
+                                                    const LogFinding& finding) {
   // A finding that ends at or below the shared LSN is inherited, or has inherited evidence.
   const auto is_own_failure = [lsn = compute_shared_lsn(source, relative)](const auto& failure) {
     return failure.first_lsn <= lsn && lsn < failure.last_lsn;
@@ -96,36 +111,45 @@ void FindingSharer::report_unshared_finding(const DatabaseRecord& source,
   const auto key = std::ranges::find_if(finding.failed_keys, is_own_failure);
   const auto range = std::ranges::find_if(finding.failed_ranges, is_own_failure);
   const bool has_key = key != finding.failed_keys.end();
-  if (!has_key && range == finding.failed_ranges.end()) return;
-  if (unshared_findings_.contains({relative.id, source.id})) return;
-  if (unshared_findings_.size() == kMaxRememberedFindingCount) {
-    unshared_findings_.erase(unshared_findings_.begin());
-  }
-  const std::string name = to_string(has_key ? key->key : range->first_key);
-  unshared_findings_[{relative.id, source.id}] = {
-      .target = FindingTarget::kPage,
-      .database_id = relative.id,
-      .name = name,
-      .cause = fmt::format("the log of the branch with database_id={} contradicts a version that "
-                           "database_id={} also has and still serves; run `pagestore verify` on "
-                           "the latter",
-                           source.id, relative.id),
-      .unix_time_ms = context_.runtime.get_unix_time_ms()};
+  if (!has_key && range == finding.failed_ranges.end()) co_return {};
+  const UnsharedFindingRecord record{relative.id, source.id,
+                                     to_string(has_key ? key->key : range->first_key),
+                                     context_.runtime.get_unix_time_ms()};
+  const Result<uint64_t> revision = co_await context_.metadata_store.commit(
+      {{{record.make_key(), 0}}, {{record.make_key(), encode_record(record)}}});
+  if (!revision && revision.error().code == ErrorCode::kConflict) co_return {};
+  CO_RETURN_IF_ERROR(revision);
   unshared_counter.Increment();
-  log_error("finding_not_shared",
-            {{"database_id", relative.id}, {"branch_id", source.id}, {"key", name}});
+  log_error("finding_not_shared", {{"database_id", record.relative_id},
+                                   {"branch_id", record.source_id},
+                                   {"key", record.key_name}});
+  co_return {};
 }
 
-std::vector<Finding> FindingSharer::list_unshared_findings(DatabaseId database_id) const {
+Task<Result<std::vector<Finding>>> FindingSharer::list_unshared_findings(DatabaseId database_id) {
+  CO_ASSIGN_OR_RETURN(const auto records, co_await load_records<UnsharedFindingRecord>(
+                                              context_.metadata_store, kUnsharedFindingPrefix));
+  // The catalog of a superseded controller lacks later databases.
+  if (!records.empty()) CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
   std::vector<Finding> findings;
-  for (const auto& [ids, finding] : unshared_findings_) {
-    if ((database_id == DatabaseId::kNone || database_id == ids.first) &&
-        context_.catalog.find_database(ids.first) != nullptr &&
-        context_.catalog.find_database(ids.second) != nullptr) {
-      findings.push_back(finding);
+  for (const auto& [record, revision] : records) {
+    if (context_.catalog.find_database(record.relative_id) == nullptr ||
+        context_.catalog.find_database(record.source_id) == nullptr) {
+      CO_RETURN_IF_ERROR(
+          co_await context_.metadata_store.commit({.writes = {{record.make_key()}}}));
+    } else if (database_id == DatabaseId::kNone || database_id == record.relative_id) {
+      findings.push_back(
+          {.target = FindingTarget::kPage,
+           .database_id = record.relative_id,
+           .name = record.key_name,
+           .cause = fmt::format("the log of the branch with database_id={} contradicts a version "
+                                "that database_id={} also has and still serves; run `pagestore "
+                                "verify` on the latter",
+                                record.source_id, record.relative_id),
+           .unix_time_ms = record.unix_time_ms});
     }
   }
-  return findings;
+  co_return findings;
 }
 
 }  // namespace pagestore

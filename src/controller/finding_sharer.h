@@ -25,12 +25,12 @@ class FindingSharer {
       : context_(context), families_(families) {}
 
   Task<Result<EmptyResponse>> share_finding(ShareFindingRequest request);
-  // Returns the reports of this term whose two databases still exist. kNone selects all.
-  [[nodiscard]] std::vector<Finding> list_unshared_findings(DatabaseId database_id) const;
+  // Returns the reports whose two databases still exist, and removes the others. kNone selects all.
+  Task<Result<std::vector<Finding>>> list_unshared_findings(DatabaseId database_id);
 
  private:
-  void report_unshared_finding(const DatabaseRecord& source, const DatabaseRecord& relative,
-                               const LogFinding& finding);
+  Task<Status> report_unshared_finding(const DatabaseRecord& source, const DatabaseRecord& relative,
+                                       const LogFinding& finding);
   Task<Status> commit_shared_part(const DatabaseRecord& source, const LogFinding& finding,
                                   DatabaseId relative_id, const std::set<DatabaseId>& replaced_ids);
   Task<Status> refuse_reads(DatabaseId database_id, DatabaseId source_id);
@@ -40,8 +40,6 @@ class FindingSharer {
   // The logs to which each encoded finding has been committed. Every replica of every relative
   // repeats the request, so the entries would otherwise grow with the square of the family's size.
   std::map<std::string, absl::flat_hash_set<DatabaseId>> committed_findings_;
-  // The first one for each pair of a relative and a source.
-  std::map<std::pair<DatabaseId, DatabaseId>, Finding> unshared_findings_;
 };
 
 }  // namespace pagestore

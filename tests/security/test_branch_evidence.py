@@ -33,10 +33,11 @@ def test_false_image_in_a_branch_quarantines_only_it_and_its_descendants(secured
     for name in ("a", "sibling"):
         assert client.open_database(name).get_page(key, lsn).content == page
 
-    (finding,) = json.loads(cluster.run("--json", "scrub", "a", check=False).stdout)["findings"]
-    assert "pagestore verify" in finding["cause"]
     metrics = cluster.read_metrics("controller-1")
     assert metrics["pagestore_controller_unshared_findings_total"] == 2
+    cluster.restart_node("controller-1")
+    (finding,) = json.loads(cluster.run("--json", "scrub", "a", check=False).stdout)["findings"]
+    assert "pagestore verify" in finding["cause"]
 
     cluster.run("database", "delete", "child", "--force")
     cluster.restart_node("shard-1")  # The grandchild reports its quarantine again.
