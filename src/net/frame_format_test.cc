@@ -71,7 +71,8 @@ TEST(FrameFormatTest, OversizedLengthAndOtherVersionAreNamed) {
   };
   EXPECT_THAT(get_message({.payload_bytes = kMaxFramePayloadBytes + 1}),
               testing::HasSubstr("too large"));
-  EXPECT_THAT(get_message({.protocol_version = 9}), testing::HasSubstr("protocol_version=9"));
+  EXPECT_THAT(get_message({.protocol_version = kCurrentVersion + 2}),
+              testing::HasSubstr(fmt::format("protocol_version={}", kCurrentVersion + 2)));
 }
 
 TEST(FrameFormatTest, ShorterHeaderOfPreviousVersionIsRefused) {

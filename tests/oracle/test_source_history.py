@@ -78,7 +78,7 @@ def test_append_skips_timeline_that_a_second_recovery_abandons(sources):
     insert_note(source, "new")
     archive_current_segment(source)
     sources.import_backup(backup_directory)
-    sources.append_wal(sources.archive_directory, "--complete-segments")
+    sources.append_wal(sources.archive_directory, "--complete-segments", "--timeline=3")
     assert sources.query_restore() == "common,new"
 
 
@@ -218,12 +218,12 @@ def test_append_stops_at_switch_point_of_history_file_without_segment(sources):
     sources.import_backup(backup_directory)
 
     options = [f"--wal-directory={sources.archive_directory}", "--complete-segments"]
-    message = sources.read_refusal("wal append", *options)
+    message = sources.read_refusal("wal append", *options, "--timeline=2")
     assert ".partial" in message and f"valid records end at {switch_lsn}," in message
     sources.append_wal(sources.archive_directory, f"--until-lsn={switch_lsn}")
     assert sources.get_commit_lsn() == switch_lsn
     archive_current_segment(standby)
-    sources.append_wal(sources.archive_directory, "--complete-segments")
+    sources.append_wal(sources.archive_directory, "--complete-segments", "--timeline=2")
     assert sources.query_restore() == "archived,common,new"
 
 

@@ -14,6 +14,7 @@ PROBE_TYPE = 0xFFFC
 PROBE_REQUEST_ID = 1 << 63
 BINDING_TYPE = 0xFFFB
 BINDING_REQUEST_ID = PROBE_REQUEST_ID + 1
+_CLOSING_FRAME_VERSION = 7
 _MAX_PAYLOAD_BYTES = 320 << 20
 _HEADER_FIELDS = struct.Struct("<HHIQQI")
 HEADER_BYTES = _HEADER_FIELDS.size + 4
@@ -48,8 +49,10 @@ def read_frame(read_bytes: Callable[[int], bytes]) -> Frame:
     version, frame_type, byte_count, request_id, timeout_us, payload_crc = (
         _HEADER_FIELDS.unpack_from(header)
     )
-    if version != PROTOCOL_VERSION:
-        cause = f"protocol_version={version} expected={PROTOCOL_VERSION}"
+    is_closing = frame_type == ERROR_TYPE and request_id == 0
+    expected_version = _CLOSING_FRAME_VERSION if is_closing else PROTOCOL_VERSION
+    if version != expected_version:
+        cause = f"protocol_version={version} expected={expected_version}"
     elif compute_crc32c(header[:-4]) != int.from_bytes(header[-4:], "little"):
         cause = "the header's CRC does not match"
     elif byte_count > _MAX_PAYLOAD_BYTES:
