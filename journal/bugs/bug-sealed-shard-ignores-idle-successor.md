@@ -31,14 +31,21 @@ the pointer would have changed four stored formats.
 I first took the LSN from the end of the best log among the replies. That can be uncommitted, and sealed shards would have stopped while
 their log has no leader.
 
+An independent test of the fix, by a model, found two regressions. One unrepairable block with a later image of its page, or one image whose check needed
+the object store in an outage, denied the sealed shard its lease, and so all of its pages. A successor that has replayed the log but cannot check all of it now
+says so, and the sealed shard then asks it for the keys of each read. A list of the blocked keys in the reply would save those requests, but a successor
+that has not finished its scan does not know them.
+
+The same test found [a sibling](bug-branch-ignores-idle-parent.md), which is open.
+
 ## Tests
 
 `tests/faults/test_evidence_of_successors.py` reads at once after the evidence, below a split and below a split and a merge.
-`ReadLeaseTest.SealedShardWaitsForASuccessorThatHasNotReplayedTheLog` covers the refusal and its end. `spec/successor_check.pml` is the model.
+`ReadLeaseTest.SealedShardWaitsForASuccessorThatHasNotReplayedTheLog` covers the refusal and its end. `spec/successor_check.pml` is the model; it has one key, so a check for a read is its check too.
 
 ## Cost
 
 While the log grows, an open sealed shard sends one request to each open-ended successor every 2 s, and its first read waits for their replay.
-If a successor cannot replay or check its log, the sealed shard's reads stop after 8 to 10 s. The check starts with the activation of version 8.
+If a successor cannot replay its log, the sealed shard's reads stop after 8 to 10 s. The check starts with the activation of version 8.
 
 An open sealed shard still serves the version for up to one lease after the evidence, as every other replica does until a finding is final.

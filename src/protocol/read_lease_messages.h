@@ -47,11 +47,14 @@ struct CheckEvidenceRequest {
     ShardMap map;
     // The failures that are not final. Every other one is covered by the sender's grant.
     LogFinding pending_finding;
+    // Only without keys: some evidence cannot be checked yet, so each read has to name its keys.
+    bool is_partial = false;
   };
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
   Lsn lsn;
+  std::vector<PageKey> keys;  // Empty selects all. Those of other shards are ignored.
 };
 
 }  // namespace pagestore

@@ -74,10 +74,12 @@ void ReadLease::accept_grant(const LeaseGrant& grant) {
   if (fetch_task_.get_task_count() == 0) fetch_task_.spawn(fetch_findings());
 }
 
-void ReadLease::activate_grant(const LeaseGrant& grant) {
+void ReadLease::activate_grant(const LeaseGrant& grant, std::vector<ShardId> partial_shard_ids) {
   state_.expiry_time = grant.expiry_time;
-  state_.findings_version += grant.last_findings != last_findings_;
+  state_.findings_version += grant.last_findings != last_findings_ || !partial_shard_ids.empty();
   last_findings_ = grant.last_findings;
+  commit_lsn_ = grant.commit_lsn;
+  partial_shard_ids_ = std::move(partial_shard_ids);
   waiters_.notify_through(state_.expiry_time);
 }
 
@@ -91,18 +93,30 @@ Task<> ReadLease::fetch_findings() {
       if (!fetch_->status) co_return;
     }
     fetch_->awaits_successors = true;
-    fetch_->status = co_await fetch_pending_findings(grant.commit_lsn);
-    if (!fetch_->status) co_return;
-    activate_grant(grant);
+    Result<std::vector<ShardId>> partial_shard_ids = co_await successors_.check_evidence(
+        grant.commit_lsn, std::bind_front(&ReadLease::apply_pending_finding, this));
+    if (!partial_shard_ids) {
+      fetch_->status = Failure(partial_shard_ids.error());
+      co_return;
+    }
+    activate_grant(grant, std::move(*partial_shard_ids));
   }
   fetch_ = nullptr;
 }
 
-Task<Status> ReadLease::fetch_pending_findings(Lsn commit_lsn) {
-  co_return co_await successors_.check_evidence(commit_lsn, [this](const LogFinding& finding) {
-    holder_.apply_finding(finding, /*is_committed=*/false);
-    ++state_.findings_version;
-  });
+void ReadLease::apply_pending_finding(const LogFinding& finding) {
+  holder_.apply_finding(finding, /*is_committed=*/false);
+  ++state_.findings_version;
+}
+
+Task<Status> ReadLease::check_keys(std::vector<PageKey> keys) {
+  const Status status =
+      co_await successors_.check_keys(partial_shard_ids_, commit_lsn_, std::move(keys),
+                                      std::bind_front(&ReadLease::apply_pending_finding, this));
+  if (status) co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "a later shard has not checked its log for evidence against the pages: {}",
+                       status.error().message);
 }
 
 Task<Status> ReadLease::fetch_finding_list(LogPosition position,

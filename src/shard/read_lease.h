@@ -22,13 +22,14 @@ struct LeaseGrant {
 };
 
 // One replica's lease. A grant takes effect when the replica has applied its findings and, in a
-// sealed shard, when the later shards have checked their evidence up to its commit_lsn.
+// sealed shard, when the later shards have checked their evidence up to its commit_lsn. If one of
+// them could only replay that log, each read has it check the evidence of its keys.
 class ReadLease {
  public:
   // The state of the lease when a read starts.
   struct Snapshot {
     TimePoint expiry_time = TimePoint::min();
-    uint64_t findings_version = 0;  // Changes with LeaseGrant::last_findings.
+    uint64_t findings_version = 0;  // Changes if a read may have missed a finding.
   };
   class Holder {
    public:
@@ -57,6 +58,9 @@ class ReadLease {
   // Returns kUnavailable unless a read that began with start may be answered now. A later grant
   // covers it only if that has brought no finding, which the read could have missed.
   Status check_reply(const Snapshot& start) const;
+  // If true, call check_keys after get_snapshot and before pages are read.
+  [[nodiscard]] bool needs_key_checks() const { return !partial_shard_ids_.empty(); }
+  Task<Status> check_keys(std::vector<PageKey> keys);
 
   // For LeaseRenewer.
   [[nodiscard]] const DatabaseRoute& get_route() const { return database_.get_route(); }
@@ -64,11 +68,11 @@ class ReadLease {
 
  private:
   [[nodiscard]] bool has_applied_through(const LogPosition& finding) const;
-  void activate_grant(const LeaseGrant& grant);
+  void activate_grant(const LeaseGrant& grant, std::vector<ShardId> partial_shard_ids = {});
   Task<> fetch_findings();
   // Applies the finding at position and all earlier ones.
   Task<Status> fetch_finding_list(LogPosition position, const std::vector<Address>& addresses);
-  Task<Status> fetch_pending_findings(Lsn commit_lsn);
+  void apply_pending_finding(const LogFinding& finding);
   [[nodiscard]] Failure make_refusal() const;
 
   // Exists while a grant waits for its findings.
@@ -86,7 +90,10 @@ class ReadLease {
   Holder& holder_;
   SuccessorCheck successors_;
   Snapshot state_;
-  std::vector<LogPosition> last_findings_;  // Of the grant that is in effect.
+  // Of the grant that is in effect.
+  std::vector<LogPosition> last_findings_;
+  Lsn commit_lsn_;
+  std::vector<ShardId> partial_shard_ids_;
   std::unique_ptr<Fetch> fetch_;
   PositionWaiters<TimePoint> waiters_{worker_.runtime};
   TaskGroup fetch_task_;

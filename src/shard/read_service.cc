@@ -496,6 +496,10 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   trace_read(TraceEvent::kReadAdmitted, request);
   ReadSource source{std::move(std::get<ReadSnapshot>(decision)), *channel, deadline};
   ShardReplica& replica = *source.replica;
+  if (kReadsPages && replica.get_read_lease().needs_key_checks() && !request.keys.empty())
+      [[unlikely]] {
+    CO_RETURN_IF_ERROR(co_await replica.get_read_lease().check_keys(request.keys));
+  }
   source.is_delayed = was_delayed(context_.runtime, request.target, deadline);
   // The controller splits and replicates for the counted reads, which omit those of replay.
   if (!request.target.skips_range_check) replica.count_reads(request.keys.size());

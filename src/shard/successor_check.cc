@@ -1,6 +1,7 @@
 #include "shard/successor_check.h"
 
-#include "protocol/read_lease_messages.h"
+#include <set>
+
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -29,30 +30,41 @@ std::vector<ShardId> SuccessorCheck::list_unchecked_shards(Lsn commit_lsn) const
 }
 
 // A reply can bring a map with further shards.
-Task<Status> SuccessorCheck::check_evidence(Lsn commit_lsn, FindingHandler apply_finding) {
-  for (std::vector<ShardId> ids; !(ids = list_unchecked_shards(commit_lsn)).empty();) {
-    CO_RETURN_IF_ERROR(co_await run_concurrently(
-        database_.get_worker().runtime, ids.size(), kMaxConcurrentCheckCount,
-        [&](size_t index) { return check_shard(ids[index], commit_lsn, apply_finding); }));
+Task<Result<std::vector<ShardId>>> SuccessorCheck::check_evidence(Lsn commit_lsn,
+                                                                  FindingHandler apply_finding) {
+  for (std::set<ShardId> asked_ids;;) {
+    std::vector<ShardId> shard_ids = list_unchecked_shards(commit_lsn);
+    std::vector<ShardId> new_ids = shard_ids;
+    std::erase_if(new_ids, [&](ShardId shard_id) { return !asked_ids.insert(shard_id).second; });
+    if (new_ids.empty()) co_return shard_ids;
+    CO_RETURN_IF_ERROR(co_await check_keys(std::move(new_ids), commit_lsn, {}, apply_finding));
   }
-  co_return {};
 }
 
-Task<Status> SuccessorCheck::check_shard(ShardId shard_id, Lsn commit_lsn,
+Task<Status> SuccessorCheck::check_keys(std::vector<ShardId> shard_ids, Lsn commit_lsn,
+                                        std::vector<PageKey> keys, FindingHandler apply_finding) {
+  co_return co_await run_concurrently(
+      database_.get_worker().runtime, shard_ids.size(), kMaxConcurrentCheckCount,
+      [&](size_t index) {
+        return check_shard({database_.get_id(), shard_ids[index], commit_lsn, keys}, apply_finding);
+      });
+}
+
+Task<Status> SuccessorCheck::check_shard(CheckEvidenceRequest request,
                                          FindingHandler apply_finding) {
+  const ShardId shard_id = request.shard_id;
   const ShardPlacement* const placement = database_.get_route().find_placement(shard_id);
   if (placement == nullptr || placement->replicas.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "shard_id={} has no placement", shard_id);
   }
-  auto response = co_await database_.get_worker().endpoint.call(
-      placement->replicas.front().address,
-      CheckEvidenceRequest{database_.get_id(), shard_id, commit_lsn}, kCheckTimeout);
+  auto response = co_await database_.get_worker().endpoint.call(placement->replicas.front().address,
+                                                                request, kCheckTimeout);
   if (!response)
     co_return wrap_error(response.error(), "shard_id={}: {}", shard_id, response.error().message);
   database_.update_map(std::move(response->map));
   const LogFinding& finding = response->pending_finding;
   if (!finding.failed_keys.empty() || !finding.failed_ranges.empty()) apply_finding(finding);
-  checked_lsns_[shard_id] = commit_lsn;
+  if (request.keys.empty() && !response->is_partial) checked_lsns_[shard_id] = request.lsn;
   co_return {};
 }
 

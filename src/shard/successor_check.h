@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "protocol/read_lease_messages.h"
 #include "shard/hosted_database.h"
 
 namespace pagestore {
@@ -19,13 +20,18 @@ class SuccessorCheck {
   [[nodiscard]] bool is_complete(Lsn commit_lsn) const {
     return list_unchecked_shards(commit_lsn).empty();
   }
-  // Succeeds when is_complete. apply_finding gets the failures that a grant may still lack.
+  // Gets the failures that a grant may still lack.
   using FindingHandler = absl::FunctionRef<void(const LogFinding&)>;
-  Task<Status> check_evidence(Lsn commit_lsn, FindingHandler apply_finding);
+  // Has every later shard replay the log up to commit_lsn. Returns those that could not check all
+  // of its evidence.
+  Task<Result<std::vector<ShardId>>> check_evidence(Lsn commit_lsn, FindingHandler apply_finding);
+  // Has shard_ids check the evidence up to commit_lsn that can affect keys.
+  Task<Status> check_keys(std::vector<ShardId> shard_ids, Lsn commit_lsn, std::vector<PageKey> keys,
+                          FindingHandler apply_finding);
 
  private:
   [[nodiscard]] std::vector<ShardId> list_unchecked_shards(Lsn commit_lsn) const;
-  Task<Status> check_shard(ShardId shard_id, Lsn commit_lsn, FindingHandler apply_finding);
+  Task<Status> check_shard(CheckEvidenceRequest request, FindingHandler apply_finding);
 
   HostedDatabase& database_;
   const ShardId shard_id_;

@@ -233,14 +233,25 @@ bool LayeredStore::has_unconfirmed_failures() const {
 
 Task<Status> LayeredStore::confirm_failures() { return storage::confirm_failures(state_); }
 
-Task<Status> LayeredStore::verify_evidence(Lsn after_lsn, Lsn last_lsn) {
+bool LayeredStore::is_manifest_irrelevant(Lsn after_lsn) const {
   const LayerSet& layers = *state_.get_layers();
   const ManifestPointer& pointer = state_.get_pointer();
-  if (!layers.is_loaded && layers.layers.empty() &&
-      (pointer.position.lsn <= after_lsn || has_verified_mark(pointer))) {
-    return state_.get_verifier().verify_index(last_lsn);
-  }
+  return !layers.is_loaded && layers.layers.empty() &&
+         (pointer.position.lsn <= after_lsn || has_verified_mark(pointer));
+}
+
+Task<Status> LayeredStore::verify_evidence(Lsn after_lsn, Lsn last_lsn) {
+  if (is_manifest_irrelevant(after_lsn)) return state_.get_verifier().verify_index(last_lsn);
   return state_.get_verifier().verify_through(last_lsn);
+}
+
+Task<Status> LayeredStore::verify_key_evidence(PageKey key, Lsn after_lsn) {
+  if (!is_manifest_irrelevant(after_lsn)) CO_RETURN_IF_ERROR(co_await state_.load_layers());
+  if (!state_.get_verifier().can_affect_read(key, after_lsn)) co_return {};
+  const Result<ValuePtr> value = co_await read_verified_value(key, after_lsn, kNoDeadline);
+  // A version that is quarantined or lost has nothing left to compare.
+  if (value || value.error().code == ErrorCode::kCorruption) co_return {};
+  co_return Failure(value.error());
 }
 
 Quarantine LayeredStore::list_failures() const {

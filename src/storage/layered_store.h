@@ -44,6 +44,7 @@ class LayeredStore final : public ShardStore, private ReadEventSink {
   [[nodiscard]] bool has_unconfirmed_failures() const override;
   Task<Status> confirm_failures() override;
   Task<Status> verify_evidence(Lsn after_lsn, Lsn last_lsn) override;
+  Task<Status> verify_key_evidence(PageKey key, Lsn after_lsn) override;
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Status> find_missing_objects() override;
   Task<Status> read_back_layers(const LogRelease& release) override;
@@ -77,6 +78,8 @@ class LayeredStore final : public ShardStore, private ReadEventSink {
     const Verifier* const verifier = state_.find_verifier();
     return verifier != nullptr && verifier->can_affect_read(key, lsn);
   }
+  // Returns true if the manifest is not loaded, and has no unchecked evidence after after_lsn.
+  [[nodiscard]] bool is_manifest_irrelevant(Lsn after_lsn) const;
   Task<Result<ValuePtr>> read_verified_value(PageKey key, Lsn lsn, TimePoint deadline);
   // The active layer has received the pieces of batch.
   void finish_batch(FsmResolver::Batch batch);

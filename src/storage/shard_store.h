@@ -173,6 +173,8 @@ class ShardStore {
   // Returns when list_failures has the result of all evidence in (after_lsn, last_lsn], which the
   // store has ingested. Needs a manifest only if that can have unchecked evidence or a failure.
   virtual Task<Status> verify_evidence(Lsn after_lsn, Lsn last_lsn) = 0;
+  // The same for all ingested evidence after after_lsn that can affect key.
+  virtual Task<Status> verify_key_evidence(PageKey key, Lsn after_lsn) = 0;
 
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
   // the repair of what is damaged. Returns an error only if it has skipped data.

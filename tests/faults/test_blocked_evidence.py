@@ -1,0 +1,66 @@
+"""Evidence that a successor cannot check fails only the reads of its own page."""
+
+import pytest
+from pagestore import PagestoreError
+
+from tests.faults.recovering import get_archive_lsn
+from tests.security.test_branch_evidence import append_hint_image
+from tests.support.cluster import wait_until
+from tests.support.postgres import parse_lsn
+from tests.support.stored_objects import flip_bit, list_objects
+from tests.support.wal_generator import WalGenerator, make_key
+
+DAMAGED_KEY, CONTRADICTED_KEY, INTACT_KEY = make_key(100), make_key(1002), make_key(1001)
+
+
+def append_images(writer, wal, blocks):
+    for block in blocks:
+        wal.append_page_image(make_key(block))
+    return writer.append(wal.take_chunk())
+
+
+def test_unrepairable_block_leaves_other_pages_of_a_sealed_shard_readable(
+    start_cluster, create_client
+):
+    cluster = start_cluster(
+        "--shard-servers=1", "--memory-mib=256", "--controller-options=collection-interval=0.3"
+    )
+    cluster.run("database", "create", "db", "--shards=1", "--stripe-size=1", "--retention=0")
+    wal, writer = WalGenerator(), create_client(cluster).open_database("db").open_writer()
+    first_lsn = append_images(writer, wal, range(256))
+    for _ in range(80):
+        append_images(writer, wal, range(1000, 1064))
+    pattern = "objects/databases/1/log/*/0000000000000001-*"
+    wait_until(lambda: get_archive_lsn(cluster, "db") > first_lsn, "the log is archived")
+    wait_until(lambda: not any(cluster.directory.glob(pattern)), "the log is released")
+    wait_until(
+        lambda: parse_lsn(cluster.show_database("db")["retention_lsn"]) == wal.end_lsn,
+        "retention has advanced",
+    )
+    cluster.run("database", "set-retention", "db", "--retention=3600")
+    wal.append_page_delta(CONTRADICTED_KEY)
+    lsn, pages = writer.append(wal.take_chunk()), dict(wal.pages)
+    cluster.run("shard", "split", "db", "--shard=1")
+    cluster.stop()
+    cluster.erase_disk("shard-1")
+    offsets = {
+        path: path.read_bytes().find(pages[DAMAGED_KEY][1000:1032])
+        for path in list_objects(cluster, "*")
+        if path.is_file()
+    }
+    assert max(offsets.values()) >= 0
+    for path, offset in offsets.items():
+        if offset >= 0:
+            flip_bit(path, offset)
+    cluster.start()
+
+    database = create_client(cluster, retry_seconds=30).open_database("db")
+    for block in range(256):
+        append_hint_image(wal, make_key(block), pages[make_key(block)])
+    page = pages[CONTRADICTED_KEY]
+    append_hint_image(wal, CONTRADICTED_KEY, page[:4000] + b"mismatch" + page[4008:])
+    database.open_writer().append(wal.take_chunk())
+    cluster.restart_node("shard-1")  # Ends the lease from before the evidence.
+    with pytest.raises(PagestoreError, match="evidence=hint_image"):
+        database.get_page(CONTRADICTED_KEY, lsn)
+    assert database.get_page(INTACT_KEY, lsn).content == pages[INTACT_KEY]
