@@ -324,18 +324,25 @@ TEST_F(FailoverTest, PlannedStopWaitsUntilRestartedSecondariesHaveCaughtUp) {
   start_load();
   const ShardPlacement placement = *fetch_route().find_placement(kFirstShardId);
   SimulatedServer& secondary = get_server(placement.replicas.at(1).node_name);
-  // The secondary waits for its primary's flush.
+  // The secondary waits for its primary's flush. With a long tail it would outwait any hand-over.
+  const DatabaseId database_id = database->get_route().database_id;
+  ASSERT_TRUE(simulator.run_task(endpoint->call(
+      placement.replicas[0].address, FlushShardRequest{database_id, kFirstShardId}, 1s)));
   ServiceFaults& faults = simulator.get_object_store_state().faults;
   faults.min_latency = faults.max_latency = 1s;
   secondary.crash(CrashKind::kProcessKill);
   secondary.start();
   simulator.run_for(1500ms);
+  const auto is_caught_up = [&] {
+    const GetShardStatusRequest status_request{database_id, kFirstShardId};
+    return simulator.run_task(endpoint->call(secondary.get_address(), status_request, 1s))
+        .value()
+        .is_caught_up;
+  };
+  ASSERT_FALSE(is_caught_up());
   const ChangeServerRequest request{placement.replicas[0].node_name, ServerAction::kHandOver};
   ASSERT_TRUE(simulator.run_task(client->call_controller(request, 10s)));
-  const GetShardStatusRequest status_request{database->get_route().database_id, kFirstShardId};
-  EXPECT_TRUE(simulator.run_task(endpoint->call(secondary.get_address(), status_request, 1s))
-                  .value()
-                  .is_caught_up);
+  EXPECT_TRUE(is_caught_up());
 }
 
 TEST_F(FailoverTest, SecondaryDeclinesSharedReadThatIsFarAheadOfIt) {
