@@ -32,4 +32,5 @@ The time until one lease after the activation. A check at version 7 would have t
 
 ## Tests
 
-`tests/faults/test_evidence_of_successors.py` has the state after that upgrade: evidence that only the log of closed children has. No test runs the programs of 0.2.1.
+`tests/compatibility/test_sealed_shard_after_upgrade.py` starts the stored cluster of 0.2.1, and leaves evidence in the log of closed children alone.
+Its case without the activation is expected to fail. No test runs the programs of 0.2.1.

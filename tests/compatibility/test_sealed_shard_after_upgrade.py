@@ -1,0 +1,32 @@
+"""A cluster of release 0.2.1 whose closed shards have not checked the evidence in their log."""
+
+import pytest
+
+from tests.compatibility.test_archive_recovery import extract_fixture
+from tests.faults.test_quarantine import AlteredDatabase, source, split_first_shard
+from tests.support.cluster import Cluster
+from tests.support.open_bugs import check_promise, open_bug
+
+__all__ = ["source"]
+
+
+@pytest.mark.parametrize(
+    "is_activated",
+    [True, pytest.param(False, marks=open_bug("bug-upgrade-serves-page-failed-before-kill"))],
+)
+def test_sealed_shard_refuses_a_contradicted_page(source, tmp_path, is_activated):
+    extract_fixture("0.2.1", tmp_path)
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.start()
+        assert cluster.run_json("node", "list")["active_version"] == 7
+        database = AlteredDatabase(source, cluster)
+        lsn = database.append_altered_record()
+        split_first_shard(database)
+        database.append_wal()
+        if is_activated:
+            cluster.run("version", "activate", "8")
+        shard_server_names = [node.name for node in cluster.list_nodes("shard-server")]
+        cluster.kill_node(*shard_server_names)
+        database.append_evidence()
+        cluster.start()
+        check_promise(database.read_page_state(lsn) == "quarantined", "the page is served")
