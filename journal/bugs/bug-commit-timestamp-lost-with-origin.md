@@ -6,8 +6,11 @@
 
 **Cause.** Such a commit record has `origin_timestamp = 0`. The primary stores the commit time, and the decoder stored the 0, as stock redo does.
 
-**Fix.** The decoder uses the commit time in that case.
+**Fix.** The decoder uses the commit time in that case, once version 8 is active.
 
-**Test.** The first test in `tests/compute/test_commit_timestamps.py`, for a plain and a prepared transaction.
+**Failed attempt.** The rule first applied at once. An independent test of the fix, by a model, showed that `verify` then reported corruption after an upgrade, and after a rollback.
+`verify` now accepts the time 0 in an entry with an origin.
 
-**Cost.** `pg_commit_ts` equals the primary's there, not stock recovery's. Commits that a server of release 0.3.0 or earlier has routed keep the 0, so `verify` can report their page.
+**Test.** The first test in `tests/compute/test_commit_timestamps.py`, for a plain and a prepared transaction; `tests/compatibility/test_origin_commit.py`.
+
+**Cost.** `pg_commit_ts` equals the primary's there, not stock recovery's. Commits that were routed before the activation keep the 0, unless a shard replays them again.

@@ -6,6 +6,7 @@
 #include "cli/database_command.h"
 #include "cli/log_replay.h"
 #include "cli/progress.h"
+#include "postgres/state/state_pages.h"
 
 namespace pagestore {
 namespace {
@@ -67,11 +68,23 @@ void compare_sizes(const ReferenceReplayer& replayer, std::span<const ForkListin
   }
 }
 
+// Before version 8 is active, a commit with an origin but no origin timestamp stores the time 0.
+void adopt_zero_timestamps(const PageKey& key, ByteSpan actual, Page& expected) {
+  constexpr const postgres::Slru& kSlru = postgres::kCommitTimestampSlru;
+  if (key != postgres::make_state_key(kSlru.kind, key.block) || actual.size() != kPageSize) return;
+  for (size_t index = 0; index < kSlru.ids_per_page; ++index) {
+    const size_t offset = index * postgres::kCommitTimestampSize;
+    const bool has_origin = load<uint16_t>(&actual[offset + sizeof(int64_t)]) != 0;
+    if (has_origin && load<int64_t>(&actual[offset]) == 0) store(&expected[offset], int64_t{0});
+  }
+}
+
 Status compare_pages(const ReferenceReplayer& replayer, DifferenceList& differences,
                      std::span<const PageKey> keys, std::span<const PageData> pages) {
   for (size_t index = 0; index < keys.size(); ++index) {
-    const Result<Page> expected = replayer.get_page(keys[index]);
+    Result<Page> expected = replayer.get_page(keys[index]);
     const Buffer& actual = pages[index].bytes;
+    if (expected) adopt_zero_timestamps(keys[index], actual, *expected);
     if (!expected) {
       differences.add(keys[index], "the reference failed: " + expected.error().message);
     } else if (!std::ranges::equal(actual, *expected)) {

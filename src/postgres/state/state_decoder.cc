@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/version.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/state_file.h"
 #include "postgres/state/state_pages.h"
@@ -151,8 +152,10 @@ void StateDecoder::set_commit_timestamps(const TransactionEnd& end,
                                          std::span<const uint32_t> transaction_ids) {
   constexpr const Slru& kSlru = kCommitTimestampSlru;
   std::array<uint8_t, kCommitTimestampSize> entry;
-  // Without the origin's timestamp, a primary stores the commit time. Stock redo stores the 0.
-  const bool has_origin_timestamp = end.origin && end.origin->timestamp != 0;
+  // Without the origin's timestamp, a primary stores the commit time. Stock redo stores the 0, and
+  // so do the routers of version 7.
+  const bool has_origin_timestamp =
+      end.origin && (end.origin->timestamp != 0 || get_active_version() < 8);
   store(entry.data(), has_origin_timestamp ? end.origin->timestamp : end.timestamp);
   store(&entry[sizeof(int64_t)], record_.origin_id);
   for (const uint32_t id : transaction_ids) {
