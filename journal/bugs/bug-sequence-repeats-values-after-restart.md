@@ -23,3 +23,6 @@ across a restart; without the repairs it reports the sequence and BRIN pages, an
 
 **Cost.** Such a sequence skips up to 32 values, so a restore can differ there from stock recovery, which repeats them. Each start reads `pg_class` of every database, and each sequence.
 On a loaded machine with 3 cores, the median of 4 starts rose from 0.15 to 0.17 s for an empty cluster, from 0.31 to 0.48 s with 10,000 sequences, and from 0.50 to 0.72 s with 50 more databases.
+
+**Missed sibling.** An independent test of the fix, by a model, locked the sequence's catalog row and aborted an update of it. The check took every multixact with an update for a deletion, found no
+visible row, and silently left the page. It now reads the updater from `pg_multixact`.

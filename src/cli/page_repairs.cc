@@ -70,6 +70,7 @@ class DatabaseCheck {
   Task<Result<std::vector<PageRepair>>> read_repairs() {
     CO_RETURN_IF_ERROR(co_await read_class_catalog());
     CO_RETURN_IF_ERROR(co_await read_first_pages());
+    if (scope_ == RepairScope::kLog) CO_RETURN_IF_ERROR(co_await check_conversion_map());
     if (!sequence_pages_.empty()) CO_RETURN_IF_ERROR(co_await repair_sequences());
     CO_RETURN_IF_ERROR(
         co_await run_concurrently(reader_.get_scheduler(), indexes_.size(), kConcurrentScanCount,
@@ -77,10 +78,9 @@ class DatabaseCheck {
     co_return std::move(repairs_);
   }
 
-  // Returns the first page of the visibility map of pg_class with the bits that it has lost, if
-  // any.
-  [[nodiscard]] const std::optional<PageRepair>& get_class_map_repair() const {
-    return class_map_repair_;
+  // Returns the visibility map of pg_conversion with the bits that it has lost, if any.
+  [[nodiscard]] const std::optional<PageRepair>& get_catalog_map_repair() const {
+    return catalog_map_repair_;
   }
 
  private:
@@ -90,7 +90,9 @@ class DatabaseCheck {
 
   Task<Status> read_class_catalog();
   Task<Status> read_first_pages();
-  void check_class_map_page(Page page);
+  Task<Status> check_conversion_map();
+  // Replaces a multixact that has an update by that transaction.
+  Task<Status> add_transaction_ids(postgres::heap::TupleHeader& header, std::set<uint32_t>& ids);
   Task<Result<std::set<uint32_t>>> read_committed_ids(std::set<uint32_t> ids);
   Task<Status> repair_sequences();
   Task<Status> repair_index(postgres::IndexRepair& index);
@@ -100,13 +102,11 @@ class DatabaseCheck {
   const RepairScope scope_;
   const Lsn first_unlogged_lsn_;
   const DirectoryId directory_;
-  PageKey class_map_key_;
   // Every version, since a page's content mostly shows that its row's visibility does not matter.
   std::vector<ClassRow> class_rows_;
-  std::vector<BlockNumber> all_visible_class_blocks_;
   std::map<ForkId, Page> sequence_pages_;  // Those that allow unlogged values.
   std::vector<postgres::IndexRepair> indexes_;
-  std::optional<PageRepair> class_map_repair_;
+  std::optional<PageRepair> catalog_map_repair_;
   std::vector<PageRepair> repairs_;
 };
 
@@ -117,14 +117,9 @@ Task<Status> DatabaseCheck::read_class_catalog() {
   std::optional<ForkId> fork_id = postgres::find_shared_catalog(map, postgres::kClassCatalogOid);
   if (!fork_id) co_return {};
   fork_id->relation.directory = directory_;
-  class_map_key_ = {fork_id->relation, Fork::kVm, 0};
-  co_return co_await scan_fork(reader_, *fork_id, [this](const PageKey& key, Page page) {
+  co_return co_await scan_fork(reader_, *fork_id, [this](const PageKey& /*key*/, Page page) {
     std::ranges::copy(postgres::parse_class_rows(page, directory_, content_.major_version),
                       std::back_inserter(class_rows_));
-    if ((postgres::PageView(page).get_flags() & postgres::kPageAllVisible) != 0 &&
-        postgres::get_vm_block(key.block) == 0) {
-      all_visible_class_blocks_.push_back(key.block);
-    }
   });
 }
 
@@ -137,11 +132,8 @@ Task<Status> DatabaseCheck::read_first_pages() {
       key_set.insert(make_page_key(row.fork_id, 0));
     }
   }
-  if (scope_ == RepairScope::kLog && !all_visible_class_blocks_.empty())
-    key_set.insert(class_map_key_);
   const std::vector keys(key_set.begin(), key_set.end());
   const PageConsumer check_page = [this](const PageKey& key, const Page& page) {
-    if (key == class_map_key_) return check_class_map_page(page);
     if (postgres::allows_unlogged_values(page) &&
         postgres::get_page_lsn(page) >= first_unlogged_lsn_) {
       sequence_pages_[key.get_fork_id()] = page;
@@ -155,12 +147,39 @@ Task<Status> DatabaseCheck::read_first_pages() {
   co_return co_await scan_pages(reader_, keys, check_page);
 }
 
-// A copy by STRATEGY WAL_LOG keeps the flags of the heap pages, and clears their map.
-void DatabaseCheck::check_class_map_page(Page page) {
-  const Page stored_page = page;
-  for (const BlockNumber block : all_visible_class_blocks_)
-    postgres::set_vm_bits(page, block, postgres::kVmAllVisible);
-  if (page != stored_page) class_map_repair_ = {class_map_key_, Buffer::copy_from(page)};
+// A copy by STRATEGY WAL_LOG keeps the flags of the heap pages, and clears their map. Any later
+// image of the map would hide that, but this catalog hardly ever changes.
+Task<Status> DatabaseCheck::check_conversion_map() {
+  std::set<ForkId> fork_ids;
+  for (const ClassRow& row : class_rows_) {
+    if (row.oid == postgres::kConversionCatalogOid) fork_ids.insert(row.fork_id);
+  }
+  for (const ForkId& fork_id : fork_ids) {
+    const std::array keys{make_page_key(fork_id, 0), PageKey{fork_id.relation, Fork::kVm, 0}};
+    bool is_all_visible = false;
+    CO_RETURN_IF_ERROR(co_await scan_pages(reader_, keys, [&](const PageKey& key, Page page) {
+      if (key.fork == Fork::kMain) {
+        is_all_visible = (postgres::PageView(page).get_flags() & postgres::kPageAllVisible) != 0;
+      } else if (is_all_visible) {
+        const Page stored_page = page;
+        postgres::set_vm_bits(page, 0, postgres::kVmAllVisible);
+        if (page != stored_page) catalog_map_repair_ = {key, Buffer::copy_from(page)};
+      }
+    }));
+  }
+  co_return {};
+}
+
+Task<Status> DatabaseCheck::add_transaction_ids(postgres::heap::TupleHeader& header,
+                                                std::set<uint32_t>& ids) {
+  using namespace postgres::heap;
+  if ((header.infomask & (kXmaxIsMulti | kXmaxInvalid | kXmaxLockOnly)) == kXmaxIsMulti) {
+    CO_ASSIGN_OR_RETURN(header.xmax,
+                        co_await read_updater_id(reader_, content_.state, header.xmax));
+    header.infomask &= ~kXmaxIsMulti;
+  }
+  ids.insert({header.xmin, header.xmax});
+  co_return {};
 }
 
 // Returns those of ids that pg_xact has as committed.
@@ -191,19 +210,20 @@ Task<Status> DatabaseCheck::repair_sequences() {
     } else {
       continue;
     }
-    class_rows.push_back(row);
-    transaction_ids.insert({row.header.xmin, row.header.xmax});
+    CO_RETURN_IF_ERROR(
+        co_await add_transaction_ids(class_rows.emplace_back(row).header, transaction_ids));
   }
   std::map<ForkId, std::vector<SequenceRow>> catalogs;  // An aborted rewrite can leave a second.
   for (const ForkId& catalog_id : catalog_ids) {
     CO_RETURN_IF_ERROR(
         co_await scan_fork(reader_, catalog_id, [&](const PageKey& /*key*/, const Page& page) {
           for (const SequenceRow& row : postgres::parse_sequence_rows(page)) {
-            if (!oids.contains(row.oid)) continue;
-            catalogs[catalog_id].push_back(row);
-            transaction_ids.insert({row.header.xmin, row.header.xmax});
+            if (oids.contains(row.oid)) catalogs[catalog_id].push_back(row);
           }
         }));
+    for (SequenceRow& row : catalogs[catalog_id]) {
+      CO_RETURN_IF_ERROR(co_await add_transaction_ids(row.header, transaction_ids));
+    }
   }
   CO_ASSIGN_OR_RETURN(std::set<uint32_t> committed_ids,
                       co_await read_committed_ids(std::move(transaction_ids)));
@@ -254,24 +274,25 @@ Task<Status> DatabaseCheck::repair_index(postgres::IndexRepair& index) {
 }
 
 Task<Status> add_database_repairs(DatabaseCheck check, std::vector<PageRepair>& repairs,
-                                  std::map<uint32_t, PageRepair>& class_map_repairs) {
+                                  std::map<uint32_t, PageRepair>& catalog_map_repairs) {
   CO_ASSIGN_OR_RETURN(auto database_repairs, co_await check.read_repairs());
   std::ranges::move(database_repairs, std::back_inserter(repairs));
-  if (const auto& repair = check.get_class_map_repair())
-    class_map_repairs[repair->key.relation.directory.database_oid] = *repair;
+  if (const auto& repair = check.get_catalog_map_repair())
+    catalog_map_repairs[repair->key.relation.directory.database_oid] = *repair;
   co_return {};
 }
 
 // A standby can have the bits that were not logged, and this server would never log their clearing.
-// The keys of class_map_repairs are database OIDs. Those pages are last, since they end the repair.
+// The keys of catalog_map_repairs are database OIDs. Those pages are last, since they end the
+// repair.
 Task<Status> add_visibility_maps(SnapshotReader& reader,
-                                 const std::map<uint32_t, PageRepair>& class_map_repairs,
+                                 const std::map<uint32_t, PageRepair>& catalog_map_repairs,
                                  std::vector<PageRepair>& repairs) {
   CO_ASSIGN_OR_RETURN(std::vector<ForkId> fork_ids,
                       co_await reader.list_fork_ids(postgres::ForkScope::kRelations));
   std::erase_if(fork_ids, [&](const ForkId& fork_id) {
     return fork_id.fork != Fork::kVm ||
-           !class_map_repairs.contains(fork_id.relation.directory.database_oid);
+           !catalog_map_repairs.contains(fork_id.relation.directory.database_oid);
   });
   const PageConsumer add_page = [&](const PageKey& key, const Page& page) {
     if (!postgres::is_page_new(page)) repairs.push_back({key, Buffer::copy_from(page)});
@@ -279,7 +300,7 @@ Task<Status> add_visibility_maps(SnapshotReader& reader,
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       reader.get_scheduler(), fork_ids.size(), kConcurrentScanCount,
       [&](size_t index) { return scan_fork(reader, fork_ids[index], add_page); }));
-  for (const auto& [database_oid, repair] : class_map_repairs) repairs.push_back(repair);
+  for (const auto& [database_oid, repair] : catalog_map_repairs) repairs.push_back(repair);
   co_return {};
 }
 
@@ -299,15 +320,15 @@ Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
       directories.push_back(relation.directory);
   }
   std::vector<PageRepair> repairs;
-  std::map<uint32_t, PageRepair> class_map_repairs;
+  std::map<uint32_t, PageRepair> catalog_map_repairs;
   const auto check_database = [&](size_t index) {
     return add_database_repairs({reader, content, scope, first_unlogged_lsn, directories[index]},
-                                repairs, class_map_repairs);
+                                repairs, catalog_map_repairs);
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(reader.get_scheduler(), directories.size(),
                                                kConcurrentScanCount, check_database));
-  if (!class_map_repairs.empty())
-    CO_RETURN_IF_ERROR(co_await add_visibility_maps(reader, class_map_repairs, repairs));
+  if (!catalog_map_repairs.empty())
+    CO_RETURN_IF_ERROR(co_await add_visibility_maps(reader, catalog_map_repairs, repairs));
   co_return repairs;
 }
 

@@ -98,7 +98,48 @@ Task<Result<std::vector<SlruSegment>>> restore_first_segments(SnapshotReader& re
   co_return segments;
 }
 
+Task<Result<Buffer>> read_slru_page(SnapshotReader& reader, const postgres::Slru& slru,
+                                    uint32_t id) {
+  const PageKey key = make_state_key(slru.kind, slru.get_page_number(id));
+  CO_ASSIGN_OR_RETURN(std::vector<PageData> pages, co_await reader.get_pages({&key, 1}));
+  co_return std::move(pages.front().bytes);
+}
+
+Task<Result<uint32_t>> read_member_offset(SnapshotReader& reader, const ControlState& state,
+                                          uint32_t multixact_id) {
+  constexpr const postgres::Slru& kSlru = postgres::kOffsetSlru;
+  if (multixact_id == std::max(state.checkpoint.next_multixact_id, 1U))
+    co_return state.checkpoint.next_member_offset;
+  CO_ASSIGN_OR_RETURN(const Buffer page, co_await read_slru_page(reader, kSlru, multixact_id));
+  co_return load<uint32_t>(page.data() + multixact_id % kSlru.ids_per_page * sizeof(uint32_t));
+}
+
 }  // namespace
+
+Task<Result<uint32_t>> read_updater_id(SnapshotReader& reader, const ControlState& state,
+                                       uint32_t multixact_id) {
+  using postgres::kMembersPerGroup;
+  constexpr const postgres::Slru& kSlru = postgres::kMemberSlru;
+  constexpr uint8_t kFirstUpdateStatus = 4;
+  constexpr uint32_t kMaxMemberCount = 1 << 20;  // Above the highest number of backends.
+  CO_ASSIGN_OR_RETURN(uint32_t offset, co_await read_member_offset(reader, state, multixact_id));
+  CO_ASSIGN_OR_RETURN(const uint32_t end_offset,
+                      co_await read_member_offset(reader, state, std::max(multixact_id + 1, 1U)));
+  // A crash can leave the next ID without an offset. The first updater is then the right one.
+  const uint32_t member_count = std::min(end_offset - offset, kMaxMemberCount);
+  Buffer page;
+  for (uint32_t count = 0; count < member_count; ++count, ++offset) {
+    if (count == 0 || offset % kSlru.ids_per_page == 0) {
+      CO_ASSIGN_OR_RETURN(page, co_await read_slru_page(reader, kSlru, offset));
+    }
+    const uint8_t* const group =
+        page.data() + offset % kSlru.ids_per_page / kMembersPerGroup * postgres::kMemberGroupSize;
+    const size_t slot = offset % kMembersPerGroup;
+    if (group[slot] >= kFirstUpdateStatus)
+      co_return load<uint32_t>(group + kMembersPerGroup + slot * sizeof(uint32_t));
+  }
+  co_return 0;
+}
 
 Task<Result<std::vector<uint32_t>>> read_prepared_ids(SnapshotReader& reader,
                                                       const ControlState& state,

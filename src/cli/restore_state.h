@@ -12,6 +12,10 @@ Task<Result<std::vector<uint32_t>>> read_prepared_ids(SnapshotReader& reader,
                                                       const postgres::ControlState& state,
                                                       std::span<const ForkListing> state_forks);
 
+// Returns the member of a multixact that updates its row, or 0 if there is none.
+Task<Result<uint32_t>> read_updater_id(SnapshotReader& reader, const postgres::ControlState& state,
+                                       uint32_t multixact_id);
+
 // Returns a 64-bit ID from which on no transaction has ended or is prepared. It is at most
 // get_unused_transaction_id(state).
 Task<Result<uint64_t>> read_first_unfinished_id(SnapshotReader& reader,

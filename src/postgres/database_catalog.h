@@ -10,6 +10,7 @@ namespace pagestore::postgres {
 
 constexpr uint32_t kClassCatalogOid = 1259;
 constexpr uint32_t kSequenceCatalogOid = 2224;
+constexpr uint32_t kConversionCatalogOid = 2607;
 
 // One version of a row of pg_class.
 struct ClassRow {

@@ -27,6 +27,13 @@ SEQUENCES = {
     "relogged": ("", "ALTER SEQUENCE relogged SET UNLOGGED; ALTER SEQUENCE relogged SET LOGGED"),
     "aborted": ("INCREMENT 5", "BEGIN; ALTER SEQUENCE aborted INCREMENT 1; ROLLBACK"),
     "prepared": ("", ""),
+    # Both of its catalog rows get a multixact with an aborted update.
+    "locked": (
+        "",
+        """BEGIN; SELECT FROM pg_class JOIN pg_sequence ON oid = seqrelid
+        WHERE relname = 'locked' FOR UPDATE; SAVEPOINT first; ALTER SEQUENCE locked INCREMENT 9;
+        ROLLBACK""",
+    ),
 }
 REPEATED_VALUES = "SELECT name FROM drawn GROUP BY name, value HAVING count(*) > 1 ORDER BY 1"
 
@@ -257,12 +264,14 @@ def test_standby_keeps_no_frozen_bit_that_its_primary_has_lost(
     )
     compute.run_sql("CREATE DATABASE tenant TEMPLATE seed")
     with start_standby(compute) as standby:
+        run_script(compute, "CREATE TABLE other (); VACUUM pg_class")  # Logs an image of its map.
         compute.kill()
         compute = start_compute(autovacuum="off")
         run_script(compute, "SELECT FROM item WHERE id < 10 FOR KEY SHARE; CREATE TABLE marker ()")
         wait_for_replay(standby, compute.run_sql("SELECT pg_current_wal_flush_lsn()")[0][0])
         assert run_script(standby, "SELECT count(*) FROM pg_check_frozen('item')") == "0"
-        assert run_script(standby, "SELECT count(*) FROM pg_check_visible('pg_class')") == "0"
+        for name in ("pg_class", "pg_conversion"):
+            assert run_script(standby, f"SELECT count(*) FROM pg_check_visible('{name}')") == "0"
 
 
 def test_standby_recovers_a_torn_page(create_database, start_compute, start_standby):
