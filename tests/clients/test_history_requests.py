@@ -37,6 +37,7 @@ class GetFsmUpdates(Request[FsmUpdatesResponse], frame_type=302):
     slots: list[int]
     includes_overwritten: bool = True
     is_background: bool = False
+    checks_evidence_only: bool = False
 
 
 @dataclass(frozen=True)
