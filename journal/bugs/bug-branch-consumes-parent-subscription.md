@@ -25,3 +25,12 @@ the first log entry as inherited, which changes repairs. A new field of the rout
 ## Cost
 
 A copy that replaces its original, or that creates subscriptions of its own, needs one setting and a restart.
+
+## A restart undid the reset of an imported limit
+
+Found by an independent test of this fix, by a model. Fixed.
+
+If the imported `postgresql.auto.conf` had `max_logical_replication_workers = 0`, as a restore of 0.3.0 has, each start undid `ALTER SYSTEM RESET`, also on a root database.
+The compute inferred a copy from that value. It now takes that from the route.
+
+Test: `test_reset_of_an_imported_worker_limit_is_kept`.

@@ -30,3 +30,25 @@ Two databases share a residue only if their IDs differ by a multiple of 1,048,57
 
 A branch that has had a compute of release 0.3.0 also switches, once, because it still shares its parent's timeline. Its standbys and archives then need a new base backup.
 A nested branch can advance the timeline by up to 2^24, so at least 127 levels are possible, and far more if their IDs are consecutive.
+
+## A failover kept the source's timeline
+
+Found by an independent test of this fix, by a model. Fixed.
+
+A source crashed ahead of its follower, `compute --replace-writer` started, and the source's `pg_receivewal` continued from `wal serve` without an error.
+A recovery from that archive had the lost commit, and lacked the compute's. The fix above had covered only copies, but a failover forks the history too.
+
+A compute with `--replace-writer` now switches if the log has the follower's mark. It removes the mark after the switch, so a successor repeats a switch that was not appended.
+It switches also if the log ends with a shutdown checkpoint, because the source can have run again. The source's standbys and archives need a new base backup after a failover.
+A log without the mark [still keeps its timeline](bug-root-database-shares-timeline.md).
+
+Test: `test_failover_leaves_the_timeline_of_the_source`.
+
+## The switch broke a logical slot of an upgraded branch
+
+Found by the same test. Fixed.
+
+Decoding failed with `out-of-sequence timeline ID 1 (after 7226368)` if the log lacked the first page of the slot's segment, as within a record of 20 MiB that 0.3.0 had stored.
+The header that replaces such a page had the compute's timeline, and the later pages had the parent's. It now has the timeline of the log at that position.
+
+The repository has no test, because only a compute of 0.3.0 creates a slot before the switch. The tester's script, which runs that release, fails without the fix and passes with it.

@@ -27,6 +27,20 @@ Keeping the follower's connection open during an outage was rejected as the fix.
 
 ## Cost
 
-One log entry for each followed database, and one request for each writer that a follower opens. A failover from a lost source needs `--replace-writer`.
+A failover from a lost source needs `--replace-writer`.
 
 Two cases are not detected. A log to which only a follower of 0.3.0 has appended has no mark. And a source can start again after a shutdown that the log has, and commit while no follower runs. The compute has no connection to the source.
+
+## A mark that a compute of 0.3.0 had left refused its successor
+
+Found by an independent test of this fix, by a model. Fixed.
+
+After a rollback, a compute of 0.3.0 moved the database in, committed and was killed. An upgraded compute then refused to start, with `follows a source`.
+That release removes the mark only when it saves a slot or a setting.
+
+The mark now has the follower's writer epoch, and counts only until a later writer appends. `wal append` renews it with its own epoch, because its WAL can also end before the shutdown.
+The log reports the epoch of the last writer only if that has appended, so the compute reads it before it opens its own, and an unknown epoch keeps the mark.
+
+Tests: `src/client/follower_mark_test.cc`, and `test_partial_append_keeps_the_check_of_the_shutdown_checkpoint`. Only the tester's script runs the compute of 0.3.0.
+
+Cost: two requests for each `wal append`, and one log entry for each writer that a follower opens. An append by a library, or by a program of 0.3.0, ends the check.

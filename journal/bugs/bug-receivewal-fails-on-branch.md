@@ -24,3 +24,14 @@ A route has the parent's ID, but opening a database needs its name. The first ve
 
 The token needs `read` and `monitor` for all databases, and the parent's log must still have that WAL. Otherwise the client gets an error with that cause until the branch has reached its next segment.
 The same holds for an import of a standby's backup, whose log also starts within a segment.
+
+## The stream waited for the log of a lost parent
+
+Found by an independent test of this fix, by a model. Fixed.
+
+A `pg_receivewal` that connected between `metadata recover --from-archive` and the first compute got neither WAL nor an error, where 0.3.0 had sent an error.
+The parent of a recovered database is `NAME-lost-ID`, which has no log, and the stream retried it without a deadline.
+
+A parent with that name is now an error at once. Any other ancestor, such as a renamed lost one, is retried for 10 s.
+
+Test: `test_wal_of_a_lost_parent_is_an_error`. It does not cover the deadline.

@@ -5,6 +5,7 @@
 #include "cli/log_ancestry.h"
 #include "cli/progress.h"
 #include "cli/validation_report.h"
+#include "client/follower_mark.h"
 #include "wal_source/proven_wal_reader.h"
 
 namespace pagestore {
@@ -99,7 +100,11 @@ class WalAppendCommand : public DatabaseCommand {
       if (log.cursor.end_lsn < chunks->back().end_cursor.end_lsn) break;
       CO_ASSIGN_OR_RETURN(*reader, co_await open_reader(database));
     }
+    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
     CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
+    CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
+    if (has_follower_mark(files, position.active_writer_epoch))
+      CO_RETURN_IF_ERROR(co_await save_follower_mark(database, writer->get_epoch()));
     if (writer->get_initial_cursor().end_lsn != end_lsn_) {
       CO_ASSIGN_OR_RETURN(*reader, co_await open_reader(database));
       chunks = co_await start_read(runtime, reader);

@@ -56,7 +56,9 @@ class WalFollowCommand : public ClientCommand {
                              reporter.add_completed(progress.appended_bytes);
                          });
     const Status status = co_await follower.follow_source(startup_timeout_seconds_ * 1s);
-    log_retained_slot(database_name_, source_);
+    // A refused slot is all that keeps the next run from appending to a branch.
+    if (status || status.error().code != ErrorCode::kConflict)
+      log_retained_slot(database_name_, source_);
     CO_RETURN_IF_ERROR(status);
     const Lsn end_lsn = follower.get_acknowledged_lsn();
     context.options.print_result({{"end_lsn", to_string(end_lsn)}},

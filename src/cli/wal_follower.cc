@@ -49,13 +49,6 @@ Failure make_unfinished_import_error() {
   return make_error(ErrorCode::kUnavailable, "the import of the base backup is unfinished");
 }
 
-// Makes the first compute require the source's shutdown checkpoint.
-Task<Status> mark_log(Database& database, uint64_t writer_epoch) {
-  CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
-  CO_RETURN_IF_ERROR(co_await set_follower_mark(database, writer_epoch, std::move(files), true));
-  co_return {};
-}
-
 // For a function that blocks for as long as the source is unresponsive.
 Task<> run_on_new_thread(SystemRuntime& runtime, std::function<void()> function) {
   const Promise<bool> completion(runtime);
@@ -265,7 +258,8 @@ Task<Status> WalFollower::open_writer() {
   if (log.cursor != cursor_) co_return has_advanced;
   CO_ASSIGN_OR_RETURN(writer_, co_await database_->open_writer());
   writer_epoch_ = writer_->get_epoch();
-  if (const Status status = co_await mark_log(*database_, writer_epoch_); !status) {
+  // Makes the first compute require the source's shutdown checkpoint.
+  if (const Status status = co_await save_follower_mark(*database_, writer_epoch_); !status) {
     writer_.reset();
     co_return status;
   }

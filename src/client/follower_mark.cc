@@ -2,27 +2,28 @@
 
 #include <algorithm>
 
+#include "base/parse_number.h"
+
 namespace pagestore {
 namespace {
 
-constexpr std::string_view kMarkPath = "pagestore_followed";
-
-bool is_mark(const ComputeFiles::File& file) { return file.path == kMarkPath; }
+bool is_mark(const ComputeFiles::File& file) { return file.path == kFollowerMarkPath; }
 
 }  // namespace
 
-bool has_follower_mark(const ComputeFiles& files) {
-  return std::ranges::any_of(files.files, is_mark);
+bool has_follower_mark(const ComputeFiles& files, uint64_t active_writer_epoch) {
+  const auto mark = std::ranges::find_if(files.files, is_mark);
+  return mark != files.files.end() &&
+         active_writer_epoch <= parse_number<uint64_t>(mark->content).value_or(UINT64_MAX);
 }
 
-Task<Result<ComputeFiles>> set_follower_mark(Database& database, uint64_t writer_epoch,
-                                             ComputeFiles files, bool is_marked) {
-  if (has_follower_mark(files) == is_marked) co_return files;
+Task<Status> save_follower_mark(Database& database, uint64_t writer_epoch) {
+  CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
   std::erase_if(files.files, is_mark);
-  if (is_marked) files.files.push_back({std::string(kMarkPath)});
+  files.files.push_back({std::string(kFollowerMarkPath), std::to_string(writer_epoch)});
   ++files.version;
   CO_RETURN_IF_ERROR(co_await database.save_compute_files(writer_epoch, files));
-  co_return files;
+  co_return {};
 }
 
 }  // namespace pagestore

@@ -1,15 +1,19 @@
 // The mark of a log that a follower of a live server has written, and no compute since. It is one
-// of the log's ComputeFiles, so a branch does not inherit it.
+// of the log's ComputeFiles, so a branch does not inherit it. Its content is the writer epoch of
+// the follower, or of the `wal append` that has continued it.
 #pragma once
 
 #include "client/database.h"
 
 namespace pagestore {
 
-[[nodiscard]] bool has_follower_mark(const ComputeFiles& files);
+constexpr std::string_view kFollowerMarkPath = "pagestore_followed";
 
-// Adds or removes the mark, and returns the files. Returns kFenced unless writer_epoch is the last.
-Task<Result<ComputeFiles>> set_follower_mark(Database& database, uint64_t writer_epoch,
-                                             ComputeFiles files, bool is_marked);
+// Returns false also if a later writer has appended: a compute of release 0.3.0 leaves the mark.
+// active_writer_epoch is that of a WalPosition from before the caller has opened a writer.
+[[nodiscard]] bool has_follower_mark(const ComputeFiles& files, uint64_t active_writer_epoch);
+
+// Returns kFenced unless writer_epoch is the last.
+Task<Status> save_follower_mark(Database& database, uint64_t writer_epoch);
 
 }  // namespace pagestore

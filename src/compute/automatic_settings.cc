@@ -26,7 +26,7 @@ void set_value(std::string& content, std::string_view name, const std::string& v
 std::string AutomaticSettings::make_initial_content(std::string_view restored_content,
                                                     std::optional<std::string_view> saved_content,
                                                     const postgres::ServerParameters& parameters,
-                                                    bool has_slots) {
+                                                    bool has_slots, bool is_copy) {
   const postgres::SettingValues logged_values = postgres::list_logged_settings(parameters);
   std::string content(saved_content.value_or(restored_content));
   if (saved_content) {
@@ -46,7 +46,7 @@ std::string AutomaticSettings::make_initial_content(std::string_view restored_co
     }
     // postgresql.conf has this line too, but a config_file after -- replaces that file.
     if (constexpr std::string_view kName = postgres::kSubscriptionWorkerSetting;
-        find_value(restored_content, kName) == "0" && !find_value(content, kName)) {
+        is_copy && !find_value(content, kName)) {
       set_value(content, kName, "0");
     }
     // PostgreSQL does not start without it.

@@ -13,10 +13,12 @@ namespace pagestore::compute {
 class AutomaticSettings {
  public:
   // Returns the content with which the server starts. restored_content is that of the restore, and
-  // saved_content the last result of make_saved_content, if there is one.
+  // saved_content the last result of make_saved_content, if there is one. For is_copy, see
+  // wal_server::is_copy.
   std::string make_initial_content(std::string_view restored_content,
                                    std::optional<std::string_view> saved_content,
-                                   const postgres::ServerParameters& parameters, bool has_slots);
+                                   const postgres::ServerParameters& parameters, bool has_slots,
+                                   bool is_copy);
 
   // content is that of the running server.
   std::string make_saved_content(std::string_view content);

@@ -24,6 +24,7 @@ class PrimaryRole final : public Role {
 
   Task<Result<postgres::WalCursor>> attach_to_log() override {
     Database& database = context_.database;
+    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
     CO_ASSIGN_OR_RETURN(
         writer_, co_await (writer_epoch_ == 0
                                ? open_first_writer(database, context_.options.replaces_other_writer)
@@ -31,19 +32,24 @@ class PrimaryRole final : public Role {
     writer_epoch_ = writer_->get_epoch();
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
-    CO_RETURN_IF_ERROR(
-        co_await check_source_has_shut_down(context_, files, writer_->get_initial_cursor()));
-    // Precedes the first append, after which the log no longer ends with the source's checkpoint.
-    CO_ASSIGN_OR_RETURN(files, co_await set_follower_mark(database, writer_epoch_, files, false));
+    const bool is_followed = has_follower_mark(files, position.active_writer_epoch);
+    if (is_followed)
+      CO_RETURN_IF_ERROR(
+          co_await check_source_has_shut_down(context_, writer_->get_initial_cursor()));
+    const bool is_failover = is_followed && context_.options.replaces_other_writer;
     CO_ASSIGN_OR_RETURN(previous_server_, ServerRecord::find_in_files(files));
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
+    // Precedes the first append, after which the log no longer ends with the source's checkpoint.
+    // A failover keeps the mark until the switch is in the log, so that a successor repeats it.
+    if (!is_failover) CO_RETURN_IF_ERROR(co_await saved_files_->remove_follower_mark());
     // Only an append shows the predecessor that it has been replaced, so one precedes the restore.
-    CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor()));
+    CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor(), is_failover));
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
     fencing_time_ = context_.runtime.get_time();
     lease_.emplace(context_.runtime, database, writer_epoch_, send_time, on_failure_);
+    if (is_failover) CO_RETURN_IF_ERROR(co_await saved_files_->remove_follower_mark());
     CO_ASSIGN_OR_RETURN(const StartupChanges changes,
                         co_await context_.host.read_startup_changes(appended_lsn_));
     for (const postgres::PageRepair& repair : changes.page_repairs) {
@@ -174,11 +180,13 @@ class PrimaryRole final : public Role {
     co_return {};
   }
 
-  // A copy leaves the timeline of its origin before any other record of its own.
-  Status write_first_record(const postgres::WalCursor& cursor) {
+  // A copy leaves the timeline of its origin before any other record of its own. So does a
+  // failover, because the source can have sent later WAL of that timeline to its standbys and
+  // archives.
+  Status write_first_record(const postgres::WalCursor& cursor, bool is_failover) {
     const DatabaseRoute& route = context_.database.get_route();
     uint32_t timeline = cursor.timeline;
-    if (wal_server::is_copy(route)) {
+    if (is_failover || wal_server::is_copy(route)) {
       ASSIGN_OR_RETURN(timeline, wal_server::select_own_timeline(context_.options.cluster_uuid,
                                                                  route.database_id, timeline));
     }

@@ -1,11 +1,13 @@
 #include "compute/saved_files.h"
 
 #include "base/log.h"
+#include "client/follower_mark.h"
 #include "compute/archive_mode.h"
 #include "compute/path_rules.h"
 #include "compute/slot_state.h"
 #include "runtime/retry.h"
 #include "wal_server/log_reader.h"
+#include "wal_server/timelines.h"
 
 namespace pagestore::compute {
 namespace {
@@ -120,7 +122,8 @@ std::string SavedFiles::load_settings(std::string_view restored_content,
     if (path == kAutomaticSettingsPath) saved_content = content;
   }
   includes_settings_ = saved_content.has_value();
-  return settings_.make_initial_content(restored_content, saved_content, parameters, has_slots());
+  return settings_.make_initial_content(restored_content, saved_content, parameters, has_slots(),
+                                        wal_server::is_copy(database_.get_route()));
 }
 
 Task<Status> SavedFiles::save_changes(FileTree& tree) {
@@ -152,6 +155,10 @@ Task<Status> SavedFiles::save_incomplete_record(IncompleteRecord record) {
 Task<Status> SavedFiles::save_server_record(std::optional<ServerRecord> record) {
   return replace_file(kServerRecordPath,
                       record ? std::optional(record->format_text()) : std::nullopt);
+}
+
+Task<Status> SavedFiles::remove_follower_mark() {
+  return replace_file(kFollowerMarkPath, std::nullopt);
 }
 
 Task<Status> SavedFiles::replace_file(std::string_view path, std::optional<std::string> content) {

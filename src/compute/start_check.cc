@@ -41,14 +41,15 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
   // open_first_writer refuses a connected follower.
   if (!writers.has_other_writer) {
     CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
-    CO_RETURN_IF_ERROR(co_await check_source_has_shut_down(context, files, position.cursor));
+    if (has_follower_mark(files, position.active_writer_epoch))
+      CO_RETURN_IF_ERROR(co_await check_source_has_shut_down(context, position.cursor));
   }
   co_return writers.has_predecessor || writers.has_other_writer;
 }
 
-Task<Status> check_source_has_shut_down(const ComputeContext& context, const ComputeFiles& files,
+Task<Status> check_source_has_shut_down(const ComputeContext& context,
                                         postgres::WalCursor log_end) {
-  if (context.options.replaces_other_writer || !has_follower_mark(files)) co_return {};
+  if (context.options.replaces_other_writer) co_return {};
   CO_ASSIGN_OR_RETURN(const auto checkpoint,
                       co_await context.host.read_checkpoint(log_end.end_lsn));
   // Only a shutdown checkpoint is its own redo point.

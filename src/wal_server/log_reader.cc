@@ -27,17 +27,24 @@ bool is_missing_wal(const Error& error) {
   return error.code == ErrorCode::kLsnTooOld || error.code == ErrorCode::kNotFound;
 }
 
-// The log lacks the raw WAL at lsn. Returns the next LSN at which it can have some.
-Task<Result<Lsn>> find_gap_end(Database& database, Lsn lsn) {
+struct Gap {
+  Lsn end_lsn;            // The next LSN at which the log can have raw WAL.
+  uint32_t timeline = 0;  // At the start of the first entry that ends after the gap's start.
+};
+
+// The log lacks the raw WAL at lsn.
+Task<Result<Gap>> find_gap(Database& database, Lsn lsn) {
   CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
-  if (status.first_index > status.commit_position.index) co_return status.commit_position.lsn;
+  if (status.first_index > status.commit_position.index)
+    co_return Gap{status.commit_position.lsn, status.cursor.timeline};
   CO_ASSIGN_OR_RETURN(const uint64_t index, co_await find_log_index(database, lsn));
   CO_ASSIGN_OR_RETURN(const auto entries, co_await database.await_log(index, 1));
   if (entries.empty())
     co_return make_error(ErrorCode::kUnavailable, "the log has not committed index={}", index);
   const LogEntry& entry = entries.front();
   const WalChunk* chunk = entry.find_content<WalChunk>();
-  co_return chunk != nullptr && chunk->start_lsn > lsn ? chunk->start_lsn : entry.position.lsn;
+  co_return Gap{chunk != nullptr && chunk->start_lsn > lsn ? chunk->start_lsn : entry.position.lsn,
+                entry.start_cursor.timeline};
 }
 
 }  // namespace
@@ -174,9 +181,15 @@ Task<Result<Buffer>> LogReader::read_page_with_gaps(postgres::WalCursor cursor, 
     }
     if (!is_missing_wal(part.error())) co_return Failure(part.error());
     gap_status = Failure(part.error());
-    CO_ASSIGN_OR_RETURN(const Lsn gap_end_lsn, co_await find_gap_end(database_, lsn));
-    if (gap_end_lsn <= lsn) co_return Failure(part.error());
-    lsn = gap_end_lsn;
+    CO_ASSIGN_OR_RETURN(const Gap gap, co_await find_gap(database_, lsn));
+    if (gap.end_lsn <= lsn) co_return Failure(part.error());
+    // PostgreSQL refuses a page whose timeline is below that of an earlier page.
+    if (lsn == page_lsn && gap.timeline != 0 && gap.timeline < cursor.timeline) {
+      cursor.timeline = gap.timeline;
+      page.clear();
+      append_padded(page, postgres::make_wal_page_header(cursor, page_lsn, 0), 0, byte_count);
+    }
+    lsn = gap.end_lsn;
   }
   if (!is_usable) CO_RETURN_IF_ERROR(gap_status);
   co_return Buffer(std::move(page));

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxMessageBytes = 128 * kKiB;
 constexpr Duration kKeepaliveInterval = 10s;
+constexpr Duration kAncestorRetryTimeout = 10s;
 
 int64_t get_postgres_time() {
   using namespace std::chrono;
@@ -98,6 +99,13 @@ class WalStream {
                              "lsn={} precedes branch_lsn={}, and the parent cannot be opened: {}",
                              sent_lsn_, end_lsn, parent.error().message);
       }
+      // The name that `metadata recover --from-archive` gives to the database that it replaces.
+      if (const DatabaseRoute& route = (*parent)->get_route();
+          route.name.ends_with(fmt::format("-lost-{}", route.database_id))) {
+        co_return make_error(ErrorCode::kLsnTooOld,
+                             "lsn={} precedes branch_lsn={}, and the log of the parent {} is lost",
+                             sent_lsn_, end_lsn, route.name);
+      }
       ancestors.push_back({std::move(*parent), end_lsn});
     }
     for (; !ancestors.empty(); ancestors.pop_back()) {
@@ -113,7 +121,11 @@ class WalStream {
       // A standby requires that a message ends with a record or a page.
       const size_t max_bytes =
           std::min(kMaxMessageBytes - sent_lsn_.value % kPageSize, end_lsn - sent_lsn_);
-      const Result<Bytes> bytes = co_await retry(scheduler_, {}, [&] {
+      // The log of an ancestor can stay unavailable while that of the database grows.
+      const RetryPolicy policy{.deadline = &reader == &reader_
+                                               ? kNoDeadline
+                                               : scheduler_.get_time() + kAncestorRetryTimeout};
+      const Result<Bytes> bytes = co_await retry(scheduler_, policy, [&] {
         request_time = scheduler_.get_time();
         return reader.wait_for_wal(sent_lsn_, max_bytes);
       });

@@ -34,18 +34,21 @@ Status drop_created_slot(ReplicationConnection& connection, const std::string& n
 }
 
 // The WAL after the branch point is what the branch was created to exclude.
+bool would_append_excluded_wal(const WalReceiver::Options& options, const WalCursor& cursor,
+                               const SourceState& source) {
+  return options.branch_lsn != Lsn{} && cursor.end_lsn == options.branch_lsn &&
+         postgres::find_timeline(source.history, cursor.end_lsn) == cursor.timeline;
+}
+
 Status check_slot_owner(const WalReceiver::Options& options, Lsn slot_lsn, const WalCursor& cursor,
                         const SourceState& source) {
-  if (options.branch_lsn == Lsn{} || cursor.end_lsn != options.branch_lsn ||
-      slot_lsn <= cursor.end_lsn ||
-      postgres::find_timeline(source.history, cursor.end_lsn) != cursor.timeline) {
-    return {};
-  }
-  return make_error(ErrorCode::kConflict,
-                    "the database is a branch at lsn={}, but slot={} is at restart_lsn={}, so it "
-                    "belongs to another database, such as one that had this name. To append the "
-                    "source's later WAL to the branch, use a new slot",
-                    cursor.end_lsn, options.slot_name, slot_lsn);
+  if (slot_lsn <= cursor.end_lsn || !would_append_excluded_wal(options, cursor, source)) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "the database is a branch at lsn={}, but slot={} is at restart_lsn={}, so it "
+      "belongs to another database, such as one that had this name. To append the "
+      "source's later WAL to the branch, including what the branch has undone, use a new slot",
+      cursor.end_lsn, options.slot_name, slot_lsn);
 }
 
 }  // namespace
@@ -67,6 +70,13 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
     }
     RETURN_IF_ERROR(result);
     has_last_record = *result;
+  }
+  if (options.refuses_new_branch && would_append_excluded_wal(options, cursor, source)) {
+    return make_error(ErrorCode::kConflict,
+                      "the database is a branch at lsn={}, which can have taken the name of the "
+                      "followed one. To append the source's later WAL to it, including what the "
+                      "branch has undone, set database-id in its table",
+                      cursor.end_lsn);
   }
   std::optional<Lsn> slot_lsn;
   bool is_slot_created = false;

@@ -5,6 +5,7 @@ import pytest
 from tests.oracle.conftest import sources
 from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, insert_note
 from tests.support.compute import Compute
+from tests.support.open_bugs import check_promise, open_bug
 
 __all__ = ["sources"]
 
@@ -36,3 +37,43 @@ def test_compute_refuses_a_log_without_the_shutdown_checkpoint(
         assert compute.run_sql(NOTES_QUERY) == [
             ("followed" if is_source_lost else "followed,missed",)
         ]
+
+
+def test_partial_append_keeps_the_check_of_the_shutdown_checkpoint(sources, scratch_directory):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    with sources.start_follower(primary) as follower:
+        sources.wait_for_log(follower, insert_note(primary, "followed"))
+        follower.terminate()
+    lsn = insert_note(primary, "appended")
+    insert_note(primary, "missed")
+    primary.stop()
+    sources.run_command(
+        "wal append", f"--wal-directory={primary.wal_directory}", f"--until-lsn={lsn}"
+    )
+    with (
+        Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute,
+        pytest.raises(RuntimeError, match="without that server's shutdown checkpoint"),
+    ):
+        compute.start()
+
+
+@open_bug("bug-move-in-misses-restarted-source")
+def test_compute_has_the_commits_of_a_source_that_has_run_again(sources, scratch_directory):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    with sources.start_follower(primary) as follower:
+        sources.wait_for_log(follower, insert_note(primary, "followed"))
+        primary.stop()
+        follower.terminate()
+    primary.start()
+    insert_note(primary, "missed")
+    primary.stop()
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        try:
+            compute.start()
+        except RuntimeError as error:
+            assert "follows a source" in str(error)  # noqa: PT017
+            return
+        notes = compute.run_sql(NOTES_QUERY)
+        check_promise(notes == [("followed,missed",)], f"the compute has notes={notes}")

@@ -58,3 +58,14 @@ def test_branch_runs_subscriptions_only_after_an_explicit_setting(
         branch.stop()
         branch.start()
         wait_until(lambda: branch.run_sql(COUNT_WORKERS) == [(1,)], "the branch subscribes")
+
+
+def test_reset_of_an_imported_worker_limit_is_kept(cluster, start_server, start_compute):
+    source = start_server()
+    source.run_sql("ALTER SYSTEM SET max_logical_replication_workers = 0")
+    backup_directory = source.take_base_backup(source.data_directory.with_name("backup"))
+    source.stop()
+    cluster.run("database", "create", "db", "--shards=2", f"--from-base-backup={backup_directory}")
+    cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
+    start_compute().run_sql("ALTER SYSTEM RESET max_logical_replication_workers")
+    assert start_compute().run_sql(SHOW_WORKER_LIMIT) == [("4",)]

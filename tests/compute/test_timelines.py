@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import psycopg2
 import pytest
+from psycopg2.extras import PhysicalReplicationConnection
 
 from tests.compute.test_recovery_from_archive import (
     erase_all_disks,
@@ -111,6 +112,48 @@ def test_database_recovered_from_its_archive_is_a_copy(cluster, create_database,
     compute = start_compute()
     assert read_timeline(compute) > 2
     assert compute.run_sql("SHOW max_logical_replication_workers") == [("0",)]
+
+
+def test_failover_leaves_the_timeline_of_the_source(sources, serve_wal, scratch_directory):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    with sources.start_follower(primary) as follower:
+        sources.wait_for_log(follower, insert_note(primary, "followed"))
+        follower.terminate()
+    switch_lsn = sources.get_commit_lsn()
+    source_lsn = insert_note(primary, "lost")
+    primary.crash()
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        compute.start("--replace-writer")
+        timeline = read_timeline(compute)
+        assert timeline > 2
+        compute.kill()
+        compute.start()
+        assert read_timeline(compute) == timeline
+    port = serve_wal(DATABASE_NAME)
+    assert read_history(port, timeline) == [["1", switch_lsn]]
+    with pytest.raises(psycopg2.NotSupportedError, match="needs a new base backup"):
+        run_replication_command(port, f"START_REPLICATION {source_lsn} TIMELINE 1")
+
+
+def test_wal_of_a_lost_parent_is_an_error(
+    cluster, create_database, start_compute, serve_wal, scratch_directory
+):
+    create_database()
+    compute = start_compute()
+    compute.run_sql("CREATE TABLE event (note text)")
+    cluster.run("database", "branch", "idle", "--from=db")  # Every shard publishes layers.
+    cluster.run("database", "set-retention", "db", "--retention=7200")  # Saves a backup.
+    write_until_all_nodes_are_killed(cluster, compute, 1)
+    erase_all_disks(cluster)
+    recover_database(cluster)
+    lsn = postgres.format_lsn(postgres.parse_lsn(cluster.show_database("db")["branch"]["lsn"]) - 8)
+    conninfo = format_conninfo(serve_wal("db"))
+    session = psycopg2.connect(conninfo, connection_factory=PhysicalReplicationConnection)
+    with contextlib.closing(session), pytest.raises(psycopg2.Error, match="parent .* is lost"):
+        cursor = session.cursor()
+        cursor.start_replication_expert(f"START_REPLICATION {lsn}")
+        wait_until(cursor.read_message, "the stream has WAL or an error")
 
 
 def test_history_is_true_or_refused_to_a_standby(sources, serve_wal):

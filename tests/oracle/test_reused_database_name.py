@@ -5,6 +5,7 @@ import pytest
 from tests.oracle.sources import DATABASE_NAME, insert_note, read_failure, wait_for_result
 from tests.support.cluster import wait_until
 from tests.support.follower import FollowerService
+from tests.support.open_bugs import check_promise, open_bug
 
 SLOT_QUERY = "SELECT restart_lsn FROM pg_replication_slots"
 
@@ -48,10 +49,52 @@ def test_new_follower_of_a_branch_refuses_the_slot_of_the_parent(sources):
     with sources.start_follower(primary) as follower:
         branch_lsn = replace_by_earlier_branch(sources, primary, follower)
         follower.terminate()
-    assert "belongs to another database" in read_failure(sources.start_follower(primary))
+    errors = read_failure(sources.start_follower(primary))
+    assert "belongs to another database" in errors
+    assert "pg_drop_replication_slot" not in errors
     assert sources.get_commit_lsn() == branch_lsn
     follower = sources.start_follower(primary, "--slot=branch")
     sources.wait_for_log(follower, insert_note(primary, "later"))
+
+
+def replace_by_branch_and_drop_slot(sources, primary):
+    """Returns the LSN of the branch. No follower runs afterwards."""
+    sources.import_server(primary)
+    with sources.start_follower(primary) as follower:
+        branch_lsn = replace_by_earlier_branch(sources, primary, follower)
+        follower.terminate()
+    wait_for_result(primary, "SELECT active FROM pg_replication_slots", "f")
+    primary.run_sql(f"SELECT pg_drop_replication_slot('pagestore_{DATABASE_NAME}')")
+    return branch_lsn
+
+
+def test_restarted_service_needs_the_id_of_a_branch(sources):
+    primary = sources.start_primary()
+    branch_lsn = replace_by_branch_and_drop_slot(sources, primary)
+    table = {"name": DATABASE_NAME, "source": primary.conninfo}
+    service = FollowerService(sources.cluster, [table])
+
+    def has_failed():
+        assert sources.get_commit_lsn() == branch_lsn
+        return service.read_metric("failures_total", DATABASE_NAME)
+
+    wait_until(has_failed, "the follower refuses the branch")
+    assert not primary.run_sql(SLOT_QUERY)
+    database_id = sources.cluster.show_database(DATABASE_NAME)["id"]
+    service.reload([{**table, "database-id": database_id}])
+    sources.wait_for_log(service.process, insert_note(primary, "later"))
+
+
+@open_bug("bug-wal-follow-moves-to-renamed-branch")
+def test_restarted_command_without_a_slot_refuses_a_branch(sources):
+    primary = sources.start_primary()
+    branch_lsn = replace_by_branch_and_drop_slot(sources, primary)
+    follower = sources.start_follower(primary, "--no-slot")
+    wait_until(
+        lambda: follower.poll() is not None or sources.get_commit_lsn() != branch_lsn,
+        "the follower exits or appends",
+    )
+    check_promise(sources.get_commit_lsn() == branch_lsn, "the branch has the undone WAL")
 
 
 @pytest.mark.parametrize("is_slot_active", [True, False])

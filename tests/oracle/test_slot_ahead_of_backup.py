@@ -24,7 +24,10 @@ def test_second_import_of_a_standby_retains_its_wal(sources, keeps_slot):
     sources.run_command("database delete", "--force")
     if keeps_slot:
         options = ["--shards=2", f"--source={standby.conninfo}"]
+        slot_query = "SELECT restart_lsn FROM pg_replication_slots"
+        restart_lsn = standby.run_sql(slot_query)
         assert "pg_drop_replication_slot" in sources.read_refusal("database create", *options)
+        assert standby.run_sql(slot_query) == restart_lsn
     standby.run_sql("SELECT pg_drop_replication_slot('pagestore_shop')")
 
     sources.import_server(standby)

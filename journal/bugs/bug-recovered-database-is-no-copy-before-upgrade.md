@@ -1,0 +1,20 @@
+# With nodes of 0.3.0, a recovered database is not a copy
+
+Found by an independent test of [the fix for subscriptions](bug-branch-consumes-parent-subscription.md), by a model. Open.
+
+## How it shows
+
+An upgraded compute starts on a database that has been recovered from its whole archive, while the nodes run 0.3.0. It keeps the lost database's timeline, and runs its subscriptions, as a compute of 0.3.0 does.
+
+## Cause
+
+Only an upgraded node sets `branch_lsn = 1` in the route of such a database. The route from 0.3.0 is that of any database that was created after a recovery.
+
+## Rejected fix
+
+The generation of the ID shows only that a recovery has preceded the database. Treating all of those as copies would stop the subscriptions of new databases, and break their standbys.
+The first compute that starts after the upgrade of the nodes is a copy's.
+
+## Test
+
+None in the repository, whose tests run no nodes of 0.3.0. The tester's script shows it with that release.
