@@ -1,0 +1,81 @@
+"""States of a compute that only later versions of PostgreSQL reach."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg2
+import pytest
+
+from tests.mount.conftest import require_fuse
+from tests.support import postgres
+from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+
+__all__ = ["require_fuse"]
+
+RENEWAL_INTERVAL_SECONDS = 15
+
+
+@pytest.fixture(autouse=True)
+def create_version_18_database(cluster, select_version):
+    select_version(18)
+    options = ["--shards=2", "--initdb", f"--bin-directory={postgres.BIN_DIRECTORY}"]
+    cluster.run("database", "create", "db", *options, "--", "--auth=trust")
+
+
+def cancel_drop_during_file_removal(compute):
+    """Returns the removed directory, or None if the cancellation has missed the removal."""
+    [(oid,)] = compute.run_sql(
+        "drop database if exists shop",
+        "create database shop",
+        "checkpoint",
+        "select oid from pg_database where datname = 'shop'",
+    )
+    directory = compute.mount_point / f"base/{oid}"
+    first_path = next(path for path in directory.iterdir() if path.name.isdigit())
+    with compute.open_session() as session, ThreadPoolExecutor() as executor:
+        pid = session.connection.get_backend_pid()
+        drop = executor.submit(session.run_sql, "drop database shop")
+        while first_path.exists() and not drop.done():
+            pass
+        os.kill(pid, signal.SIGINT)
+        is_cancelled = isinstance(drop.exception(), psycopg2.errors.QueryCanceled)
+    return directory if is_cancelled and not directory.exists() else None
+
+
+@open_bug("bug-cancelled-database-drop-stays-in-store")
+def test_repeated_drop_of_a_database_removes_it_from_the_store(start_compute):
+    compute = start_compute(autovacuum="off")
+    directory = wait_until(
+        lambda: cancel_drop_during_file_removal(compute), "a cancellation hits the removal", 300
+    )
+    compute.run_sql("drop database shop")
+    compute.stop()
+    compute.start()
+    check_promise(not directory.exists(), f"{directory} exists again")
+
+
+@open_bug("bug-idle-invalidated-slot-stops-retention")
+def test_slot_that_is_invalidated_as_idle_gets_no_lease(cluster, start_compute):
+    compute = start_compute(wal_level="logical", idle_replication_slot_timeout=1)
+    [(slot_lsn,)] = compute.run_sql(
+        "select lsn from pg_create_logical_replication_slot('changes', 'pgoutput')"
+    )
+    query = "select from pg_replication_slots where invalidation_reason = 'idle_timeout'"
+    wait_until(lambda: compute.run_sql("checkpoint", query), "the slot is invalidated")
+    compute.stop()
+
+    def list_slot_leases():
+        leases = cluster.run_json("database", "retention", "db")["leases"]
+        return [x for x in leases if postgres.parse_lsn(x["lsn"]) <= postgres.parse_lsn(slot_lsn)]
+
+    # The successor needs no history from before its start, so it must renew none of these.
+    previous_leases = list_slot_leases()
+    start_compute(wal_level="logical")
+    deadline = time.monotonic() + 2 * RENEWAL_INTERVAL_SECONDS
+    while time.monotonic() < deadline:
+        renewed_leases = [lease for lease in list_slot_leases() if lease not in previous_leases]
+        check_promise(not renewed_leases, f"slot_lsn={slot_lsn} has {renewed_leases}")
+        time.sleep(0.5)
