@@ -16,8 +16,9 @@ class FollowerService:
         seed_addresses: list[str] | None = None,
     ) -> None:
         """Each element of databases has the keys of one [[databases]] table."""
-        addresses = seed_addresses or [node.address for node in cluster.list_nodes("controller")]
-        self._cluster_lines = [f"controller = {json.dumps(addresses)}", "metrics-port = 0"]
+        self.seed_addresses = seed_addresses or [
+            node.address for node in cluster.list_nodes("controller")
+        ]
         self._path = cluster.directory / "follower.toml"
         self._write_configuration(databases)
         self.process = cluster.start_command("follower", "--config", self._path)
@@ -26,7 +27,7 @@ class FollowerService:
         self._metrics_url = f"http://127.0.0.1:{self._port}/metrics"
 
     def _write_configuration(self, databases: list[dict[str, str | int]]) -> None:
-        lines = list(self._cluster_lines)
+        lines = [f"controller = {json.dumps(self.seed_addresses)}", "metrics-port = 0"]
         for database in databases:
             lines += [
                 "[[databases]]",

@@ -1,0 +1,59 @@
+"""A compute that cannot serve must not end one that can."""
+
+import os
+import signal
+
+import psycopg2
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.compute import Compute
+from tests.support.open_bugs import check_promise, open_bug
+
+
+@open_bug("bug-unusable-configuration-fences-compute")
+@pytest.mark.parametrize(
+    ("statement", "settings"),
+    [
+        ("select", {"hba_file": "/nonexistent/pg_hba.conf"}),
+        ("select", {"wal_level": "minimal", "max_wal_senders": 0}),
+        ("select pg_create_logical_replication_slot('s', 'pgoutput')", {"wal_level": "replica"}),
+        ("begin; create table t (); prepare transaction 'p'", {"max_prepared_transactions": 0}),
+    ],
+    ids=["missing_hba_file", "minimal_wal_level", "logical_slot", "prepared_transaction"],
+)
+def test_compute_with_an_unusable_configuration_fences_nobody(
+    create_database, start_compute, statement, settings
+):
+    create_database()
+    compute = start_compute(wal_level="logical", max_prepared_transactions=2)
+    compute.run_sql(statement)
+    with pytest.raises(RuntimeError):
+        start_compute(**settings)
+    try:
+        compute.run_sql("create table item ()")
+    except psycopg2.Error as error:
+        check_promise(False, f"the running compute has ended: {error}")
+
+
+@open_bug("bug-crashed-compute-fences-slow-successor")
+def test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_first_append(
+    start_cluster, create_client, scratch_directory
+):
+    """A writer that does not append represents a successor with a slow link to the log."""
+    cluster = start_cluster("--shard-servers=1", "--workers=1", has_hooks=True)
+    cluster.run("database", "create", "db", "--shards=1", "--initdb")
+    database = create_client(cluster).open_database("db")
+    with Compute(cluster, "db", scratch_directory / "compute") as compute:
+        compute.start()
+        with cluster.hold_at_hook("hold.compute.before_reopen"):
+            os.kill(compute.get_postmaster_pid(), signal.SIGKILL)
+            cluster.wait_for_hook("hold.compute.before_reopen")
+            database.open_writer()
+        wait_until(
+            lambda: not compute.is_running() or compute.read_log().count("server_ready") > 1,
+            "the compute has exited or replaced its server",
+            120,
+        )
+        check_promise(not compute.is_running(), "the compute has fenced the later writer")
+        assert compute.wait_for_exit() == 1
