@@ -24,10 +24,17 @@ If the first step fails, as without a log majority or with a full store, the des
 | Keep the log's replicas until the reads end | Every part of the controller and of the log servers would need a further state |
 | Only keep the archive | A small database has no archive yet, as in the reproduction |
 
+An independent test of this fix, by a model, found two regressions:
+
+- The first step can last as long as a shard server is paused, and the check for a live writer preceded it. A deletion that had failed for its caller later took effect, under a new writer.
+  From version 8 on, the controller looks for a writer again after that step. Before the activation, the bug remains.
+- On a full store, the read-back waited until the branch had published its new layers, so the parent could not be deleted. It now waits only for edits that have replaced a stored layer.
+  [The space can still stay in use](bug-full-store-keeps-deleted-parent.md).
+
 ## Cost
 
 The archive of a parent is erased after those reads, and not while a descendant's shard has no server. The command reads what the leader's journal has of that log.
 
 ## Tests
 
-`BranchDeletionTest` and `RandomBranchRepairTest`.
+`BranchDeletionTest`, `RandomBranchRepairTest` and `tests/faults/test_deletion_of_parents.py`.

@@ -28,6 +28,9 @@ Three further causes came from reading:
 - The merge of a branch's shards did not read its output back, although the ancestor's log could be gone. Every such merge does now.
 - The search by LSN stopped at a deleted ancestor that it did not need, and refused a layer with `folded_lsn` above `max_lsn`. The next layer's start bounds that replay.
 
+An independent test of this fix, by a model, found that five clients which create branches stopped the release: each poll had a new branch. An attempt now reads a fixed set, waits for running
+creations, and adds only the branches of databases that had not finished by the previous wait. `tests/faults/test_deletion_of_parents.py` has that load.
+
 ## Cost
 
 For one retention window after its creation, each release of the parent sends requests to the branch's shards, which opens them, and waits for their servers. Shards on one worker share the reads.

@@ -4,6 +4,8 @@
 
 #include "base/parse_number.h"
 #include "base/quote.h"
+#include "net/cluster_binding.h"
+#include "protocol/deletion_messages.h"
 #include "protocol/writer_messages.h"
 #include "sharding/logical_shard.h"
 #include "sharding/piece.h"
@@ -243,8 +245,14 @@ Task<Result<Json>> delete_database(AdminSession session, Database& database, boo
                            quote_text(route.name));
     }
   }
-  CO_RETURN_IF_ERROR(
-      co_await session.client.call_controller(DeleteDatabaseRequest{route.database_id}));
+  Client& client = session.client;
+  if (is_forced ||
+      get_cluster_version(session.endpoint) < DeleteIdleDatabaseRequest::kFirstVersion) {
+    CO_RETURN_IF_ERROR(co_await client.call_controller(DeleteDatabaseRequest{route.database_id}));
+  } else {
+    CO_RETURN_IF_ERROR(
+        co_await client.call_controller(DeleteIdleDatabaseRequest{route.database_id}));
+  }
   co_return Json{{"name", route.name}, {"id", route.database_id}};
 }
 

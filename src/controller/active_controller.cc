@@ -307,11 +307,12 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(CreateDatabaseReque
   co_return catalog_.get_route(database->id);
 }
 
-Task<Result<EmptyResponse>> ActiveController::handle_request(DeleteDatabaseRequest request) {
-  if (const DatabaseRecord* database = catalog_.find_database(request.database_id)) {
+Task<Result<EmptyResponse>> ActiveController::delete_database(DatabaseId database_id,
+                                                              bool spares_writer) {
+  if (const DatabaseRecord* database = catalog_.find_database(database_id)) {
     sequencer_.invalidate_sequences(make_name_subject(database->name));
   }
-  return lifecycle_.delete_database(request);
+  return lifecycle_.delete_database(database_id, spares_writer);
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(RenameDatabaseRequest request) {

@@ -25,6 +25,7 @@
 #include "controller/warm_replica_policy.h"
 #include "controller/worker_mover.h"
 #include "controller/writer_search.h"
+#include "protocol/deletion_messages.h"
 
 namespace pagestore {
 
@@ -56,7 +57,12 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<DatabaseRoute>> handle_request(GetRouteRequest request);
   Task<Result<SplitShardRequest::Response>> handle_request(SplitShardRequest request);
   Task<Result<MergeShardsRequest::Response>> handle_request(MergeShardsRequest request);
-  Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request);
+  Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request) {
+    return delete_database(request.database_id, /*spares_writer=*/false);
+  }
+  Task<Result<EmptyResponse>> handle_request(DeleteIdleDatabaseRequest request) {
+    return delete_database(request.database_id, /*spares_writer=*/true);
+  }
   Task<Result<EmptyResponse>> handle_request(LeaseLsnRequest request);
   Task<Result<DatabaseUsage>> handle_request(GetUsageRequest request);
   Task<Result<LimitStatus>> handle_request(GetLimitsRequest request);
@@ -102,6 +108,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   }
 
  private:
+  Task<Result<EmptyResponse>> delete_database(DatabaseId database_id, bool spares_writer);
   Task<> load_and_poll();
   Task<Status> load_catalog();
   [[nodiscard]] bool can_defer_route(const DatabaseRecord& previous,

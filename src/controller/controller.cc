@@ -39,7 +39,7 @@ class ElectedController final : public Controller {
                      OrderedRequest<SetRetentionRequest>, OrderedRequest<ReleaseLeaseRequest>>();
     forward_requests<OrderedRequest<LeaseLsnRequest>, OrderedRequest<MigrateShardRequest>>();
     forward_requests<GetUsageRequest, GetLimitsRequest, OrderedRequest<SetLimitsRequest>>();
-    forward_requests<GetVersionsRequest, ActivateVersionRequest>();
+    forward_requests<GetVersionsRequest, ActivateVersionRequest, DeleteIdleDatabaseRequest>();
     forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
     forward_requests<CreateBranchRequest, OrderedRequest<CreateBranchRequest>,
                      RenameDatabaseRequest, OrderedRequest<RenameDatabaseRequest>,

@@ -9,6 +9,7 @@
 #include "controller/log_archiving.h"
 #include "controller/placement_repair.h"
 #include "controller/retention_rules.h"
+#include "controller/writer_search.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
 
@@ -169,34 +170,45 @@ Task<Status> DatabaseLifecycle::check_shards_attached(DatabaseId database_id) co
 // The deletion ends the log's replicas, so the descendants can then repair only from the archive.
 // If that cannot be completed, their layers are read back while the replicas exist. The
 // deletion also ends the shards, which alone check the log's evidence against shared versions.
-Task<Status> DatabaseLifecycle::prepare_deletion(DatabaseId database_id) {
+Task<Result<bool>> DatabaseLifecycle::prepare_deletion(DatabaseId database_id) {
   const DatabaseRecord* const database = context_.catalog.find_database(database_id);
-  if (database == nullptr) co_return {};
+  if (database == nullptr) co_return false;
   const bool is_creating_branch = families_.get_retention_limit(database_id) != kMaxLsn;
   Lsn shared_lsn = is_creating_branch ? kMaxLsn : Lsn{};
   for (const DatabaseRecord* const descendant : families_.list_descendants(*database)) {
     shared_lsn = std::max(shared_lsn, compute_shared_lsn(*database, *descendant));
   }
-  if (shared_lsn == Lsn{}) co_return {};
-  if (list_replaced_ids(context_.catalog).contains(database_id)) co_return {};
+  if (shared_lsn == Lsn{}) co_return false;
+  if (list_replaced_ids(context_.catalog).contains(database_id)) co_return false;
   const Status archived = co_await archive_journal_entries(context_, database_id);
   if (archived) {
     const Status status = co_await check_all_evidence(context_, database_id, shared_lsn);
-    co_return context_.catalog.find_database(database_id) != nullptr ? status : Status();
+    if (status || context_.catalog.find_database(database_id) == nullptr) co_return true;
+    co_return Failure(status.error());
   }
   LayerReadBack read_back(context_, backups_, families_, database_id);
   const Status status = co_await read_back.check_loss_of_journals();
-  if (status || context_.catalog.find_database(database_id) == nullptr) co_return {};
+  if (status || context_.catalog.find_database(database_id) == nullptr) co_return true;
   co_return make_error(ErrorCode::kUnavailable,
                        "the branches of database_id={} may still need its log, which cannot be "
                        "archived: {}; their layers have not been read back: {}",
                        database_id, archived.error(), status.error());
 }
 
-Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DeleteDatabaseRequest request) {
-  CO_RETURN_IF_ERROR(co_await prepare_deletion(request.database_id));
+Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DatabaseId database_id,
+                                                               bool spares_writer) {
+  CO_ASSIGN_OR_RETURN(const bool has_waited, co_await prepare_deletion(database_id));
+  if (has_waited && spares_writer) {
+    CO_ASSIGN_OR_RETURN(const auto writer,
+                        co_await find_writer_connection(context_, {database_id}));
+    if (writer.is_connected && context_.catalog.find_database(database_id) != nullptr) {
+      co_return make_error(ErrorCode::kConflict,
+                           "database_id={} has got a live writer; stop it, or force the deletion",
+                           database_id);
+    }
+  }
   Status status = co_await context_.writer.update_database(
-      request.database_id, [](CatalogWriter::DatabaseEdit& edit) -> Status {
+      database_id, [](CatalogWriter::DatabaseEdit& edit) -> Status {
         edit.record.is_deleted = true;
         return {};
       });
@@ -204,7 +216,7 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DeleteDatabaseReq
     status = co_await context_.writer.confirm_term();
   }
   CO_RETURN_IF_ERROR(status);
-  const Status saved = co_await persist_deletion(request.database_id);
+  const Status saved = co_await persist_deletion(database_id);
   if (!saved && saved.error().code != ErrorCode::kNotFound) {
     co_return make_error(ErrorCode::kUnavailable, "the deletion is not in the backup yet: {}",
                          saved.error());

@@ -22,7 +22,7 @@ class DatabaseLifecycle {
         shared_objects_(shared_objects) {}
 
   Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request);
-  Task<Result<EmptyResponse>> delete_database(DeleteDatabaseRequest request);
+  Task<Result<EmptyResponse>> delete_database(DatabaseId database_id, bool spares_writer);
 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
 
@@ -41,7 +41,8 @@ class DatabaseLifecycle {
   Task<> confirm_log_start(DatabaseId database_id);
   Task<bool> remove_log_replica(DatabaseId database_id, LogMemberRecord member) const;
   Task<> stop_deleted_log(DatabaseId database_id, LogRecord log);
-  Task<Status> prepare_deletion(DatabaseId database_id);
+  // Returns false if no branch needs anything.
+  Task<Result<bool>> prepare_deletion(DatabaseId database_id);
   Task<> release_deleted_log(DatabaseId database_id);
   Task<Status> persist_deletion(DatabaseId database_id);
   Task<Status> save_former_holders(std::string name);

@@ -109,24 +109,41 @@ Task<Result<bool>> LayerReadBack::poll_shards(Releases releases,
   co_return has_finished;
 }
 
+bool LayerReadBack::add_new_readers(const Releases& releases, std::set<DatabaseId>& read_ids,
+                                    std::set<DatabaseId>& checked_ids) const {
+  const std::set<DatabaseId> finished_ids = read_ids;
+  for (const auto& [id, release] : releases) {  // A parent precedes its branches.
+    if (read_ids.contains(id) || checked_ids.contains(id)) continue;
+    const std::optional<BranchRecord>& branch = *context_.catalog.find_database(id)->branch;
+    const bool is_checked = branch && checked_ids.contains(branch->ancestors.back().database_id);
+    (is_checked ? checked_ids : read_ids).insert(id);
+  }
+  checked_ids.insert(finished_ids.begin(), finished_ids.end());
+  return read_ids.size() > finished_ids.size();
+}
+
 Task<Result<Duration>> LayerReadBack::run_attempt() {
   const uint64_t attempt_id = context_.runtime.get_random() | 1;
   std::set<ShardKey> finished_keys;
   Duration stall_duration{};
   Backoff backoff(context_.runtime, 20ms, 2s);
   TimePoint retry_time = context_.runtime.get_time();
-  bool has_awaited_creations = false;
+  std::set<DatabaseId> read_ids;
+  std::set<DatabaseId> checked_ids;
+  CO_ASSIGN_OR_RETURN(Releases releases, list_releases(attempt_id));
+  add_new_readers(releases, read_ids, checked_ids);
   for (Duration next_warning_duration = kMinStallTolerance;;) {
-    CO_ASSIGN_OR_RETURN(Releases releases, list_releases(attempt_id));
+    CO_ASSIGN_OR_RETURN(releases, list_releases(attempt_id));
+    std::erase_if(releases, [&](const auto& entry) { return !read_ids.contains(entry.first); });
     const Result<bool> is_finished = co_await poll_shards(std::move(releases), finished_keys);
-    if (is_finished && *is_finished && has_awaited_creations) co_return stall_duration;
-    has_awaited_creations = is_finished && *is_finished;
-    if (has_awaited_creations) {
+    if (is_finished && *is_finished) {
       // A running creation can have read a manifest with a layer that has been repaired since. A
       // later one inherits only layers that have been read back.
       const TimePoint start_time = context_.runtime.get_time();
       std::ignore = co_await families_.lock_family(BranchFamilies::get_root_id(*find_record()));
       stall_duration += context_.runtime.get_time() - start_time;
+      CO_ASSIGN_OR_RETURN(releases, list_releases(attempt_id));
+      if (!add_new_readers(releases, read_ids, checked_ids)) co_return stall_duration;
     }
     if (is_finished) continue;
     if (!retries_failures_) co_return Failure(is_finished.error());

@@ -44,6 +44,11 @@ class LayerReadBack {
   [[nodiscard]] Result<Releases> list_releases(uint64_t attempt_id) const;
   // Polls the unfinished shards once. Returns true if there is none.
   Task<Result<bool>> poll_shards(Releases releases, std::set<ShardKey>& finished_keys) const;
+  // Call it when all of read_ids have finished, and then no creation is running. Adds each new
+  // descendant to read_ids, unless it can have inherited only layers that have been read back.
+  // Those are of checked_ids, which is updated. Returns true if it has added one.
+  bool add_new_readers(const Releases& releases, std::set<DatabaseId>& read_ids,
+                       std::set<DatabaseId>& checked_ids) const;
   // Polls the shards until all have finished. Returns the time that failed reads can have taken.
   Task<Result<Duration>> run_attempt();
   Task<Status> save_backup(DatabaseId database_id);

@@ -13,6 +13,7 @@
 #include "protocol/compressible_append.h"
 #include "protocol/compute_messages.h"
 #include "protocol/controller_messages.h"
+#include "protocol/deletion_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/link_messages.h"
 #include "protocol/log_messages.h"
@@ -120,8 +121,8 @@ AccessRules create_rules() {
             ListForksRequest, ReadLogRequest, LeaseLsnRequest>(rules, {kRead});
   add_rules<OpenWriterRequest, AppendRequest, AppendPartRequest, CompressibleAppendRequest>(
       rules, {kWrite});
-  add_rules<SplitShardRequest, DeleteDatabaseRequest, FlushShardRequest, ReportAuditFindingRequest>(
-      rules, {kAdmin});
+  add_rules<SplitShardRequest, DeleteDatabaseRequest, DeleteIdleDatabaseRequest, FlushShardRequest,
+            ReportAuditFindingRequest>(rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest, GetVersionsRequest>(rules, {kMonitor});
   add_rules<AwaitLogRequest>(rules, {kRead});

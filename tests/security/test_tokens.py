@@ -34,6 +34,8 @@ DATABASE_REQUESTS = {
     131: ("log-server", {"write"}),
     132: ("log-server", {"write"}),
     139: ("log-server", {"write"}),
+    233: ("log-server", {"read", "write"}),
+    234: ("controller", {"admin"}),
     **{frame_type: ("shard-server", {"read"}) for frame_type in range(300, 305)},
     310: ("shard-server", {"read", "write", "admin"}),
     311: ("shard-server", {"admin"}),

@@ -108,9 +108,8 @@ Task<Status> read_back_files(
 }
 
 // Until then, the next primary would use the damaged layer that a repair has replaced.
-Task<Status> wait_for_publication(StoreState& state) {
+Task<Status> wait_for_publication(StoreState& state, uint64_t edit_count) {
   const TimePoint deadline = state.context.runtime.get_time() + state.context.options.flush_timeout;
-  const uint64_t edit_count = state.versions.get_edit_count();
   while (state.versions.is_primary()) {
     if (state.versions.is_published(edit_count)) co_return {};
     if (!co_await state.changed.wait_until(deadline)) break;
@@ -132,7 +131,11 @@ Task<Status> read_back_expiring_layers(StoreState& state, LogRelease release) {
     }
   };
   CO_RETURN_IF_ERROR(co_await read_back_files(state, release.attempt_id, append_files));
-  CO_RETURN_IF_ERROR(co_await wait_for_publication(state));
+  // A branch's new layers need no ancestor's log, and a full store would never take them.
+  const bool is_inherited = state.host.is_branch() && release.end_index == kInheritedLogIndex + 1;
+  CO_RETURN_IF_ERROR(co_await wait_for_publication(
+      state, is_inherited ? state.versions.get_last_replacement_count()
+                          : state.versions.get_edit_count()));
   // A rewind also ends that wait, and restores the replaced layers.
   co_return co_await read_back_files(state, release.attempt_id, append_files);
 }

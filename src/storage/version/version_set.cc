@@ -224,6 +224,8 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
       layers.quarantine = share_quarantine(std::move(quarantine));
     }
     ++edit_count_;
+    if (std::ranges::any_of(edit.replaced_layers, std::logical_not(), &StoredLayerEntry::is_orphan))
+      last_replacement_count_ = edit_count_;
     set_layers(std::move(layers), edit.repair_source);
   }
   prepared_lsn_ = std::max(prepared_lsn_, edit.prepared_lsn);
@@ -380,7 +382,7 @@ void ShardVersionSet::inherit(const ShardVersionSet& parent) {
   LayerSet layers = *parent.layers_;
   has_parent_manifest_ = layers.is_loaded;
   if (has_parent_manifest_) {
-    ++edit_count_;
+    last_replacement_count_ = ++edit_count_;
   } else {
     layers = make_unloaded_layers(pointer_);
     append_uncovered_layers(layers, *parent.layers_, position_);

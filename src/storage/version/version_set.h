@@ -111,6 +111,8 @@ class ShardVersionSet {
   }
   // Counts the edits that have changed the manifest's content.
   [[nodiscard]] uint64_t get_edit_count() const { return edit_count_; }
+  // Returns that count after the last edit that has replaced a stored layer.
+  [[nodiscard]] uint64_t get_last_replacement_count() const { return last_replacement_count_; }
   [[nodiscard]] bool is_published(uint64_t edit_count) const {
     return published_edit_count_ >= edit_count;
   }
@@ -176,6 +178,7 @@ class ShardVersionSet {
   uint32_t generation_ = 0;
   uint64_t writer_term_ = 0;
   uint64_t edit_count_ = 0;
+  uint64_t last_replacement_count_ = 0;
   uint64_t published_edit_count_ = 0;
   Quarantine reported_failures_;
 };

@@ -1,0 +1,128 @@
+"""The deletion and the log's release of a database that has branches."""
+
+import base64
+import contextlib
+import itertools
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.faults.generated_database import FAST_RETENTION_OPTION
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    append_pages,
+    assert_pages_match,
+    create_loaded_database,
+    get_archive_lsn,
+    open_client,
+    read_etcd_entries,
+    recover_from_archive,
+)
+from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.stored_objects import flip_bit
+from tests.support.wal_generator import make_key
+
+OPTIONS = (*SMALL_CLUSTER, "--memory-mib=256", "--log-server-options=memory-mib=128")
+
+
+def list_log_objects(cluster_objects, database_id):
+    return list(cluster_objects.glob(f"databases/{database_id}/log/*/*"))
+
+
+def append_new_pages(cluster, name, wal, chunk_count):
+    """Appends chunk_count times 512 KiB of pages that no earlier record has."""
+    with open_client(cluster) as client:
+        writer = client.open_database(name).open_writer()
+        for _ in range(chunk_count):
+            for _ in range(64):
+                wal.append_page_image(make_key(100_000 + len(wal.pages)))
+            writer.append(wal.take_chunk())
+
+
+def test_delayed_deletion_spares_a_new_writer(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    wal = create_loaded_database(cluster, "db")
+    cluster.run("database", "branch", "copy", "--from=db")
+    cluster.pause_node("shard-1", "shard-2")
+    deletion = cluster.start_command("database", "delete", "db")
+    # The controller archives the log first, and then waits for the shards.
+    wait_until(lambda: list_log_objects(cluster.directory / "objects", 1), "the deletion has begun")
+    with open_client(cluster) as client:
+        writer = client.open_database("db").open_writer()
+        writer.append(wal.make_chunk())
+        cluster.resume_node("shard-1", "shard-2")
+        assert deletion.wait() == 1
+        writer.append(wal.make_chunk())
+
+
+def test_log_is_released_while_branches_are_created(start_cluster):
+    cluster = start_cluster(*OPTIONS, FAST_RETENTION_OPTION)
+    wal = create_loaded_database(cluster, "db", "--retention=3600")
+    append_new_pages(cluster, "db", wal, 16)
+    first_path = min(
+        wait_until(lambda: list_log_objects(cluster.directory / "objects", 1), "an archive exists")
+    )
+    numbers, is_stopped = itertools.count(), threading.Event()
+
+    def create_branches():
+        while not is_stopped.is_set():
+            name = f"branch-{next(numbers)}"
+            cluster.run("database", "branch", name, "--from=db", check=False)
+            cluster.run("database", "delete", name, "--force", check=False)
+
+    with ThreadPoolExecutor(8) as executor:
+        try:
+            for _ in range(8):
+                executor.submit(create_branches)
+            cluster.run("database", "set-retention", "db", "--retention=0")
+            wait_until(lambda: not first_path.exists(), "the log is released")
+        finally:
+            is_stopped.set()
+
+
+def test_parent_is_deleted_on_a_full_store_while_its_branch_is_written(disks, start_cluster):
+    store_directory = disks.mount_ext4("objects", 96)
+    cluster = start_cluster(*OPTIONS, f"--object-store={store_directory}")
+    wal = create_loaded_database(cluster, "db")
+    append_new_pages(cluster, "db", wal, 40)
+    cluster.run("database", "branch", "copy", "--from=db")
+    # No temporary file of a running upload may free blocks later.
+    cluster.stop()
+    with (store_directory / "filler").open("wb") as file, contextlib.suppress(OSError):
+        for offset in range(0, 96 << 20, 4096):
+            os.posix_fallocate(file.fileno(), offset, 4096)
+    cluster.start()
+    append_new_pages(cluster, "copy", wal, 80)
+    cluster.run("database", "delete", "db", "--force")
+    assert_pages_match(cluster, "copy", wal)
+
+
+@open_bug("bug-lost-parent-neither-repairs-nor-deletes")
+def test_lost_parent_is_deleted_after_its_successor(start_cluster):
+    cluster = start_cluster(*OPTIONS, "--plaintext")
+    wal = create_loaded_database(cluster, "db")
+    cluster.run("database", "branch", "copy", "--from=db")
+    append_pages(cluster, "db", wal, chunk_count=40)
+    cluster.kill_all_nodes()
+    cluster.start()  # A new leader archives its whole log.
+    wait_until(lambda: get_archive_lsn(cluster, "db") >= wal.end_lsn, "the log is archived")
+    recover_from_archive(cluster)
+    cluster.start()
+    successor_key = f"/{cluster.show_database('db')['id']}".encode()
+    cluster.run("database", "delete", "db", "--force")
+
+    def has_successor_record():
+        keys = (base64.b64decode(entry["key"]) for entry in read_etcd_entries(cluster))
+        return any(b"routing/databases" in key and key.endswith(successor_key) for key in keys)
+
+    assert has_successor_record()
+    wait_until(lambda: not has_successor_record(), "the record is removed", timeout_seconds=180)
+    cluster.kill_node("shard-1", "shard-2")
+    for name in ("shard-1", "shard-2"):
+        cluster.erase_disk(name)
+    for path in cluster.directory.glob("objects/databases/1/shards/*.layer"):
+        flip_bit(path, path.stat().st_size // 2)
+    cluster.start()
+    result = cluster.run("database", "delete", "db-lost-1", "--force", check=False)
+    check_promise(result.returncode == 0, result.stderr.decode())
