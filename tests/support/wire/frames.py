@@ -14,7 +14,7 @@ PROBE_TYPE = 0xFFFC
 PROBE_REQUEST_ID = 1 << 63
 BINDING_TYPE = 0xFFFB
 BINDING_REQUEST_ID = PROBE_REQUEST_ID + 1
-_CLOSING_FRAME_VERSION = 7
+_FIRST_ROLLING_VERSION = 7  # Of the frames that open and close a connection.
 _MAX_PAYLOAD_BYTES = 320 << 20
 _HEADER_FIELDS = struct.Struct("<HHIQQI")
 HEADER_BYTES = _HEADER_FIELDS.size + 4
@@ -26,20 +26,28 @@ class Frame:
     request_id: int
     payload: bytes
     timeout_us: int = 0  # A node's frame has the active version in the upper 16 of 64 bits.
+    version: int = PROTOCOL_VERSION
 
 
 def encode_header(
-    frame_type: int, byte_count: int, request_id: int, payload_crc: int, timeout_us: int = 0
+    frame_type: int,
+    byte_count: int,
+    request_id: int,
+    payload_crc: int,
+    timeout_us: int = 0,
+    version: int = PROTOCOL_VERSION,
 ) -> bytes:
     fields = _HEADER_FIELDS.pack(
-        PROTOCOL_VERSION, frame_type, byte_count, request_id, timeout_us, payload_crc
+        version, frame_type, byte_count, request_id, timeout_us, payload_crc
     )
     return fields + compute_crc32c(fields).to_bytes(4, "little")
 
 
 def encode_frame(frame: Frame) -> bytes:
     crc = compute_crc32c(frame.payload)
-    header = encode_header(frame.type, len(frame.payload), frame.request_id, crc, frame.timeout_us)
+    header = encode_header(
+        frame.type, len(frame.payload), frame.request_id, crc, frame.timeout_us, frame.version
+    )
     return header + frame.payload
 
 
@@ -49,10 +57,8 @@ def read_frame(read_bytes: Callable[[int], bytes]) -> Frame:
     version, frame_type, byte_count, request_id, timeout_us, payload_crc = (
         _HEADER_FIELDS.unpack_from(header)
     )
-    is_closing = frame_type == ERROR_TYPE and request_id == 0
-    expected_version = _CLOSING_FRAME_VERSION if is_closing else PROTOCOL_VERSION
-    if version != expected_version:
-        cause = f"protocol_version={version} expected={expected_version}"
+    if not _FIRST_ROLLING_VERSION <= version <= PROTOCOL_VERSION:
+        cause = f"protocol_version={version} expected={PROTOCOL_VERSION}"
     elif compute_crc32c(header[:-4]) != int.from_bytes(header[-4:], "little"):
         cause = "the header's CRC does not match"
     elif byte_count > _MAX_PAYLOAD_BYTES:
@@ -60,5 +66,5 @@ def read_frame(read_bytes: Callable[[int], bytes]) -> Frame:
     elif compute_crc32c(payload := read_bytes(byte_count)) != payload_crc:
         cause = "the payload's CRC does not match"
     else:
-        return Frame(frame_type, request_id, payload, timeout_us)
+        return Frame(frame_type, request_id, payload, timeout_us, version)
     raise PagestoreError(ErrorCode.CORRUPTION, f"invalid frame: {cause}")
