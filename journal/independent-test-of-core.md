@@ -8,7 +8,7 @@ memory budget, and [a late upload survives a deletion](bugs/bug-late-upload-surv
 
 | Check | Count |
 |---|---|
-| The independent promise check, with new faults: changed addresses, names and worker counts, copied and damaged disks, one shared disk, descriptor limits, dense barriers and long chains. Its checkers reported 20 of 20 and 12 of 12 planted violations | 20 runs, 538 faults, 5,204,339 answers, 687 splits, 721 merges, 400 migrations |
+| [The independent promise check](../tools/promise_check/README.md), with new faults: changed addresses, names and worker counts, copied and damaged disks, one shared disk, descriptor limits, dense barriers and long chains. Its checkers reported 20 of 20 and 12 of 12 planted violations | 20 runs, 538 faults, 5,204,339 answers, 687 splits, 721 merges, 400 migrations |
 | Of these, etcd with expiring tokens and changed passwords, roles and permissions | 2 runs, 55 faults |
 | FSM and VM pages and sizes of diverging branches under dense truncations and copies, against an undisturbed database that `verify` checks | 8 runs, 570,137 answers. In 2 runs an error of the harness ended the splits and merges early |
 | Records with valid CRCs and extreme fields | 3,345 accepted records; no exit |

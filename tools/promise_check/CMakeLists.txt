@@ -1,0 +1,1 @@
+add_component(promise_check LIBRARIES pagestore_client pagestore_net pagestore_security)
