@@ -244,7 +244,17 @@ std::string Election::describe_votes(const Voters& voters) const {
 Task<Status> Election::compare_with_archive(const Participant& best) {
   const VoteCount count = count_votes(get_voters(best));
   if (count.has_current_majority() || count.lost_count == 0) co_return {};
-  const uint64_t last_index = get_log_end(*best.vote).second;
+  uint64_t last_index = get_log_end(*best.vote).second;
+  if (last_index == 0 && get_generation_base(epoch_) != 0) {
+    // The log of a recovery's successor starts after the archive that the recovery has stored.
+    CO_ASSIGN_OR_RETURN(const auto database, co_await load_record<DatabaseRecord>(
+                                                 environment_.context.metadata_store,
+                                                 make_database_key(replica_->get_database_id())));
+    if (const auto& end = *database.record.archive_end) {
+      CO_ASSIGN_OR_RETURN(const LogTail tail, decode_tagged<LogTail>(end->encoded_tail));
+      last_index = tail.position.index;
+    }
+  }
   CO_ASSIGN_OR_RETURN(
       const std::vector<Archive::ObjectRange> objects,
       co_await environment_.archive.list_objects(replica_->get_database_id(), last_index + 1));

@@ -44,7 +44,10 @@ ReplicaTable::ReplicaTable(LogEnvironment& environment)
 Task<> ReplicaTable::load() {
   const SegmentEnd min_end = co_await load_journal_end(environment_.context);
   co_await recover_journal(min_end);
-  co_await report_logs_during_recovery(environment_.context, [this] { return list_stored_logs(); });
+  co_await report_logs_during_recovery(environment_.context, [this] {
+    has_started_in_recovery_ = true;
+    return list_stored_logs();
+  });
   co_await load_routes();
   environment_.tasks.spawn(publish_journal_ends(environment_.context, environment_.journal, min_end,
                                                 [this] { return has_incomplete_replica(); }));
@@ -264,9 +267,14 @@ void ReplicaTable::refuse_appointment(const DatabaseRoute& route) {
 
 ReplicaPtr ReplicaTable::create_replica(const DatabaseRoute& route, RouteOrigin origin) {
   const bool may_have_had_records = origin == RouteOrigin::kStart;
+  // No log of a recovery's generation stores an entry before that recovery has ended.
+  const bool is_newer_than_journal =
+      has_started_in_recovery_ &&
+      static_cast<uint64_t>(route.database_id) > get_generation_base(route.log.epoch);
   const auto replica = std::make_shared<Replica>(
       environment_, route.database_id,
-      RecoveredLog{.is_incomplete = may_have_had_records && has_journal_damage_});
+      RecoveredLog{.is_incomplete =
+                       may_have_had_records && has_journal_damage_ && !is_newer_than_journal});
   if (replica->is_incomplete()) replica->write_checkpoint();
   // A log that was created after this start cannot have entries that this replica has forgotten.
   if (!may_have_had_records && may_be_empty(route.log)) replica->finish_recovery();

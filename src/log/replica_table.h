@@ -96,6 +96,7 @@ class ReplicaTable {
   absl::btree_set<DatabaseId> removed_worker_log_ids_;
   Semaphore join_permits_;
   bool has_journal_damage_ = false;
+  bool has_started_in_recovery_ = false;
   std::vector<std::pair<DatabaseId, LogPosition>> suspect_entries_;
 
   absl::btree_set<DatabaseId> active_ids_;
