@@ -12,10 +12,18 @@ The recovery took its IDs from `metadata/databases/` and from the journals. It n
 
 ## Fix
 
-It lists `databases/`. An ID without a backup and without a log is replayed if its archive starts with an empty log, whose first map gives the shards. It is named `recovered-ID` unless `--adopt` names it.
-Any other is listed as omitted. Both give exit status 1 with `--from-archive`, and the other databases serve. A damaged backup is treated alike, where it used to stop the whole recovery.
+It lists `databases/`. An ID without a backup and without a log is replayed if `--adopt` names it and its archive starts with an empty log, whose first map gives the shards.
+Any other is listed as omitted, which gives exit status 1 with `--from-archive`, and the other databases serve. A damaged backup is treated alike, where it used to stop the whole recovery.
 
 A successor now gets its backup from the recovery. Otherwise a second loss just after the first would report it as omitted.
+
+## A regression of the first fix
+
+The first fix replayed such a database without `--adopt`, as `recovered-ID`. An independent test of that fix, by a model, restored the missing backup and an archive object after the exit status 1, and began again.
+The first run had stored an empty backup in its generation, so the second ignored and removed the real one, and exited with 0 without the later commits.
+Only `--adopt` now takes that step. Replaying only archives without a gap was rejected: a missing last object leaves no gap, and the name and the leases would still be lost.
+
+The same test found that an interrupted run with `--adopt` could not be repeated, because the adopted database had become `NAME-lost-ID`. That name is now accepted.
 
 ## Rejected
 
@@ -27,8 +35,8 @@ A successor now gets its backup from the recovery. Otherwise a second loss just 
 
 ## Tests
 
-`tests/faults/test_recovery_outcomes.py`, and the seeded `tests/faults/test_recovery_from_running_copy.py`.
+`tests/faults/test_recovery_outcomes.py`, `test_repeated_recovery.py`, and the seeded `tests/faults/test_recovery_from_running_copy.py`.
 
 ## Cost
 
-Two listings of all objects in each recovery, held in memory.
+Two listings of all objects in each recovery, held in memory. A database whose backup is lost for good takes a second recovery, with `--adopt`.

@@ -8,6 +8,7 @@
 #include "recovery/backup_sources.h"
 #include "recovery/published_failures.h"
 #include "recovery/quarantine_recovery.h"
+#include "recovery/saved_warnings.h"
 #include "recovery/shard_objects.h"
 #include "recovery/stored_databases.h"
 #include "runtime/concurrency.h"
@@ -163,6 +164,7 @@ class SuccessorPlanner {
                       "database_id={}",
                       former_.missing_index, former.id));
     }
+    if (!former_.saved_warning.empty()) plan.add_warning(former_.saved_warning);
     co_return plan;
   }
 
@@ -279,6 +281,9 @@ Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, D
 // The successor's backup comes first: without it, the former database must keep its name.
 Task<Status> save_replacement(ObjectStore& object_store, const DatabaseRecord& former,
                               const DatabasePlan& successor) {
+  if (!successor.warning.empty()) {
+    CO_RETURN_IF_ERROR(co_await save_warning(object_store, successor.record.id, successor.warning));
+  }
   CO_RETURN_IF_ERROR(co_await store_successor_backup(object_store, successor));
   CO_RETURN_IF_ERROR(co_await object_store.remove(make_copy_marker_name(successor.record.id)));
   co_return co_await store_recovered_backup(object_store, former, /*has_backup=*/true);
@@ -336,7 +341,7 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
     const DatabaseRecord& record = plans[index].record;
     if (!record.is_deleted && !replaced_ids.contains(record.id) &&
         (!can_elect_leader(inventory.databases.at(record.id).copies) ||
-         plans[index].missing_index != 0)) {
+         plans[index].missing_index != 0 || plans[index].is_log_behind_archive)) {
       lost_indexes.push_back(index);
     }
   }
@@ -352,7 +357,7 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
     if (!successor) continue;
     place_database(successor->record, inventory.servers);
     if (!inventory.databases.at((*successor->record.archive_end)->former_id).backup) {
-      successor->add_warning("it had no readable backup; check its name, limits and retention");
+      successor->add_warning(kNoBackupWarning);
     }
     plans.push_back(std::move(*successor));
   }

@@ -61,14 +61,28 @@ Status check_layers_are_kept(DatabaseId database_id, const DatabaseBackup::Shard
 
 // New entries would take the indexes of those objects, which would then pass as their copies.
 Status check_log_covers_objects(const std::vector<Archive::ObjectRange>& ranges,
-                                const std::vector<LogCopy>& copies, const DatabasePlan& plan) {
+                                const std::vector<LogCopy>& copies, bool uses_archives,
+                                DatabasePlan& plan) {
+  const uint64_t last_index =
+      std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.last_position.index;
   uint64_t stored_index = 0;
   for (const auto& range : ranges) stored_index = std::max(stored_index, range.last_index);
+  if (stored_index > last_index && has_lost_voter(copies)) {
+    plan.is_log_behind_archive = true;
+    const std::string cause = fmt::format(
+        "one of its log disks is lost, and the other log disks are rolled back to last_index={}, "
+        "but its archive has index={}",
+        last_index, stored_index);
+    plan.add_warning(cause);
+    if (uses_archives) return {};
+    return make_error(
+        ErrorCode::kCorruption,
+        "cannot recover database_id={}: {}; restore the newer disks, or add --from-archive",
+        plan.record.id, cause);
+  }
   for (const PointerRecord& record : plan.pointers) {
     stored_index = std::max(stored_index, record.pointer.position.index);
   }
-  const uint64_t last_index =
-      std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.last_position.index;
   if (stored_index <= last_index) return {};
   return make_error(
       ErrorCode::kCorruption,
@@ -116,7 +130,8 @@ Task<Status> check_log_is_contiguous(Scheduler& scheduler, ObjectStore& object_s
   Archive archive(scheduler, object_store, options);
   CO_ASSIGN_OR_RETURN(const auto ranges,
                       co_await archive.list_objects(plan.record.id, std::nullopt));
-  CO_RETURN_IF_ERROR(check_log_covers_objects(ranges, copies, plan));
+  CO_RETURN_IF_ERROR(check_log_covers_objects(ranges, copies, uses_archives, plan));
+  if (plan.is_log_behind_archive) co_return {};
   const uint64_t unarchived_index = find_missing_index(ranges, get_first_log_index(copies));
   const auto is_trimmed = [&](const LogCopy& copy) {
     return unarchived_index <= *copy.log.base_index;
@@ -157,7 +172,7 @@ Task<Status> check_backup_is_current(Scheduler& scheduler, ObjectStore& object_s
         co_await check_log_is_contiguous(scheduler, object_store, sources, uses_archives, plan));
   }
   // Without a leader nothing is collected, and the successor checks the objects that it needs.
-  if (!sources.backup || (uses_archives && !has_log)) co_return {};
+  if (!sources.backup || (uses_archives && !has_log) || plan.is_log_behind_archive) co_return {};
   CO_RETURN_IF_ERROR(check_log_follows_pointers(sources.copies, plan));
   const DatabaseId database_id = plan.record.id;
   CO_ASSIGN_OR_RETURN(auto objects,

@@ -29,6 +29,27 @@ std::optional<std::vector<BranchRecord::Ancestor>> find_earlier_ancestors(
   return ancestors;
 }
 
+// The controller spares the objects of only those branches that have a record. A branch has a
+// higher ID than its ancestors, and only its backup lists them.
+Status check_no_omitted_branch(DatabaseId deleted_id, const std::vector<DatabasePlan>& plans,
+                               const ClusterInventory& inventory) {
+  for (const DatabaseId id : inventory.stored_ids) {
+    const auto has_id = [id](const DatabasePlan& plan) { return plan.record.id == id; };
+    if (id <= deleted_id || std::ranges::any_of(plans, has_id)) continue;
+    const auto sources = inventory.databases.find(id);
+    if (sources != inventory.databases.end() && sources->second.backup) {
+      const Result<DatabaseRecord> record = sources->second.backup->decode_database();
+      if (record && (record->is_deleted || !find_earlier_ancestors(*record, deleted_id))) continue;
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--delete names database_id={0}, whose objects can hold pages of the "
+                      "abandoned or omitted database_id={1}; recover or delete database_id={1} "
+                      "too, or use --abandon {0}",
+                      deleted_id, id);
+  }
+  return {};
+}
+
 // The controller finds the descendants, whose objects it spares, by the root of the family.
 Status add_deleted_databases(std::vector<DatabasePlan>& plans, ClusterInventory& inventory,
                              const RecoveryOptions& options) {
@@ -49,6 +70,9 @@ Status add_deleted_databases(std::vector<DatabasePlan>& plans, ClusterInventory&
     }
     plans.push_back({std::move(record)});
   }
+  for (const uint64_t number : numbers) {
+    RETURN_IF_ERROR(check_no_omitted_branch(DatabaseId{number}, plans, inventory));
+  }
   return {};
 }
 
@@ -56,6 +80,7 @@ Status add_deleted_databases(std::vector<DatabasePlan>& plans, ClusterInventory&
 Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInventory& inventory,
                             const RecoveryOptions& options) {
   std::map<DatabaseId, std::string> unused_names = options.adopted_names;
+  const std::set<DatabaseId> replaced_ids = list_replaced_ids(inventory);
   std::multiset<std::string> names;
   std::string missing_options;
   for (DatabasePlan& plan : plans) {
@@ -63,11 +88,6 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
     if (record.is_deleted) continue;
     const auto adoption = unused_names.find(record.id);
     const DatabaseSources& sources = inventory.databases.at(record.id);
-    if (sources.archived_map && adoption == unused_names.end()) {
-      record.name.clear();  // The copy of its record can be from before a rename.
-      plan.archive_outcome.has_failed = true;
-      continue;
-    }
     if (!sources.backup) {
       if (adoption == unused_names.end()) {
         missing_options += fmt::format(" --adopt {}={}", record.id,
@@ -76,17 +96,19 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
       }
       record.name = adoption->second;
     }
-    // An interrupted run can have stored the backup of an adopted database.
-    if (adoption != unused_names.end() && adoption->second == record.name) {
+    // An interrupted run can have stored the backup of an adopted database, and of its successor.
+    if (adoption != unused_names.end() &&
+        (record.name == adoption->second ||
+         record.name == make_replaced_name({.id = record.id, .name = adoption->second}))) {
       unused_names.erase(adoption);
     }
-    names.insert(record.name);
+    if (!replaced_ids.contains(record.id)) names.insert(record.name);
   }
   for (const auto& [id, name] : options.adopted_names) {
     if (unused_names.contains(id)) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "--adopt names database_id={}, which is unknown or abandoned, or has a "
-                        "readable backup",
+                        "--adopt names database_id={}, which is unknown or abandoned, has a "
+                        "readable backup, or has neither a log nor an archive from index=1",
                         id);
     }
     if (names.count(name) > 1) {
@@ -203,10 +225,11 @@ std::vector<OmittedDatabase> list_omitted_databases(const ClusterInventory& inve
     OmittedDatabase database{id, "it is abandoned", is_abandoned(id, options)};
     if (!database.is_abandoned) {
       database.warning = fmt::format(
-          "it has objects, but no readable backup under {} and no log{}. If it is needed, restore "
-          "that backup and begin again, before any database is deleted",
-          make_database_backup_prefix(id),
-          options.uses_archives ? ", and it is a branch or its archive lacks index=1" : "");
+          "it has objects, but no readable backup under {} and no log. If it is needed, restore "
+          "that backup and begin again, before any database is deleted. If the backup is lost for "
+          "good, --from-archive --adopt {}=NAME replays its archive, unless it is a branch or "
+          "lacks index=1",
+          make_database_backup_prefix(id), id);
     }
     std::vector<DatabaseId> branch_ids;
     for (const DatabasePlan& plan : plans) {

@@ -256,6 +256,10 @@ bool can_elect_leader(const std::vector<LogCopy>& copies) {
   return lost_count <= 1 && 2 * lost_count < voter_count;
 }
 
+bool has_lost_voter(const std::vector<LogCopy>& copies) {
+  return !list_voters_without_copy(copies, /*accepts_incomplete=*/false).empty();
+}
+
 bool has_known_members(const std::vector<LogCopy>& copies,
                        const std::vector<LogMemberRecord>& absent_disks) {
   // The disks of one server hold at most one voter of a log, so they cannot hide all of them.

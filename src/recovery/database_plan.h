@@ -38,6 +38,10 @@ struct DatabasePlan {
   ArchiveOutcome archive_outcome;
   // The first entry that a shard needs, and that neither the archive nor a journal has; or 0.
   uint64_t missing_index = 0;
+  // The log has lost a disk, and the others end before its archive, so it elects no leader.
+  bool is_log_behind_archive = false;
+  // What only an interrupted run could see. `warning` includes it.
+  std::string saved_warning;
 
   void add_warning(std::string_view text) {
     warning += fmt::format("{}{}", warning.empty() ? "" : "; ", text);
@@ -60,6 +64,9 @@ void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, 
 // Like has_enough_copies, but an incomplete copy counts as a lost disk, as in an election, and the
 // other copies must be a majority, without which a leader commits nothing.
 [[nodiscard]] bool can_elect_leader(const std::vector<LogCopy>& copies);
+
+// Returns true if a voter of the longest of copies, which is not empty, has no complete copy.
+[[nodiscard]] bool has_lost_voter(const std::vector<LogCopy>& copies);
 
 // Returns false if the log may be on a disk that no copy names, which would erase it when it
 // returns. The members in a backup can be of any age.

@@ -13,6 +13,7 @@
 #include "recovery/cluster_plan.h"
 #include "recovery/pointer_recovery.h"
 #include "recovery/quarantine_recovery.h"
+#include "recovery/saved_warnings.h"
 #include "recovery/stored_databases.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
@@ -125,6 +126,9 @@ Task<Result<ClusterPlan>> plan_cluster(Runtime& runtime, MetadataStore& store,
 Task<Status> recover_objects(Runtime& runtime, ObjectStore& object_store,
                              const DatabaseSources& sources, DatabasePlan& plan) {
   if (plan.record.is_deleted) co_return {};
+  if (!sources.backup) {
+    CO_RETURN_IF_ERROR(co_await save_warning(object_store, plan.record.id, kNoBackupWarning));
+  }
   CO_RETURN_IF_ERROR(
       co_await store_recovered_backup(object_store, plan.record, sources.backup.has_value()));
   CO_RETURN_IF_ERROR(
@@ -228,6 +232,7 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
                       co_await plan_cluster(runtime, store, object_store, options, base, revision));
   const ClusterInventory& inventory = cluster_plan.inventory;
   std::vector<DatabasePlan>& plans = cluster_plan.databases;
+  CO_RETURN_IF_ERROR(co_await add_saved_warnings(object_store, plans));
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {
         return recover_objects(runtime, object_store,
@@ -261,6 +266,9 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   CO_RETURN_IF_ERROR(co_await commit_writes(store, std::move(writes), is_current_run));
   if (const Status status = co_await erase_keys(store, kInventoryPrefix); !status) {
     log_warning("inventory_removal_failed", {{"error", status.error()}});
+  }
+  if (const Status status = co_await remove_saved_warnings(object_store); !status) {
+    log_warning("warning_removal_failed", {{"error", status.error()}});
   }
   co_return report;
 }

@@ -32,7 +32,7 @@ struct RecoveryOptions {
 struct ArchiveOutcome {
   std::optional<Lsn> lsn;  // Set if the database is new, and ends there.
   std::optional<postgres::Timestamp> commit_time;
-  bool has_failed = false;  // It has no successor, or that lacks its name.
+  bool has_failed = false;  // It has no successor.
 };
 
 struct RecoveredDatabase {

@@ -20,21 +20,24 @@ Task<Status> load_initial_map(Runtime& runtime, ObjectStore& object_store, Datab
   co_return {};
 }
 
-// Keeps a database without a backup and without a log only if its archive can be replayed.
+// Keeps a database without a backup and without a log only if --adopt names it, and its archive can
+// be replayed. It then gets a backup in the new generation, which hides any that is restored later.
 Task<Status> select_replayable_databases(Runtime& runtime, ObjectStore& object_store,
+                                         const RecoveryOptions& options,
                                          ClusterInventory& inventory) {
   std::vector<DatabaseId> ids;
   for (const auto& [id, sources] : inventory.databases) {
-    if (!sources.backup && sources.copies.empty()) ids.push_back(id);
+    if (!sources.backup && sources.copies.empty() && options.adopted_names.contains(id))
+      ids.push_back(id);
   }
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(runtime, ids.size(), kConcurrentLoadCount, [&](size_t index) {
         return load_initial_map(runtime, object_store, ids[index],
                                 inventory.databases.at(ids[index]));
       }));
-  for (const DatabaseId id : ids) {
-    if (!inventory.databases.at(id).archived_map) inventory.databases.erase(id);
-  }
+  std::erase_if(inventory.databases, [](const auto& entry) {
+    return !entry.second.backup && entry.second.copies.empty() && !entry.second.archived_map;
+  });
   co_return {};
 }
 
@@ -58,7 +61,7 @@ Task<Status> add_stored_databases(Runtime& runtime, ObjectStore& object_store,
     if (sources.backup || sources.has_objects) inventory.stored_ids.insert(id);
   }
   if (!options.uses_archives) co_return {};
-  co_return co_await select_replayable_databases(runtime, object_store, inventory);
+  co_return co_await select_replayable_databases(runtime, object_store, options, inventory);
 }
 
 std::string make_copy_marker_name(DatabaseId database_id) {

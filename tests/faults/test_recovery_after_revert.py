@@ -2,10 +2,17 @@
 
 import pytest
 
-from tests.faults.recovering import SMALL_CLUSTER, append_pages, open_client, recover_from_archive
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    append_pages,
+    keep_database_backup,
+    open_client,
+    recover_from_archive,
+)
 from tests.faults.test_archive_recovery import save_directories
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import XLOG_MANAGER, WalGenerator, count_wrong_pages
 
 XLOG_NOOP = 0x20
@@ -71,4 +78,29 @@ def test_archive_that_contradicts_the_backup_is_not_recovered(start_cluster, tmp
         path.unlink()  # As if the disks were lost before the next upload.
     assert (
         "different histories" in recover_from_archive(cluster, expected_status=1)["db"]["warning"]
+    )
+
+
+@open_bug("bug-archive-recovery-returns-abandoned-history")
+def test_abandoned_history_is_not_recovered_without_a_warning(start_cluster, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.run("database", "create", "db", "--shards=1")
+    directories = [cluster.directory / name for name in ("data", "objects/metadata")]
+    revert_cluster = save_directories(cluster, directories, tmp_path)
+    append_pages(cluster, "db", WalGenerator(2), chunk_count=40)
+    archive_directory = cluster.directory / "objects/databases/1/log"
+    wait_until(lambda: list(archive_directory.glob("*/0*")), "the log is archived")
+    revert_cluster()
+    abandoned_paths = set(archive_directory.glob("*/0*"))
+
+    cluster.start()
+    wal = WalGenerator(3)
+    with keep_database_backup(cluster):
+        append_pages(cluster, "db", wal)
+    for path in set(archive_directory.glob("*/0*")) - abandoned_paths:
+        path.unlink()  # As if the disks were lost before the next upload.
+    row = recover_from_archive(cluster)["db"]
+    check_promise(
+        row["warning"] or parse_lsn(row["archive_lsn"]) <= wal.end_lsn,
+        f"archive_lsn={row['archive_lsn']} belongs to the abandoned history",
     )

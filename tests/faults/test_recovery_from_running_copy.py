@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.faults.generated_database import FAST_RETENTION_OPTION
-from tests.faults.recovering import SMALL_CLUSTER, erase_all_disks, open_client
+from tests.faults.recovering import SMALL_CLUSTER, erase_all_disks, list_backups, open_client
 from tests.faults.test_recovery_outcomes import archive_logs
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import WalGenerator, count_wrong_pages
@@ -91,6 +91,7 @@ def test_each_database_is_right_or_named(start_cluster, seed):
         workload = Workload(cluster, client, generator)
         for retention_seconds in (3600, 3600, 1):
             workload.create_database(retention_seconds)
+        root_ids = list(workload.names)
         for _ in range(5):
             workload.run_step()
         archive_logs(cluster, *list(workload.names.values())[:2])
@@ -109,7 +110,13 @@ def test_each_database_is_right_or_named(start_cluster, seed):
         if "databases" in name.parts
     }
 
-    result = cluster.run("--json", "metadata", "recover", "--from-archive", check=False)
+    options = [
+        f"--adopt={root_id}={workload.names[root_id]}"
+        for root_id in root_ids
+        if not list_backups(cluster, f"databases/{root_id}")
+        and list(store_directory.glob(f"databases/{root_id}/log/*/{1:016x}-*"))
+    ]
+    result = cluster.run("--json", "metadata", "recover", "--from-archive", *options, check=False)
     report = json.loads(result.stdout)
     assert "databases" in report, result
     print(json.dumps(report, indent=1))
@@ -124,10 +131,7 @@ def test_each_database_is_right_or_named(start_cluster, seed):
                 assert "cannot be recovered" in row["warning"]
                 failed_ids.add(database_id)
                 continue
-            if name == f"recovered-{database_id}":
-                failed_ids.add(database_id)
-            else:
-                assert workload.names[database_id].startswith(name)
+            assert workload.names[database_id].startswith(name)
             lsn = parse_lsn(rows[name]["archive_lsn"])
             if pages := workload.histories[database_id][lsn]:
                 assert count_wrong_pages(client.open_database(name), pages, lsn) == 0, name

@@ -43,6 +43,11 @@ def remove_backups(cluster, *database_ids):
         shutil.rmtree(cluster.directory / f"objects/metadata/databases/{database_id}")
 
 
+def remove_fullest_segment(cluster, node_name):
+    paths = Path(cluster.get_node(node_name).data_directory).rglob("segment-*")
+    max(paths, key=lambda path: len(path.read_bytes().replace(b"\0", b""))).unlink()
+
+
 def list_ids(cluster):
     return {row["name"]: row["id"] for row in cluster.run_json("database", "list")["databases"]}
 
@@ -64,10 +69,12 @@ def test_databases_without_backups_are_replayed_or_named(start_cluster):
     result = cluster.run("--json", *arguments, check=False)
     report = json.loads(result.stdout)
     assert result.returncode == 1
-    assert [row["id"] for row in report["omitted_databases"]] == [branch_id]
+    assert [row["id"] for row in report["omitted_databases"]] == [1, branch_id]
     rows = {row["name"]: row for row in report["databases"]}
-    assert "no readable backup" in rows["recovered-1"]["warning"]
-    for name, wal in zip(("recovered-1", "b", "c"), streams.values(), strict=True):
+    assert "no readable backup" in rows["b"]["warning"]
+    assert "--adopt 1=NAME" in report["omitted_databases"][0]["warning"]
+    cluster.run(*arguments[:-1], "--force", "--adopt=1=a", f"--delete={branch_id}")
+    for name, wal in streams.items():
         assert_pages_match(cluster, name, wal)
 
 
@@ -92,13 +99,24 @@ def test_incomplete_replica_counts_as_a_lost_disk(start_cluster, uses_archive):
     archive_logs(cluster, "db")
     lose_etcd(cluster)
     cluster.erase_disk("log-1")
-    journal_directory = Path(cluster.get_node("log-2").data_directory) / "worker-0/journal"
-    (journal_directory / "segment-00000002").unlink()
+    remove_fullest_segment(cluster, "log-2")
     if uses_archive:
         cluster.run("metadata", "recover", "--from-archive")
         assert_pages_match(cluster, "db", wal)
     else:
         assert "too few copies" in recover_databases(cluster)[1]["warning"]
+
+
+def test_successor_elects_a_leader_on_servers_with_damaged_journals(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    wal = create_loaded_database(cluster, "db")
+    archive_logs(cluster, "db")
+    lose_etcd(cluster)
+    for name in ("log-1", "log-2"):
+        remove_fullest_segment(cluster, name)
+    cluster.run("metadata", "recover", "--from-archive")
+    append_pages(cluster, "db", wal)
+    assert_pages_match(cluster, "db", wal)
 
 
 def test_copy_of_the_store_with_a_gap_before_the_journals_is_refused(
