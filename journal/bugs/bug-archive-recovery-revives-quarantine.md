@@ -14,6 +14,10 @@ A successor takes the entries that its relatives have released, because a rebuil
 
 Only the released entries of active shards are passed on. Every finding reaches those shards, so no true failure is dropped.
 
+## What remains
+
+Without a branch, a recovery about 10 s after the upgrade revived the entry in one of two runs. That case has no fix and no test.
+
 ## Rejected
 
 Recording why an entry was released needs a new manifest format, and would not help with stored manifests.
