@@ -26,8 +26,9 @@ and an election with two of those does not end. No commit waits for etcd.
 
 My first version stored the end after any write. A start on the wrong disks then wrote checkpoints, raised the stored end, and made the right
 disks count as rolled back. The second stored nothing before the worker had appended an entry. An independent test of the fix, by a model, showed that
-an entry of any other log defeats that: 4 of 8 logs stayed stopped after their disks had returned. A worker now stores nothing while one of its replicas is incomplete.
-A set of the unchanged logs in the record would be exact, but needs damage that applies to only some logs of a journal.
+an entry of any other log defeats that: 4 of 8 logs stayed stopped after their disks had returned. The third stored nothing while any replica of the worker was incomplete. I thought
+that this needed four faults to matter, but a second test showed that one stopped log then ends the detection for good. The record now has the former end for the replicas that
+are still incomplete, and the present end for all others.
 
 The same test refuted my claim that nothing can show a rollback within an outage of etcd: archiving continues, and the log restarted 34 MB below its own archive.
 An election with a lost voter and without a current majority now lists the archive after the longest log. Other elections do not, because a plain
@@ -37,7 +38,7 @@ I first chose 2 s. The reproduction rolls back by 2.3 s, which an interval of 2 
 
 ## What remains
 
-The copy can lag by a second, by an outage of etcd, or while the worker has an incomplete replica. A rollback to a state within that lag is not detected,
+The copy can lag by a second, or by an outage of etcd. A rollback to a state within that lag is not detected,
 unless another disk is lost and the archive is longer. A shard server that keeps running then has pages of the lost entries, and does not notice.
 
 For the lag of a second no fix exists; the second reader agreed. Take two histories: one in

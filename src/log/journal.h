@@ -69,6 +69,7 @@ class Journal {
   Future<bool> wait_until_synced(Ticket ticket);
   // Writes the durable end as soon as the record is synced, instead of after durable_end_delay.
   Future<bool> wait_until_durable(Ticket ticket);
+  [[nodiscard]] SegmentEnd get_durable_end() const { return durable_end_; }
   // Returns the durable end once it is above previous_end.
   Task<SegmentEnd> wait_for_later_end(SegmentEnd previous_end);
 

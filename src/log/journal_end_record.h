@@ -12,16 +12,26 @@ constexpr Duration kJournalEndInterval = 1s;
 
 constexpr std::string_view kJournalEndPrefix = "pagestore/journal-ends/";
 
-// Returns the copy for the worker's disk, or zeros if there is none. Retries until etcd answers.
-Task<SegmentEnd> load_journal_end(const WorkerContext& context);
+struct JournalEndRecord {
+  static constexpr uint32_t kFirstClusterVersion = 8;
+  static constexpr Format kFormat{"PSJR", 1};
 
-// Keeps the copy current, from published_end on. Never returns, and does nothing while the journal
-// is idle. No commit waits for it.
-//
-// It pauses while has_incomplete_replica, because the worker may have started on an old copy of its
-// disk. A higher end would make the right disk count as rolled back when that returns.
-Task<> publish_journal_ends(const WorkerContext& context, Journal& journal,
-                            SegmentEnd published_end,
-                            absl::AnyInvocable<bool()> has_incomplete_replica);
+  // Below it, the journal lacks something of every log.
+  [[nodiscard]] SegmentEnd get_min_end() const { return stopped_ids.empty() ? end : stopped_end; }
+
+  SegmentEnd end;
+  // The replicas that have been incomplete since stopped_end, in ascending order. The worker may
+  // have started on an old copy of its disk, and the right one then still has all of these.
+  std::vector<DatabaseId> stopped_ids;
+  SegmentEnd stopped_end;
+};
+
+// Returns the copy for the worker's disk, or zeros if there is none. Retries until etcd answers.
+Task<JournalEndRecord> load_journal_end(const WorkerContext& context);
+
+// Keeps the copy current, after `loaded`. Never returns, and does nothing while the journal is
+// idle. No commit waits for it. list_incomplete_ids returns ascending IDs.
+Task<> publish_journal_ends(const WorkerContext& context, Journal& journal, JournalEndRecord loaded,
+                            absl::AnyInvocable<std::vector<DatabaseId>()> list_incomplete_ids);
 
 }  // namespace pagestore

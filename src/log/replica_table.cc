@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "log/entry_reader.h"
-#include "log/journal_end_record.h"
 #include "log/journal_replay.h"
 #include "log/stored_log.h"
 #include "metadata/history_guard.h"
@@ -42,31 +41,36 @@ ReplicaTable::ReplicaTable(LogEnvironment& environment)
 }
 
 Task<> ReplicaTable::load() {
-  const SegmentEnd min_end = co_await load_journal_end(environment_.context);
-  co_await recover_journal(min_end);
+  const JournalEndRecord known_end = co_await load_journal_end(environment_.context);
+  co_await recover_journal(known_end);
   co_await report_logs_during_recovery(environment_.context, [this] {
     has_started_in_recovery_ = true;
     return list_stored_logs();
   });
   co_await load_routes();
-  environment_.tasks.spawn(publish_journal_ends(environment_.context, environment_.journal, min_end,
-                                                [this] { return has_incomplete_replica(); }));
+  environment_.tasks.spawn(publish_journal_ends(environment_.context, environment_.journal,
+                                                known_end,
+                                                [this] { return list_incomplete_ids(); }));
   environment_.tasks.spawn(request_handshakes());
   environment_.tasks.spawn(repair_suspect_entries());
   environment_.tasks.spawn(poll_removed_worker_logs());
 }
 
-Task<> ReplicaTable::recover_journal(SegmentEnd min_end) {
+Task<> ReplicaTable::recover_journal(JournalEndRecord known_end) {
   JournalReplay replay;
   co_await retry_until_success(
-      environment_.runtime, 100ms, 5s, [&] { return environment_.journal.open(replay, min_end); },
+      environment_.runtime, 100ms, 5s,
+      [&] { return environment_.journal.open(replay, known_end.get_min_end()); },
       [&](const Error& error) {
         log_error("journal_recovery_failed", {{"error", error}});
         replay = {};
       });
-  has_journal_damage_ = replay.has_damage();
+  const bool is_rolled_back = environment_.journal.get_durable_end() < known_end.end;
+  has_journal_damage_ = replay.has_damage() || is_rolled_back;
   while (auto recovered = replay.take_log()) {
     auto& [database_id, log] = *recovered;
+    log.is_incomplete |=
+        is_rolled_back && !std::ranges::binary_search(known_end.stopped_ids, database_id);
     for (const LogPosition& position : log.suspect_positions) {
       suspect_entries_.emplace_back(database_id, position);
     }
@@ -78,11 +82,12 @@ Task<> ReplicaTable::recover_journal(SegmentEnd min_end) {
   }
 }
 
-bool ReplicaTable::has_incomplete_replica() const {
-  return has_journal_damage_ && std::ranges::any_of(logs_, [](const auto& entry) {
-           const Replica& replica = *entry.second.replica;
-           return replica.find_route() != nullptr && replica.is_incomplete();
-         });
+std::vector<DatabaseId> ReplicaTable::list_incomplete_ids() const {
+  std::vector<DatabaseId> ids;
+  for (const auto& [id, log] : logs_) {
+    if (log.replica->find_route() != nullptr && log.replica->is_incomplete()) ids.push_back(id);
+  }
+  return ids;
 }
 
 std::vector<StoredLog> ReplicaTable::list_stored_logs() const {

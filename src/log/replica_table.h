@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "log/journal_end_record.h"
 #include "log/leader.h"
 #include "metadata/recovery_records.h"
 
@@ -59,8 +60,8 @@ class ReplicaTable {
   };
   enum class RouteOrigin : uint8_t { kStart, kLater };
 
-  Task<> recover_journal(SegmentEnd min_end);
-  [[nodiscard]] bool has_incomplete_replica() const;
+  Task<> recover_journal(JournalEndRecord known_end);
+  [[nodiscard]] std::vector<DatabaseId> list_incomplete_ids() const;
   [[nodiscard]] std::vector<StoredLog> list_stored_logs() const;
   Task<> load_routes();
   Task<> repair_suspect_entries();

@@ -90,6 +90,32 @@ TEST_P(RollbackTest, ActivityOfAnotherLogOnOldDisksDoesNotOutdateTheRightOnes) {
   log_.expect_complete_log(2);
 }
 
+TEST_P(RollbackTest, StoppedLogDoesNotHideTheRollbackOfAnother) {
+  append_and_crash();
+  roll_back_disk(0);
+  roll_back_disk(1);
+  EXPECT_FALSE(restart_log());
+  const DatabaseId other_id{2};
+  log_.publish(log_.make_first_route(other_id));
+  ASSERT_TRUE(log_.call(OpenWriterRequest{other_id}));
+  log_.simulator.run_for(3 * kJournalEndInterval);
+  for (size_t index = 0; index < 2; ++index) {
+    snapshots_[index] = log_.servers[index].node.get_disk().take_snapshot();
+  }
+  log_.separate(2);
+  ASSERT_TRUE(log_.call(OpenWriterRequest{other_id}));
+  log_.simulator.run_for(3 * kJournalEndInterval);
+  for (LogServer& server : log_.servers) server.crash();
+  log_.simulator.get_network().heal();
+  roll_back_disk(0);
+  roll_back_disk(1);
+  for (LogServer& server : log_.servers) server.start();
+  DatabaseRoute route = log_.routes.at(other_id);
+  log_.appoint_leader(route, log_.servers[2].identity);
+  log_.publish(route);
+  EXPECT_FALSE(log_.call(GetLogStatusRequest{other_id}));
+}
+
 TEST_P(RollbackTest, RollbackWithinAnOutageOfEtcdShowsInTheArchive) {
   log_.separate(2);
   MetadataStoreState& etcd = log_.simulator.get_metadata_store_state();

@@ -71,10 +71,13 @@ def test_log_is_released_while_branches_are_created(start_cluster):
             cluster.run("database", "branch", name, "--from=db", check=False)
             cluster.run("database", "delete", name, "--force", check=False)
 
-    with ThreadPoolExecutor(8) as executor:
+    with ThreadPoolExecutor(10) as executor:
         try:
-            for _ in range(8):
+            for _ in range(10):
                 executor.submit(create_branches)
+            wait_until(
+                lambda: len(cluster.run_json("database", "list")["databases"]) > 3, "branches exist"
+            )
             cluster.run("database", "set-retention", "db", "--retention=0")
             wait_until(lambda: not first_path.exists(), "the log is released")
         finally:
