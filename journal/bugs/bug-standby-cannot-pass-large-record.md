@@ -26,4 +26,6 @@ My first limit was a fixed 256 MiB. A leader with a budget of 512 MiB then took 
 ended each leader in turn. The limit is now also a quarter of the budget, which `test_raw_wal_of_an_incompressible_record_fits_the_budget` checks. Several workers that receive
 such records at once can still exceed it.
 
-**What remains.** A chunk that would exceed that limit with its trailer is stored without it, as are those that a log server of 0.3.0 or earlier has received. Readers get an error there.
+A chunk of incompressible page images has nothing to omit, so it was stored twice, and two tests of a nearly full log disk timed out. The log now stores such a chunk raw.
+
+**What remains.** [Readers multiply the memory](bug-readers-of-large-record-exceed-memory.md). A chunk that would exceed that limit with its trailer is stored without it, as are those that a log server of 0.3.0 or earlier has received. Readers get an error there.

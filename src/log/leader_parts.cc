@@ -17,11 +17,13 @@ constexpr int kMaxBulkRevocationCount = 4;
 // The last part can also have digests, so its raw WAL never causes the refusal of a chunk.
 static_assert(postgres::kMaxSizeWithRawWal + kMaxAppendBytes <= kMaxEntryBytes);
 
-// Returns the abridged chunk after the last part, and an empty buffer before it.
-Result<Buffer> abridge_part(postgres::ChunkAbridger& abridger, ByteSpan bytes, bool is_last) {
+// Returns the chunk to store after the last part, and an empty buffer before it.
+Result<Buffer> abridge_part(postgres::ChunkAbridger& abridger, ByteSpan bytes, bool is_last,
+                            size_t raw_size) {
   RETURN_IF_ERROR(abridger.append_part(bytes));
   if (!is_last) return Buffer();
-  return abridger.finish_chunk();
+  ASSIGN_OR_RETURN(Buffer abridged, abridger.finish_chunk());
+  return postgres::select_stored_form(std::move(abridged), raw_size);
 }
 
 }  // namespace
@@ -92,8 +94,9 @@ Task<Result<std::shared_ptr<Leader::StagedChunk>>> Leader::stage_part(AppendEntr
     bulk_revocation_count_ = 0;
   }
   staged->byte_count += chunk.bytes.size();
-  auto abridge = [abridger = staged->abridger, bytes = chunk.bytes, is_last = part.is_last] {
-    return abridge_part(*abridger, bytes, is_last);
+  auto abridge = [abridger = staged->abridger, bytes = chunk.bytes, is_last = part.is_last,
+                  raw_size = staged->byte_count] {
+    return abridge_part(*abridger, bytes, is_last, raw_size);
   };
   CO_ASSIGN_OR_RETURN(chunk.bytes,
                       co_await run_offloaded(environment_.runtime, std::move(abridge)));

@@ -130,6 +130,22 @@ Result<ByteSpan> RawWalReader::read_from(size_t offset) {
   return ByteSpan(block_).subspan(std::min(offset % kBlockSize, block_.size()));
 }
 
+Result<Buffer> select_stored_form(Buffer abridged, size_t raw_size) {
+  // The content lacks the page headers, which are below 1%.
+  if (abridged.size() <= raw_size || get_decoded_size(abridged) < raw_size - raw_size / 100)
+    return abridged;
+  std::optional<RawWalReader> reader = RawWalReader::open_chunk(abridged);
+  if (!reader) return abridged;
+  Bytes raw;
+  raw.reserve(raw_size);
+  while (raw.size() < raw_size) {
+    ASSIGN_OR_RETURN(const ByteSpan block, reader->read_from(raw.size()));
+    CHECK(!block.empty());
+    raw.append(block);
+  }
+  return Buffer(std::move(raw));
+}
+
 ChunkAbridger::ChunkAbridger(const WalCursor& cursor, size_t max_size_with_raw_wal)
     : header_{.start_lsn = cursor.end_lsn},
       output_(sizeof(AbridgedChunkHeader)),

@@ -83,6 +83,10 @@ class RawWalReader {
   Buffer block_;
 };
 
+// Returns the raw chunk instead of the abridged one if that omits nothing, and is larger with its
+// trailer. raw_size is the size of the former.
+Result<Buffer> select_stored_form(Buffer abridged, size_t raw_size);
+
 // Is fed a raw chunk in parts of any size, and validates it as WalDecoder does.
 // Is unusable after an error. Not thread-safe.
 class ChunkAbridger {

@@ -44,6 +44,7 @@ void expect_original_effects(const TestRecord& record, size_t max_retained_size)
   const Buffer with_raw_wal = abridge_chunk(make_initial_cursor(), chunk).value();
   EXPECT_LE(retained_size, max_retained_size);
   EXPECT_LT(abridged.size(), 256 * kKiB);
+  EXPECT_LT(with_raw_wal.size(), abridged.size() + chunk.size() + chunk.size() / 100);
   for (const ByteSpan bytes : {ByteSpan(chunk), ByteSpan(abridged), ByteSpan(with_raw_wal)}) {
     WalDecoder decoder;
     decoder.start_chunk(make_initial_cursor(), bytes);
@@ -136,6 +137,19 @@ TEST(AbridgedChunkTest, TrailerHasTheRawChunk) {
       EXPECT_TRUE(std::ranges::equal(read_raw_wal(abridged).value(), chunk));
     }
   }
+}
+
+TEST(AbridgedChunkTest, ChunkWithNothingToOmitIsNotStoredTwice) {
+  std::mt19937 random(1);
+  WalWriter writer;
+  for (BlockNumber block = 0; block < 400; ++block) {
+    std::string row(7000, 0);
+    std::ranges::generate(row, [&] { return static_cast<char>(random()); });
+    append_record(writer, make_insert(block, 1, row));
+  }
+  const Bytes chunk = writer.take_chunk();
+  const Buffer abridged = abridge_chunk(make_initial_cursor(), chunk).value();
+  EXPECT_TRUE(std::ranges::equal(select_stored_form(abridged, chunk.size()).value(), chunk));
 }
 
 TEST(AbridgedChunkTest, DetectsDamageOfTheTrailer) {
