@@ -114,9 +114,10 @@ def test_path_outside_the_data_directory_takes_no_abandoned_record(sources, path
         wal_directory.symlink_to(standby.wal_directory)
     else:
         shutil.copytree(standby.wal_directory, wal_directory)
-    for options in ([], ["--complete-segments"]):
+    for options in (["--timeline=2"], ["--timeline=2", "--complete-segments"]):
         message = sources.read_refusal("wal append", f"--wal-directory={wal_directory}", *options)
         assert "pg_last_wal_replay_lsn()" in message
+        sources.read_refusal("wal append", f"--wal-directory={wal_directory}", *options[1:])
     assert sources.query_restore() == "common"
 
 
