@@ -32,7 +32,7 @@ def are_rewrites_published(cluster):
     paths = list(cluster.directory.glob("data/shard-1/*/cache-manifests/1-*"))
     contents = [path.read_bytes() for path in paths]
     return len(paths) == 24 and all(
-        text and not re.search(rb"-1\.\w+\.manifest", text) for text in contents
+        text and not re.search(rb"-0?1\.\w+\.manifest", text) for text in contents
     )
 
 
@@ -73,7 +73,7 @@ class RewriteRefusingProxy(HttpProxy):
         super().__init__(target_address)
 
     def forward_request(self, path, body, send):
-        if body and path.endswith(".manifest") and "-1." not in path:
+        if body and path.endswith(".manifest") and not re.search(r"-0?1\.", path):
             self.refused_paths.add(path)
             return 403, b""
         return send(body)
