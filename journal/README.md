@@ -166,6 +166,8 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [The generator: an oracle at one million records per second](generator.md)
 - [Checking the promises under faults](promise-check.md)
 - [Independent tests of 0.2.0 and of the fixes of 0.2.1](independent-tests.md)
+- [Independent tests of the fixes after 0.3.0](independent-tests-of-fixes.md)
+- [Suspected bugs](suspected-bugs.md)
 - [An independent test of the core of 0.3.0](independent-test-of-core.md)
 - [An independent test of the operator's tools of 0.3.0](independent-test-of-operations.md)
 - [A quick tier of the tests](quick-tier.md)

@@ -74,3 +74,23 @@ A model that wrote none of these changes read them. It ran only the manual's tes
 | `test_manual_lists_every_key`, `test_health_and_documented_metrics` | Read one section of another page | As strict: the sets must still be equal, and a missing section raises |
 | `test_manual.py` | Shares its helpers, and has more patterns | Stricter: the patterns include the former ones, and one test is new |
 | `test_debian_packages.py` | Requires `operations.md` instead of a nonempty `runbook.md` | Stricter: an empty page would break the links to its headings, which are now checked, as are the units' links |
+
+## After 0.3.0
+
+For each change, a model that had not written it compared the test with its former version, mostly by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CommitRuleTest` | Covers every combination of damaged last frames, and expects two writes for a commit | Stricter for safety. **Weaker for availability:** a log with two damaged last frames no longer has to continue |
+| `AbridgedChunkTest` | Its bounds on sizes apply to the form without a trailer | **Weaker, and partly restored:** the size with a trailer has a bound again, but its retained size has none |
+| `log_fault_test.cc`, `FaultInjector` | Half of the rollbacks also remove etcd's copy of the journal's end | They cover both kinds, with half as many undetected ones for each seed |
+| `FleetTest` | Waits 2 s instead of 1 s for the last markers, and lets `cluster-time` change | As strict: the same number of marker writes. Two advances can take over 1 s |
+| `FailoverTest.PlannedStopWaits...` | Flushes first, and asserts that the secondary is behind | Stricter. The tail's length had depended on the schedule; no case has a long one |
+| `BranchTest.FindingReachesExactly...` | Starts its finding in the parent | As strict with its new sibling. No case has a branch that finds inherited evidence |
+| `test_append_behind_log.py`, `test_source_history.py`, `test_abandoned_records_in_standby_wal.py` | Expect the new refusals, or state the timeline | The same assertions. `test_wal_end.py` has the refusal without `--timeline` |
+| `test_slot_ahead_of_backup.py` | Expects the refusal of a slot that retains WAL, and then makes its former checks | Stricter |
+| Six tests of damage after a release | Wait for the removal of the log's objects | As strict; damage before that is now repaired |
+| Four tests of a recovery with an older backup | Put that backup back, because `scrub` stores a new one | As strict |
+| `test_replica.py`, `test_wal_serve.py`, `test_recovery_after_revert.py` | No longer expect their bugs | Stricter |
+| `frame_format_test.cc`, `term_test.cc`, `test_recovery_refusals.py`, the wire client | Follow version 8 | As strict |
+| `IdleLogsCauseNoEvents...`, `SharedDiskTest`, `LogProgressTest` | A later first scrub; the former parameters for two writes | As strict |

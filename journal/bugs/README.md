@@ -1,17 +1,32 @@
 # Bugs
 
 One file for each bug: its symptom, cause, fix and test. The groups follow keywords in the file names.
-The [known issues](../../docs/known-issues.md) list the open ones.
+The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Mounts, computes and restore
 
 - [ALTER SYSTEM ends the inheritance of logged settings](bug-alter-system-ends-inherited-settings.md)
+- [A compute on a branch consumed its parent's subscription](bug-branch-consumes-parent-subscription.md)
+- [A branch kept its parent's timeline, so a WAL archive mixed two histories](bug-branch-keeps-parent-timeline.md)
+- [After a cancelled `DROP DATABASE`, the store keeps the database's files](bug-cancelled-database-drop-stays-in-store.md)
+- [A cancelled `ALTER DATABASE ... SET TABLESPACE` reappears at each start](bug-cancelled-database-move-reappears.md)
+- [Commit timestamps and origins became NULL after a clean restart](bug-commit-timestamp-lost-with-origin.md)
 - [A complete overlay was mounted under the name of another database](bug-complete-overlay-of-another-database.md)
+- [A cut-off or paused compute answered from the state before its successor](bug-compute-answers-after-its-successor.md)
+- [A compute's WAL archive had a gap after every restart](bug-compute-archive-has-gap.md)
 - [An overlay that `--local-only` had converted never got its database's name](bug-converted-overlay-lacks-name.md)
+- [An index of a copied database missed rows after a clean restart](bug-copied-index-misses-rows-after-restart.md)
 - [`mount --copy` stopped a file at its first corrupt page](bug-copy-stops-at-corrupt-page.md)
+- [A fenced compute whose server crashes fences a slow successor](bug-crashed-compute-fences-slow-successor.md)
 - [A dead mount behind a symbolic link was not removed](bug-dead-mount-behind-link.md)
 - [`export` and reads ignore a tablespace that the base backup lacks](bug-export-omits-missing-tablespace.md)
+- [After a rename with a failed sync, the old name led to the renamed file](bug-failed-rename-keeps-old-names.md)
 - [A briefly full disk disabled a mount](bug-full-disk-disables-mount.md)
+- [A page that the kernel had half evicted failed its checksum](bug-half-cached-page-fails-checksum.md)
+- [An index build beyond the quota fails other sessions](bug-index-beyond-quota-fails-other-sessions.md)
+- [After `--initdb`, every local user is a superuser](bug-initdb-trusts-local-users.md)
+- [A killed compute leaves relation files that count toward the size limit for good](bug-killed-compute-leaves-relation-files.md)
+- [A large record made the first page of its segment unreadable](bug-large-record-empties-first-wal-page.md)
 - [A mount's read-ahead caused `EIO` on a slow link](bug-mount-read-ahead-fills-slow-link.md)
 - [A mount's read failed long before its timeout](bug-mount-read-inherits-failure.md)
 - [A running mount served the pages of another cluster](bug-mount-reads-replaced-cluster.md)
@@ -20,25 +35,60 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [`tar --sparse` archived mounted tables as zeros](bug-mounted-files-have-no-blocks.md)
 - [A flipped bit in an overlay's bitmap gave a wrong page](bug-overlay-bitmap-without-checksum.md)
 - [A mount lost its lease while it created the overlay](bug-overlay-creation-loses-lease.md)
+- [An incomplete overlay counted as complete, and its pages read as zeros](bug-overlay-taken-for-complete.md)
 - [An overlay did not mount once its LSN was gone](bug-overlay-without-history.md)
+- [`COMMIT PREPARED` crashed the server after a restart that turned `track_commit_timestamp` on](bug-prepared-commit-panics-after-tracking-starts.md)
+- [`COMMIT PREPARED` crashes a restore that has first run without `track_commit_timestamp`](bug-prepared-commit-panics-restore.md)
+- [`COMMIT PREPARED` stops a standby after the primary has enabled `track_commit_timestamp`](bug-prepared-commit-stops-standby.md)
 - [One failed page of a database copy stopped retention and exports](bug-quarantined-copy-stops-retention.md)
 - [One read error of the overlay shortened a table](bug-read-error-shortens-mounted-file.md)
+- [`pg_receivewal` got no WAL from a branch that starts within a segment](bug-receivewal-fails-on-branch.md)
 - [`release-lease` ended the lease of a running mount](bug-release-ends-lease-of-mount.md)
 - [A remount needed a controller although its lease was valid](bug-remount-refused-in-outage.md)
+- [Each replacement of the primary makes `pg_last_xact_replay_timestamp()` NULL on replicas](bug-replacement-resets-replay-timestamp.md)
+- [A base backup of a replica had pages from after its end](bug-replica-backup-has-future-pages.md)
+- [`CREATE TABLESPACE` takes read replicas down until the next checkpoint](bug-replica-cannot-replay-tablespace.md)
+- [A replica of an earlier release's import deleted the source's WAL archive](bug-replica-deletes-source-archive.md)
+- [No read replica starts at a checkpoint within the creation of a multixact](bug-replica-lacks-multixact-page.md)
+- [An 11th replication origin takes read replicas down until the next checkpoint](bug-replica-lacks-origin-slots.md)
+- [A replica returned zeros as WAL](bug-replica-serves-zeros-as-wal.md)
+- [A read replica neither starts nor fails after an overflowed snapshot](bug-replica-start-hangs-after-overflow.md)
+- [No read replica starts at a checkpoint within `CREATE DATABASE`](bug-replica-start-within-create-database.md)
+- [After `ALTER SYSTEM RESET ALL`, a compute wrote into the source's WAL archive](bug-reset-all-restores-source-archive.md)
+- [After `ALTER SYSTEM RESET ALL`, every commit waited for the source's standby](bug-reset-all-restores-synchronous-standby.md)
 - [A restore failed over a slow link](bug-restore-fails-on-slow-link.md)
 - [`restore` succeeded although writes had failed](bug-restore-misses-write-error.md)
 - [`restore` and `export` needed a quorum of the log](bug-restore-needs-log-quorum.md)
 - [`restore` requires a segment of `pg_commit_ts` that `VACUUM` has removed](bug-restore-needs-truncated-commit-timestamps.md)
 - [A restored server created its socket in the source's data directory](bug-restored-socket-in-source-directory.md)
+- [Two histories can still share a timeline](bug-root-database-shares-timeline.md)
+- [A sequence repeated committed values after a clean restart](bug-sequence-repeats-values-after-restart.md)
+- [Each read of a slot ends the server once the slots' snapshots exceed 1 MiB](bug-slot-snapshots-end-server.md)
 - [PostgreSQL could not create its socket in a mount](bug-socket-in-mount.md)
 - [An export lost its lease while its output disk stalled](bug-stalled-export-loses-lease.md)
 - [A standby cannot pass a WAL record above 16 MiB](bug-standby-cannot-pass-large-record.md)
+- [A stock standby kept all-frozen bits on pages with locked rows](bug-standby-keeps-frozen-bits-after-restart.md)
 - [`syncfs` on a mount was not durable](bug-syncfs-on-mount.md)
+- [A torn page gave a stock standby wrong rows](bug-torn-page-on-stock-standby.md)
+- [An unlogged index whose concurrent build was cancelled has no file after a restart](bug-unfinished-unlogged-index-has-no-file.md)
 - [The manual misdescribed the release of a running mount's lease](bug-unmount-undoes-lease-release.md)
+- [A second compute whose configuration cannot start fences the running one](bug-unusable-configuration-fences-compute.md)
 - [wal serve lacks the start of the current segment](bug-wal-serve-lacks-segment-start.md)
+- [`wal serve` gave a standby a history file without ancestors](bug-wal-serve-sends-false-history.md)
 
 ## Recovery of metadata
 
+- [After a revert, archive objects of the abandoned history passed as present ones](bug-abandoned-archive-objects-are-trusted.md)
+- [The documented cleanup after `--abandon` destroyed the branches of that database](bug-abandoned-parent-takes-branch-data.md)
+- [`--from-archive` changed `pd_lsn` of pages of release 0.1.0](bug-archive-recovery-changes-old-pages.md)
+- [`--from-archive` omitted a database, and exited with 0](bug-archive-recovery-omits-database.md)
+- [One database of an earlier release failed `--from-archive` for the whole cluster](bug-archive-recovery-refuses-old-log.md)
+- [After a revert, `--from-archive` can return the abandoned history](bug-archive-recovery-returns-abandoned-history.md)
+- [`--from-archive` revived an ended quarantine in a branch](bug-archive-recovery-revives-quarantine.md)
+- [`--from-archive` left a log with a lost and a damaged disk stopped](bug-archive-recovery-skips-damaged-log.md)
+- [`--from-archive` left a log with two voters, one of them lost, stopped](bug-archive-recovery-skips-log-with-two-voters.md)
+- [`--from-archive` returned to a layer that a scrub had replaced](bug-archive-recovery-undoes-repair.md)
+- [`--from-archive` refused three log servers of which one was draining](bug-archive-recovery-waits-for-drained-server.md)
 - [A copied local cluster read and wrote the log of its running original](bug-copied-cluster-reaches-original.md)
 - [One flipped bit in the cluster's backup blocked every recovery](bug-damaged-cluster-backup-blocks-recovery.md)
 - [A former controller's deletion took effect in the next recovery](bug-delayed-deletion-follows-recovery.md)
@@ -51,13 +101,23 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A forced recovery erases the only name of a database without layers](bug-forced-recovery-skips-unpublished-database.md)
 - [All nodes of release 0.1.0 once accepted a foreign etcd](bug-foreign-etcd-accepted-by-all-nodes.md)
 - [Former log disks and an unrelated empty one block `metadata recover`](bug-former-disks-block-recovery.md)
+- [An interrupted `--from-archive` left a copy of the log that was never erased](bug-interrupted-archive-recovery-leaves-data.md)
+- [A killed `metadata recover` lost its warnings](bug-killed-recovery-loses-warnings.md)
 - [A later disk of one node stopped a restored cluster](bug-later-disk-stops-restored-cluster.md)
 - [`cluster up` and a local recovery waited for nodes that could not answer](bug-local-cluster-start-and-recovery.md)
+- [`NAME-lost-ID` kept a finding from becoming final](bug-lost-database-blocks-findings.md)
+- [`NAME-lost-ID` got its former name back](bug-lost-database-regains-name.md)
+- [After `--from-archive`, a repair and the deletion of `NAME-lost-ID` wait for each other](bug-lost-parent-neither-repairs-nor-deletes.md)
 - [A node could create a new cluster UUID during a recovery](bug-new-cluster-uuid-during-recovery.md)
 - [`node wait` returned while a log replica was still recovering](bug-node-wait-ignores-recovery.md)
+- [An abandoned or omitted branch loses the layers that it shares](bug-omitted-branch-loses-shared-layers.md)
+- [After `--from-archive`, a branch served a page that its parent had quarantined](bug-recovered-branch-misses-finding.md)
+- [With nodes of 0.3.0, a recovered database is not a copy](bug-recovered-database-is-no-copy-before-upgrade.md)
+- [`metadata recover` accepted a copy of the store that left a gap in a log](bug-recovery-accepts-log-gap.md)
 - [After a revert, a recovery adopts a publication of the abandoned history (open)](bug-recovery-adopts-abandoned-publication.md)
 - [A recovery adopted a pointer copy of replaced log entries](bug-recovery-adopts-copy-of-replaced-entries.md)
 - [`metadata recover` adopted a pointer whose layers had been overwritten](bug-recovery-adopts-overwritten-layers.md)
+- [After `--from-archive` as root, no later commit was archived](bug-recovery-as-root-stops-archiving.md)
 - [One recovery attempt with an outdated store blocked all later ones](bug-recovery-bound-to-first-store.md)
 - [A recovery called a current backup outdated](bug-recovery-calls-current-backup-outdated.md)
 - [Several lost disks of one log server blocked `metadata recover`](bug-recovery-counts-disks-of-one-server.md)
@@ -65,31 +125,39 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A new server with a removed name was draining after a recovery](bug-recovery-drains-reused-name.md)
 - [Returning disks dropped a moved log if their servers had run without them](bug-recovery-forgets-absent-disks.md)
 - [`metadata recover` undid a repair from the log](bug-recovery-forgets-damaged-layer.md)
+- [After a recovery, `version activate` misses a stopped old controller](bug-recovery-forgets-stopped-controller.md)
 - [A recovery from an outdated backup destroyed the database](bug-recovery-from-outdated-backup.md)
 - [`metadata recover` advised abandoning an intact database, and accepted any name as lost](bug-recovery-gives-wrong-advice.md)
 - [A failed recovery into a wrong etcd stopped the healthy cluster](bug-recovery-into-wrong-etcd-stops-cluster.md)
 - [A recovery on a slow clock lost short leases](bug-recovery-lease-uses-operators-clock.md)
 - [`shard split` reported a conflict for its own split after `metadata recover`](bug-recovery-loses-split-token.md)
 - [A recovery placed a shard on a log server](bug-recovery-places-shard-on-log-server.md)
+- [One missing manifest of a branch made `metadata recover` refuse the cluster](bug-recovery-refuses-branch-without-manifest.md)
 - [A recovery advised `--abandon` for a manifest that its backup held](bug-recovery-refuses-damaged-manifest.md)
 - [`--lost` was refused for a log server that could not read its journal](bug-recovery-refuses-lost-server.md)
 - [A recovery brought back a deleted database](bug-recovery-restores-deleted-database.md)
 - [A recovery without the cluster's backup reused a generation](bug-recovery-reuses-generation.md)
 - [`metadata recover` skipped a publication whose layer a cache could repair](bug-recovery-skips-repairable-layer.md)
+- [`metadata recover` undid an acknowledged rename](bug-recovery-undoes-rename.md)
 - [`metadata recover` undid a finished repair](bug-recovery-undoes-repair.md)
 - [After a recovery, returning disks dropped a log that had moved](bug-recovery-uses-former-log-members.md)
 - [After a recovery, the release of one lease ended another](bug-release-after-recovery-ends-other-lease.md)
 - [`metadata recover` of 0.2.0 erases an upgraded cluster's etcd, fails, and advises `--abandon`](bug-released-recovery-erases-etcd.md)
+- [A replica stopped for good at the source's past recovery target](bug-replica-obeys-imported-recovery-target.md)
 - [A client reached another database after a revert of its cluster](bug-reverted-cluster-repeats-ids.md)
 - [A recovery chose a stale backup after etcd was copied key by key](bug-stale-backup-after-etcd-key-copy.md)
+- [One stopped log made `--from-archive` refuse the whole cluster](bug-stopped-log-blocks-archive-recovery.md)
 - [A copy of the store from before a recovery could not be recovered](bug-store-copy-predates-recovery.md)
+- [A recovered database got no leader on a server with a damaged journal](bug-successor-elects-no-leader.md)
 - [A takeover releases the log during the scrub after a recovery](bug-takeover-abandons-recovery-scrub.md)
 - [One unreadable sector in a backup of the metadata stopped all backups](bug-unreadable-backup-stops-backups.md)
 
 ## Client libraries
 
 - [A client refuses a leased LSN after a recovery of the metadata](bug-client-keeps-higher-retention-lsn.md)
+- [A closed writer stays live while a forked child exists](bug-closed-writer-stays-live-after-fork.md)
 - [C++ clients missed failovers, or could not connect, at long round trips](bug-cpp-client-fails-at-long-round-trip.md)
+- [A child that is forked during a TLS handshake deadlocks](bug-fork-during-handshake-deadlocks-child.md)
 - [The libraries refuse the first segment file of a new timeline](bug-libraries-refuse-promoted-segment.md)
 - [The C++ library hung in a forked child](bug-library-hangs-after-fork.md)
 - [A Python append with an unknown outcome raised UNAVAILABLE](bug-python-append-unknown-outcome.md)
@@ -110,6 +178,8 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 ## Import, append and follow
 
 - [The log followed a timeline that a second recovery had abandoned](bug-abandoned-timeline-is-followed.md)
+- [`wal append` of a diverged source exited with 0](bug-append-accepts-uncompared-source.md)
+- [`wal append` followed the timeline of a test restore](bug-append-follows-test-restore.md)
 - [`wal append` omitted a `.partial` segment that was renamed meanwhile](bug-append-omits-renamed-partial-segment.md)
 - [A repeated `wal append` fails after the log has passed a promotion](bug-append-refuses-ancestor-timeline.md)
 - [`wal append` omitted the switch record before an abandoned segment](bug-append-stops-at-abandoned-segment.md)
@@ -130,6 +200,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [`follower` ran out of descriptors when it was started from a shell](bug-follower-descriptor-limit.md)
 - [`wal follow` exited while a standby replayed a timeline switch from the archive](bug-follower-exits-during-archive-recovery.md)
 - [The `follower` service fenced the import of a database that it lists](bug-follower-fences-import.md)
+- [A running follower moved to the branch that had taken its database's name](bug-follower-moves-to-renamed-branch.md)
 - [Unresponsive sources stalled the healthy databases of a `follower`](bug-follower-shared-thread-pool.md)
 - [`wal follow` into an empty database skipped the WAL of its slot](bug-follower-skips-slot-wal.md)
 - [`wal follow` ignored its startup timeout and signals while the cluster was unavailable](bug-follower-startup-without-cluster.md)
@@ -137,8 +208,10 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [`wal append` ignored a history file without a segment](bug-history-file-without-segment.md)
 - [A retried follower leaves its slot if the backup has a manifest](bug-history-refusal-leaves-slot.md)
 - [A replaced follower that has not appended yet fences its successor](bug-idle-follower-fences-successor.md)
+- [An import relied on a slot that another follower advanced](bug-import-adopts-slot-of-other-follower.md)
 - [An import needed three times the size of a server log in memory](bug-import-holds-whole-log-file.md)
 - [An import that was killed before its first chunk served zeros](bug-import-killed-before-first-chunk.md)
+- [An import stores an inactive `pg_hba.conf`](bug-import-stores-inactive-hba.md)
 - [An import stored passwords and the targets of symbolic links](bug-import-stores-secrets.md)
 - [In a store outage, the shard of an imported database never fails back](bug-imported-database-never-fails-back.md)
 - [A restored server ran on the source's data directory](bug-included-file-names-source-directory.md)
@@ -146,6 +219,8 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [`wal append` failed if a listed file of a running server disappeared](bug-listed-wal-file-disappears.md)
 - [A segment file that the source had lost was imported as zeros](bug-lost-segment-is-restored-as-zeros.md)
 - [A `wal_level=minimal` period in a database of 0.1.0 can leave no trace](bug-minimal-wal-in-old-images.md)
+- [Moving a database in lost commits if the log was unavailable during the source's shutdown](bug-move-in-loses-commits.md)
+- [A move-in lacks the commits of a source that has run again](bug-move-in-misses-restarted-source.md)
 - [An import stored a logged password on a statement's continuation line](bug-password-on-continuation-line.md)
 - [`wal follow` ignored its startup timeout on a standby before the backup's end](bug-read-ahead-waits-for-lagging-standby.md)
 - [`wal append` reported corruption for a standby's healthy `pg_wal`](bug-recycled-bytes-in-standby-wal.md)
@@ -154,6 +229,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A refused first read prevents the prefetch of the tablespace check](bug-refused-read-skips-tablespace-prefetch.md)
 - [`verify` and `restore` of 0.2.0 fail on some databases that 0.2.1 has imported](bug-released-commands-fail-on-new-imports.md)
 - [The first read of a released import needs the shard of the control page](bug-released-import-needs-control-page-shard.md)
+- [A reload that changes only `controller` restarts a fenced follower](bug-reload-restarts-fenced-follower.md)
 - [A follower leaves its new slot on a server that lacks the log's next WAL](bug-removed-wal-leaves-slot.md)
 - [A follower that the service restarted fenced its successor](bug-restarted-follower-fences-successor.md)
 - [A follower that is refused after a retry leaves its slot](bug-retried-follower-leaves-slot.md)
@@ -193,14 +269,19 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [`wal follow` took unflushed WAL for a diverged history](bug-unflushed-wal-taken-as-diverged.md)
 - [`wal append --until-lsn` took abandoned records from a lagging standby](bug-until-lsn-takes-abandoned-records.md)
 - [`verify` reports corruption while the retention LSN is within the base backup](bug-verify-starts-within-backup.md)
+- [A restarted `wal follow` appends undone WAL to the branch that has its database's name](bug-wal-follow-moves-to-renamed-branch.md)
 - [Zeros in a later header ended a tablespace's archive](bug-zeroed-header-ends-tablespace-archive.md)
 
 ## Verification and quarantines
 
 - [`audit` exited with status 0 although a page was unreadable](bug-audit-ignores-unreadable-key.md)
+- [`audit` passed for a page that every read refused](bug-audit-omits-page-without-value.md)
 - [`audit` skipped a window whose start had expired](bug-audit-skips-window.md)
+- [A branch serves a version that the log of its idle parent contradicts](bug-branch-ignores-idle-parent.md)
+- [The writer of a branch made pages of its parent and siblings unreadable](bug-branch-writer-quarantines-parent.md)
 - [A split's child kept the quarantine entries of its sibling](bug-child-keeps-quarantine-of-sibling.md)
 - [A reopened shard answered before it had ingested new evidence](bug-closed-shard-misses-evidence.md)
+- [A compute does not report a page that replay has computed wrongly](bug-compute-reports-no-replay-mismatch.md)
 - [A database copy of a quarantined page was served](bug-copy-of-quarantined-page.md)
 - [After a split, a damaged earlier version fails the copy of an intact page](bug-damaged-version-fails-database-copy.md)
 - [A damaged earlier version made a page with an intact image unreadable](bug-damaged-version-fails-later-image.md)
@@ -232,6 +313,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [`scrub` failed for a layer that it also listed as repaired](bug-scrub-keeps-finding-of-former-primary.md)
 - [`scrub --report-only` omits a quarantine while a requested pass runs](bug-scrub-report-during-pass-omits-quarantine.md)
 - [`scrub --report-only` omits a quarantine after a restart](bug-scrub-report-omits-quarantine.md)
+- [A sealed shard served a page that the log of its idle child contradicted](bug-sealed-shard-ignores-idle-successor.md)
 - [A sealed shard served a page that its successor had quarantined](bug-sealed-shard-misses-quarantine.md)
 - [A sealed shard reads every later finding before its first read](bug-sealed-shard-reads-every-finding.md)
 - [A split child served a page that its parent quarantined after the split](bug-split-child-misses-quarantine.md)
@@ -239,6 +321,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A restarted shard served a failed page while it caught up](bug-unflushed-evidence-after-restart.md)
 - [An audit's finding during an outage was lost at a restart](bug-unpublished-audit-finding.md)
 - [An upgrade dropped the images that awaited verification](bug-upgrade-drops-pending-evidence.md)
+- [After an upgrade, a sealed shard serves a page that 0.2.1 had failed just before a kill](bug-upgrade-serves-page-failed-before-kill.md)
 - [`VACUUM` does not always end the quarantine of an FSM leaf](bug-vacuum-keeps-fsm-quarantine.md)
 - [`verify` exceeded its memory limit with many databases](bug-verify-exceeds-memory.md)
 - [`verify` and `audit` failed when the log's start was released](bug-verify-loses-log-start.md)
@@ -247,8 +330,11 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 ## Corruption, scrub and repair
 
 - [Bit rot on the disk of MinIO counted as an outage](bug-bit-rot-in-s3-server.md)
+- [The repair of a branch's manifest without its backup never ends](bug-branch-manifest-repair-never-ends.md)
 - [A damaged manifest that the controller found was not repaired](bug-controller-finds-damaged-manifest.md)
 - [A damaged last frame was taken for a torn tail](bug-damaged-last-frame-taken-as-torn.md)
+- [Damage of a repair's own output counts as the absence of a source](bug-damaged-repair-output-gives-corruption.md)
+- [A flipped bit in the file of spilled barriers aborts the shard server](bug-damaged-spill-file-aborts-server.md)
 - [Fetched pages whose writeback had failed read as zeros](bug-failed-writeback-reads-zeros.md)
 - [A bit flip in a heap outline became a stored FSM value](bug-heap-outline-without-checksum.md)
 - [The libraries reported a timeout for a failed page at an insert LSN](bug-insert-lsn-hides-corruption.md)
@@ -258,6 +344,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A lost block hides another layer's pending repair from the scrub](bug-lost-block-hides-pending-repair.md)
 - [One lost block with the control page failed every read of a database](bug-lost-control-page-fails-all-reads.md)
 - [An FSM key of a copied database fails with `LSN too old` after the loss of its image](bug-lost-image-of-unmaterialized-copy.md)
+- [While one layer is lost, a repairable one gives `corruption`](bug-lost-layer-fails-repairable-read.md)
 - [`metadata recover` undoes a repair whose manifest is lost too](bug-lost-manifest-undoes-repair.md)
 - [Partly fixed: a lost block of sizes also fails relations that are created later](bug-lost-size-block-fails-new-relations.md)
 - [A merge found a damaged layer, and caused no repair](bug-merge-ignores-damaged-layer.md)
@@ -274,14 +361,20 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [After one database copy, no younger layer could be repaired from the log](bug-repair-refused-after-database-copy.md)
 - [A second repair served a copied page without its inherited content (fixed)](bug-repair-resets-folded-lsn.md)
 - [A failed repair delayed all repairs of its shard by up to 15 minutes](bug-repair-retry-delay.md)
+- [Several repairable layers fail a read with `corruption`](bug-repairable-layers-give-corruption.md)
+- [After `--from-archive`, the complete archive repairs no inherited layer](bug-replaced-log-repairs-no-layer.md)
 - [The hour before a block counts as lost started again at each restart](bug-restart-repeats-repair-timeout.md)
 - [A replaced primary of a retired shard answered with `corruption`](bug-retired-shard-reports-corruption.md)
 - [`scrub` succeeded although a shard could not repair a shared layer](bug-scrub-hides-shared-layer.md)
 - [A scrub left damage in the cached files of shards that had moved away](bug-scrub-misses-unused-cached-files.md)
 - [`scrub` did not end while databases were being created](bug-scrub-never-ends-during-creations.md)
+- [`scrub` passed although it could not replace an outdated backup](bug-scrub-passes-with-outdated-backup.md)
+- [`scrub` repeats its pass after each split](bug-scrub-repeats-after-each-split.md)
 - [A scrub report omits the error of the last pass](bug-scrub-report-omits-last-pass.md)
 - [A scrub reported a collected manifest as damage](bug-scrub-reports-collected-manifest.md)
 - [Each scrub of one database restarted the periodic pass](bug-scrub-restarts-periodic-pass.md)
+- [Just after a restart of the log servers, `scrub` passed without reading the archive](bug-scrub-skips-log-without-leader.md)
+- [`scrub` passed without reading the shards of a server that was marked as lost](bug-scrub-skips-lost-server.md)
 - [`scrub` succeeded although it had skipped a shard that moved](bug-scrub-skips-moved-shard.md)
 - [`scrub` skipped a shard that left and returned, or was not attached](bug-scrub-skips-returning-shard.md)
 - [A secondary fails reads of a repairable block, and starts no repair](bug-secondary-hides-damage.md)
@@ -293,20 +386,39 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 
 ## Retention and leases
 
+- [Short-lived branches prevent the erasure of a deleted ancestor](bug-branch-churn-blocks-erasure.md)
+- [A branch releases its own log without reading back a merged layer](bug-branch-releases-log-of-merged-layer.md)
 - [The collection of objects aborted merges under load](bug-collection-aborts-merge.md)
+- [A layer that is damaged between its read-back and the release is lost](bug-damage-between-read-back-and-release.md)
+- [The deletion of a parent drops evidence against the pages of its branch](bug-deletion-drops-unchecked-evidence.md)
+- [A controller whose clock was ahead deleted leased and retained history](bug-fast-clock-expires-history.md)
+- [The first transaction after an idle retention window gets no lease](bug-first-transaction-gets-no-lease.md)
 - [A controller that was paused across a recovery deleted recovered layers](bug-former-controller-collects.md)
+- [Two FSM reads a second stop retention under steady writes](bug-fsm-reads-stall-retention.md)
+- [On a full store, the deletion of a parent can free nothing](bug-full-store-keeps-deleted-parent.md)
 - [A clock that was ahead for 3 s stopped retention](bug-future-sample-stops-retention.md)
+- [A slot that PostgreSQL 18 has invalidated as idle stops retention](bug-idle-invalidated-slot-stops-retention.md)
+- [A log server that was cut off uploads a deleted database's log, which is never erased](bug-late-upload-survives-deletion.md)
 - [A running command lost its lease in an outage of the controllers](bug-lease-expires-in-controller-outage.md)
+- [A full quota of leases prevents the start of a read replica](bug-lease-quota-prevents-replica-start.md)
 - [Leases above an hour timed out on a slow object store](bug-leases-time-out-on-slow-store.md)
 - [Overlapping leases stopped retention for ever](bug-overlapping-leases-stop-retention.md)
+- [The deletion of a parent makes repairable damage of its branch permanent](bug-parent-deletion-loses-branch-pages.md)
 - [Polling `database show --times` stopped retention](bug-polling-times-stops-retention.md)
+- [The manual's `pg_receivewal` command stops retention](bug-receivewal-stops-retention.md)
+- [The release of a parent's log loses pages of its branch](bug-release-ignores-branches.md)
 - [`release-lease` reported success although it released nothing](bug-release-reports-false-success.md)
 - [An overlay mounts in an outage although its lease was released](bug-released-lease-stays-recorded.md)
 - [`set-retention` and `release-lease` time out on a slow object store](bug-retention-changes-time-out.md)
 - [Retention cannot free a full object store](bug-retention-needs-free-space.md)
+- [Settings that 0.3.0 has saved keep the source's lines](bug-saved-settings-of-release-keep-source-lines.md)
+- [`scrub` passed with a damaged backup of a deleted parent](bug-scrub-skips-backup-of-deleted-parent.md)
 - [A warm replica never adopted the FSM images of retention](bug-secondary-misses-retention-images.md)
+- [Damage to an object whose log has been deleted loses its pages](bug-single-copy-after-release.md)
+- [A slot whose creation outlasts the retention window cannot be read](bug-slot-creation-outlasts-retention.md)
 - [`restore --time` was refused while retention advanced](bug-time-refused-during-retention.md)
 - [`restore --time` read 262,000 status pages near a wraparound](bug-time-search-reads-unused-status-pages.md)
+- [`wal serve` holds no lease for a client in the segment of the retention LSN](bug-wal-serve-gets-no-lease.md)
 
 ## Upgrades and formats
 
@@ -320,21 +432,26 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 
 - [Drop barriers took 860 MiB of a server with 256 MiB](bug-barriers-exceed-memory-budget.md)
 - [One writer could keep a worker's bulk permit for ever](bug-bulk-permit-starvation.md)
+- [A shard server's failover takes all log servers above their memory budgets](bug-catch-up-exceeds-memory-budget.md)
 - [A catch-up slowed the writer more with each pause of its pressure](bug-catch-up-pressure-compounds.md)
 - [A read of a long chain of database copies ended every shard server](bug-copy-chain-overflows-stack.md)
+- [The expiry of a database copy takes a shard server above its memory budget](bug-copy-expiry-exceeds-memory-budget.md)
 - [Excess appends took servers of 128 MiB beyond their budget](bug-excess-appends-exceed-memory-budget.md)
 - [Appends above a shard server's capacity fail reads](bug-excess-appends-fail-reads.md)
 - [One read request takes gigabytes](bug-history-request-exhausts-memory.md)
 - [One valid record can exceed any memory budget](bug-large-record-exceeds-memory-budget.md)
 - [Copies of layers starve reads on a slow link](bug-layer-copies-starve-reads.md)
 - [Queued reads exhaust a shard server's memory](bug-queued-reads-exhaust-memory.md)
+- [Under a rate limit, a large append times out although it is committed](bug-rate-limit-fails-large-append.md)
 - [One `SlowDown` limits an idle worker until its next failover](bug-rate-limit-never-expires.md)
+- [The readers of one large record take a log server above its budget](bug-readers-of-large-record-exceed-memory.md)
 - [Slow calls make a fleet collapse](bug-route-polling-overloads-controller.md)
 - [Reads stay slow after an overload, beside a branch (open)](bug-slow-reads-after-overload-with-branch.md)
 - [FSM reads do not recover after an overload or a failover](bug-slow-recovery-after-overload.md)
 - [Small records that each create a state page exceeded a shard server's memory budget](bug-state-records-exhaust-memory.md)
 - [An outage of the object store stops small appends while the journal has space](bug-unarchived-entries-exhaust-log-memory.md)
 - [Cache misses overload a shard whose data exceeds its memory](bug-unbounded-cache-misses.md)
+- [A leader of many logs exceeds its memory budget without its followers](bug-uncommitted-entries-exceed-memory-budget.md)
 - [Connections with unread replies exceeded the memory budget](bug-unread-replies-exceed-memory-budget.md)
 - [An append of 4 MiB took gigabytes on four servers](bug-zeroed-state-pages-exhaust-memory.md)
 
@@ -388,6 +505,8 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A catch-up left a source that was still sending a large entry](bug-catch-up-abandons-large-entry.md)
 - [A catch-up with large entries hardly advanced on a slow link](bug-catch-up-on-slow-link.md)
 - [Commits stall after each split](bug-commits-stall-after-split.md)
+- [A last entry that was damaged on all replicas shortened the log without an error](bug-damaged-last-entry-shortens-log.md)
+- [A client that streamed from a compute could keep WAL that the log contradicts](bug-direct-stream-contradicts-log.md)
 - [A draining log server blocked the rebuild of another one's empty disk](bug-drain-blocks-log-repair.md)
 - [An election filled a journal's disk](bug-election-fills-journal-disk.md)
 - [Small appends left a log worker full for good](bug-entry-limit-stops-log-worker.md)
@@ -396,6 +515,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A full link caused elections, and streams moved back and forth](bug-full-link-causes-elections.md)
 - [`wal_fuzz` did not test the log's validation](bug-fuzzer-skipped-log-validation.md)
 - [An idle shard serves no page without a current log replica](bug-idle-shard-needs-log-replica.md)
+- [A log stopped for good although two of its three disks were intact](bug-leader-removes-voter-without-majority.md)
 - [A leader with slow links to its followers kept its logs](bug-leader-with-slow-links-stays.md)
 - [A long tail left the journals up to a minute before its flush](bug-long-tail-expires-before-flush.md)
 - [The probe of a leader with a full link delayed the move of a stream](bug-probe-of-full-leader-delays-move.md)
@@ -406,7 +526,9 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A restarted leader dropped the tail of a shard that was down](bug-restarted-leader-drops-unreported-tail.md)
 - [A log with one server down waits after its leader restarts](bug-restarted-leader-needs-third-replica.md)
 - [Restarts on a full disk used up the journal's reserve](bug-restarts-use-up-journal-reserve.md)
+- [A rolled-back and a lost disk shortened a log without an error](bug-rollback-shortens-log.md)
 - [A rolled-back log leader made a shard serve a failed page](bug-rolled-back-leader-reports-empty-tail.md)
+- [A second `node mark-lost` ends a log whose three disks are intact](bug-second-mark-lost-stops-log.md)
 - [A secondary that was ahead of the last log replica served no page](bug-secondary-ahead-of-log-replica.md)
 - [Leaders rotate if all disks of a log are very slow](bug-slow-disks-rotate-leaders.md)
 - [A candidate that could not win its election was never replaced](bug-stalled-election-is-never-replaced.md)
@@ -414,6 +536,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A superseded leader refused valid appends with a final error](bug-superseded-leader-refuses-valid-append.md)
 - [A journal dropped an unflushed tail after 10 minutes of an outage](bug-tail-pin-expires.md)
 - [A controller's stop ends a log server's wait for its peer](bug-takeover-ends-wait-for-log-peer.md)
+- [One unreadable journal entry drops all earlier ones without a read-back](bug-unreadable-entry-trims-journal.md)
 
 ## Shards, placement and failover
 
@@ -481,17 +604,21 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [`database delete` missed an idle writer](bug-delete-guard-misses-idle-writer.md)
 - [One append blocked two log workers for minutes](bug-directory-drops-block-router.md)
 - [A directory's listing could miss an object and its replacement](bug-directory-listing-misses-replaced-object.md)
+- [A copied `name` displaces a running log server](bug-duplicate-name-displaces-server.md)
 - [The expiry metric omits the CA](bug-expiry-metric-omits-ca.md)
 - [A diverged source got a flush report](bug-flush-report-before-history-check.md)
 - [`wal follow` reports a diverged history while the source's WAL writer hibernates](bug-flush-wait-ignores-hibernation.md)
 - [The generated configuration did not start](bug-generated-configuration-does-not-start.md)
 - [Idle connections filled the HTTP port](bug-idle-connections-fill-http-port.md)
+- [One HTTP request without a token aborted any node](bug-incomplete-utf8-aborts-node.md)
 - [`page get` timed out at the insert LSN of an idle source](bug-insert-lsn-after-page-header.md)
 - [Two wrong assumptions about the kernel](bug-kernel-differences.md)
 - [A late attempt of a command undid a later command](bug-late-change-undoes-later-command.md)
 - [A stale node gave clients a deleted database under its reused name](bug-name-resolves-to-deleted-database.md)
 - [A new local cluster took the ports of a killed one](bug-new-cluster-takes-killed-clusters-ports.md)
 - [`node wait` ignored a timeout below 30 s](bug-node-wait-exceeds-timeout.md)
+- [The package's removal leaves computes enabled](bug-package-removal-keeps-computes-enabled.md)
+- [A planned stop of a shard server loses reads from `read_count`](bug-planned-stop-loses-read-count.md)
 - [A running node loaded a certificate that lacks its host](bug-reload-accepts-certificate-of-other-host.md)
 - [A replaced follower returned after a partition, and fenced its successor](bug-replaced-follower-returns.md)
 - [A size or a fork list could answer another connection's request](bug-reply-of-another-request.md)
@@ -499,4 +626,6 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A client takes a rollback of etcd for the deletion of its database](bug-rollback-reported-as-deletion.md)
 - [A shard that waits for its publications lags for seconds without slowing the writer](bug-slow-publications-prolong-lag.md)
 - [Redo accepted a state change with a page image](bug-state-change-with-image.md)
+- [After a rename, a database's token can neither restore nor mount it](bug-token-cannot-restore-renamed-database.md)
 - [Commands exited 0 when their result could not be written](bug-unwritten-result-exits-zero.md)
+- [A usage error prints the password of a connection string](bug-usage-error-prints-password.md)

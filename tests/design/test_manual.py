@@ -36,12 +36,10 @@ def test_broken_links_are_reported(tmp_path):
 
 
 def test_known_issues_link_the_journal_file_of_every_open_bug():
-    known_issues = (REPOSITORY_DIRECTORY / "docs/known-issues.md").read_text()
+    known_issues = (REPOSITORY_DIRECTORY / "README.md").read_text().split("## Known issues")[1]
     journal_names = {
         name
         for path in REPOSITORY_DIRECTORY.glob("tests/*/test_*.py")
         for name in re.findall(r'open_bug\(\s*"([\w-]+)"', path.read_text())
     }
-    assert [
-        name for name in journal_names if f"(../journal/bugs/{name}.md" not in known_issues
-    ] == []
+    assert [name for name in journal_names if f"(journal/bugs/{name}.md" not in known_issues] == []

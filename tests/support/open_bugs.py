@@ -1,4 +1,4 @@
-"""Marks the tests of the bugs that docs/known-issues.md lists."""
+"""Marks the tests of the bugs among the known issues of README.md."""
 
 from collections.abc import Callable
 

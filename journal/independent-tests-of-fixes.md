@@ -1,0 +1,34 @@
+# Independent tests of the fixes after 0.3.0
+
+Each group of fixes was read and attacked on real processes for up to 30 minutes, by a model that had not written it. Every group had a regression or a missed sibling.
+Each find is in the file of its bug. The machine was overloaded throughout, so no timing here is a measurement.
+
+| Fixes | Finds | Found right |
+|---|---|---|
+| The log's end, findings, sealed shards, the cluster's clock, `wal append` | 6, of which 3 regressions | Two rolling upgrades from 0.3.0 under load, with rollback, activation and a recovery; 15 changes of membership; controllers at +3 h and -20 min; 2,100 requests with invalid UTF-8 |
+| Page repairs | 5, of which 1 regression | 44 kills or stops under random DDL; 19 restores and branches during database DDL; imports of 0.1.0 and 0.3.0; kills during a repair's append |
+| Copies and timelines | 7, of which 2 regressions | 16 branch points at page and segment ends, with replicas and restores; a branch of 0.3.0 through upgrade, rollback and recovery |
+| The WAL that a compute shows | 3 regressions, none a loss | Kills within records of up to 870 MB; 59 backups of replicas; upgrade and rollback |
+| The read-back for branches | 4, of which 3 regressions | 28 runs without a lost page, also at depth 3 and after an upgrade |
+| Recovery | 7, of which 3 regressions | 83 random recoveries with kills, branches and renames, one run on MinIO; 21 recoveries of the stored clusters |
+
+What repeated:
+
+- A fix that adds a wait broke a promise about outages or a full store. Each new wait needs a test in both.
+- A rule for a whole worker or shard was too coarse three times: the copy of a journal's end, twice, and the check of a sealed shard's evidence.
+- A change of what a record decodes to is a change of format, and needs the version.
+
+## Leads that nobody has tried
+
+- If a log starts exactly after a segment switch, as a branch can, `wal append` compares only that record's CRC, which diverged WAL of equal length shares.
+- A log follower that restarts before the activation, and then gets no entry, has no end in etcd.
+- Inherited evidence no longer reaches a sibling that branched before it, once the parent is deleted. Sealed reads while a successor lags by over 2 s under full load.
+- Page repairs after a wraparound, with a standby's backup as the import, with quarantined catalogs, after a real `pg_upgrade`, and with thousands of databases.
+  A page that fails with `corruption` during that check is skipped, so its sequence is not advanced if it is repaired while the server runs.
+- Two recoveries from copies of one store probably get the same ID, and so the same timeline. `pg_receivewal` may be taken for a standby after a reconnection.
+- A reader that takes WAL in reads of one page still gets zeros for bytes that the log lacks.
+- The log of a database with a gap keeps its leader after `--from-archive`, so a writer that gets its route from a log server might commit to `NAME-lost-ID`.
+- A repeated copy of a store that keeps `databases/N/unfinished`, and lacks that successor's backup, makes a recovery erase its objects.
+- A paused recovery that resumes after a second one writes objects without a marker. A log with three rolled-back disks makes `--from-archive` refuse the whole cluster.
+- `database branch` of a recovered database below its branch point asks the lost log's leader, and fails.
+- The read-back with a passing `EIO`, on S3, after a rollback, and while a descendant moves.

@@ -1,0 +1,97 @@
+# Suspected bugs
+
+Ways to break a promise that were read in the code or seen once, and that nobody has reproduced. The README has the [known issues](../README.md#known-issues).
+The rows come from a review of the project's documents at release 0.3.0, by a model.
+
+## Leads to a loss or a wrong answer
+
+| What happens | Evidence | Source |
+|---|---|---|
+| In simulator seed 5036578, a read with the newest-version cache and the layers disagree on where the history of an absent VM page starts. The run aborted before its history was checked, and is not traced. | seen once | journal/bugs/bug-slow-reads-after-overload-with-branch.md |
+| A long tail whose shard cannot flush has the archive as its only copy, because followers keep no unflushed tail. Damage after its read-back loses acknowledged records that no layer has. | by reading | journal/independent-tests.md (Leads) |
+| `node wait` may return before the controller has noticed a replaced disk. An operator who then replaces the next disk leaves a log with one copy. | by reading | journal/independent-tests.md (Leads) |
+| A manifest that is rebuilt from an older backup forgets later rebuilds of keys, so a stripe of the newest-version cache from before such a repair could be served. A second reading speaks against it. | by reading | journal/newest-version-cache.md (Independent test) |
+| A compute's halves of pages, written back out of order, gave wrong rows in several ways, now fixed. Their model test lacks index pages, pruning, checksums and truncation, which were only read. | by reading | journal/compute-independent-test.md |
+| Further fixes of losses or wrong answers have no test: a former controller's collection when a later publication has lost an object, the recovery's check of an S3 listing, a repeated split on a rolled-back etcd, `wal append` fencing a follower in a race, and a scrub during the move of a log leader. | by reading | journal/bugs/bug-former-controller-collects.md, journal/bugs/bug-upload-to-foreign-s3-server.md, journal/promise-check.md (defect 9), journal/bugs/bug-follower-fences-import.md, journal/bugs/bug-scrub-skips-moved-shard.md |
+| The model of the commit rule has no change of membership, and no run with both a rollback and damage. That of read leases has no divergent logs, second finding or restart. A stalled `durable-end`, clocks of different rates and a finding whose archive object is lost were never tried. | by reading | journal/one-durable-write.md, journal/read-leases.md |
+| `pagestore_next` changes neither `RelayRequest` nor `StreamFrame`, and the spool's pieces and a journal frame's directory have no version of their own. A change of their layout could be misread in a rolling upgrade. | by reading | journal/rolling-upgrades.md (Independent test) |
+| The chains that background jobs load through the newest-version cache are not compared with the layers by their final value. The cache has had several wrong-page bugs, and a key's rebuild followed by a merge was only read. | by reading | journal/newest-version-cache.md, journal/delta-runs.md |
+| A store that is replaced twice within the requests of one marker's advance passes as the cluster's. A directory store may also answer a read-back from the kernel's cache. | by reading | journal/bugs/bug-marker-requests-grow-with-workers.md, journal/read-back.md |
+| After an upgrade on a full disk, damage to the former release's last journal frame counts as a torn write until `durable-end` exists. | by reading | journal/bugs/bug-upgraded-journal-on-full-disk.md |
+| `metadata recover --lost` accepts a server that is still replaying its journals, whose disk then never counts again. | by reading | journal/bugs/bug-recovery-refuses-lost-server.md |
+| A late hand-over is not ordered with later commands, so it can undo a migration that has reported success. | by reading | journal/independent-tests.md (Leads) |
+| For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` stayed null, and `audit` ignores its unreadable pages. A copy of a local cluster that 0.2.0 saved last is not recognized as a copy, and may reach its original. | seen once | journal/independent-tests.md (Leads), journal/bugs/bug-audit-fails-without-backup-manifest.md |
+| Never tried: relations above 1 GB on a compute or in a backup that spans a `FILE_COPY`, `file_copy_method = clone`, a power loss of a source, `--from-archive` on S3 or with more failures than one finding holds, and a finding that starts in a branch. | by reading | journal/independent-tests.md, journal/compute-independent-test.md, journal/postgres-versions.md, journal/proven-wal-end.md, journal/recovery-from-archive.md, journal/branches.md |
+
+## Security
+
+| What happens | Evidence | Source |
+|---|---|---|
+| An import drops the text settings of unknown extensions, so a restore or compute runs with their defaults, which can be more permissive, and with `ssl = off` if it needs an omitted key. A warning at the import and a comment are the only signs. | by reading | journal/imported-configuration.md, src/postgres/state/restored-directory.md (Limits) |
+| A `read` token gets the password hashes in `pg_authid`, and the connection strings with passwords in `pg_subscription` and `pg_user_mapping`. | by reading | src/security/connections.md (Secrets) |
+| Whoever can change a backup during its import can swap a file for a link after its check, and a link in `pg_tblspc` can name any tablespace that the operator may read. A `read` token then gets that content. | by reading | journal/bugs/bug-import-stores-secrets.md, src/postgres/backup_paths.cc |
+| A tenant can exceed its size limit without bound: `SET`, `ALTER SYSTEM` or `-c config_file` ends the read-only default, and followers and library writers are only slowed, to 84 GiB a day. A `FILE_COPY` of a database is noticed up to 5 minutes late. | by reading | journal/tenants.md, docs/operations.md (Usage and limits) |
+| Without a token, a peer that opens 256 connections from a client's address displaces that client from the HTTP port. With one, a writer that never completes a large chunk holds the worker's only permit for such chunks for up to 320 s in each turn. | by reading | journal/bugs/bug-idle-connections-fill-http-port.md, journal/bugs/bug-bulk-permit-starvation.md |
+| After `database delete`, rows that the parent wrote after a branch point stay in a shared layer for as long as a branch references it, which an idle one does for good. Free blocks, old versions in a bucket and the disk of a server that never returns are not erased either. | by reading | src/controller/branches.md (Shared data), docs/operations.md (Erasure) |
+| A leaked token (90 days) or node key (730 days) cannot be revoked, except by replacing the key or the CA for all. Every node sees its clients' tokens and has every right, and data at rest is not encrypted. | by reading | docs/limits.md (Security), src/security/connections.md |
+| As shipped, and with `--plaintext`, a node trusts every local user as a node. An `http://` URL of etcd or S3 is used with only a warning, also with credentials. | by reading | docs/installation.md, src/security/connections.md |
+| The metrics and health ports of the follower and of a compute have neither TLS nor a token, and the follower's labels name its databases. | by reading | src/security/connections.md, journal/gaps-and-contradictions.md (12, 18) |
+| A password in `--source` is visible in the process list until the command overwrites it. | by reading | src/security/connections.md (Secrets) |
+| TLS connections between clients and nodes send neither a server name nor `close_notify`. | by reading | journal/unreleased-work.md |
+
+## Crashes and memory
+
+| What happens | Evidence | Source |
+|---|---|---|
+| The limits on history and FSM requests apply to each connection, so many connections exceed the budget; four reached 2.4 times it before the last reduction. The history of one key is built whole. | by reading | journal/bugs/bug-history-request-exhausts-memory.md |
+| Each connection takes up to 200 KiB outside the budget, which is 3.1 GiB for a worker's 16,384. Received stream frames are not charged, and the early frames of stalled logs (16 MiB for each replica) have no limit in sum. | by reading | docs/limits.md, journal/bugs/bug-excess-appends-exceed-memory-budget.md, journal/early-frames.md |
+| A failed allocation on a client library's own thread aborts the calling program. | by reading | src/client/behavior.md |
+
+## Hangs and failed calls
+
+| What happens | Evidence | Source |
+|---|---|---|
+| In an outage of the store, a full cache evicts layers that reads need, such as a compaction's inputs. With 196 MiB of layers in a cache of 256 MiB, reads failed without any restart. | seen once | journal/bugs/bug-compaction-evicts-published-layers.md, journal/independent-tests.md |
+| An S3 server that answers 10% of the requests with `SlowDown` limits a worker to about 5 requests/s, which stalls a failover. | by reading | journal/bugs/bug-rate-limit-never-expires.md |
+| A new primary that has only some of its layers when the store fails keeps the shard for the catch-up timeout of 10 minutes. A later fix for migrations has no test; after a failover, any fetched block still prevents the failback. | by reading | journal/bugs/bug-degraded-successor-stays-primary.md, journal/bugs/bug-failover-drops-cache-in-store-outage.md |
+| After all shard servers lost their disks during an outage of the store, one replay stopped for over 5 s and 1,016 reads failed. After an upgrade from 0.2.0 during such an outage, cached layers were not served. | seen once | journal/unreleased-work.md, journal/independent-tests.md |
+| Four stalled replays of uncached heap pages can hold all of a worker's permits for FSM replays. In an outage, a long chain of local layers can wait behind chains that need the store. | by reading | journal/bugs/bug-fsm-reads-wait-in-store-outage.md, journal/bugs/bug-queued-reads-exhaust-memory.md |
+| Waiting appends of a log without a majority may cause refusals for the worker's other logs. Stalled clients get the scans of healthy ones refused for 2 s, and all tokens for the whole cluster count as one database. | by reading | journal/independent-tests.md, journal/bugs/bug-unread-replies-exceed-memory-budget.md |
+| A lookup of spilled barriers reads on the event loop, so a stalled disk stops the worker. | by reading | journal/independent-tests.md, src/storage/version/spill_file.h |
+| Damage that the log could partly repair fails reads for a whole hour first: a block or manifest with retention's images, or a branch's merged layer. A lost manifest of that kind stops the whole shard for the hour. | by reading | src/integrity/behavior.md (When nothing can repair it), src/controller/branches.md |
+| A drain did not end while a barrier file was unrepairable. A repair that keeps failing transiently fails every `scrub`. | seen once | journal/independent-tests.md |
+| A layer that an earlier release has repaired keeps its narrowed barrier, which fails reads of FSM pages after the upgrade. | by reading | journal/bugs/bug-repair-narrows-drop-barrier.md, journal/database-validation.md |
+| A shard server stays primary if its large packets are lost only on the path to clients, so every read of a page fails. | by reading | journal/reconciler.md (Large packets) |
+| A rebalancing move to a server without the object store blocked `node drain` for over 60 s. By the code, a migration waits 10 minutes for a degraded target, its second wait ignores a stalled or cut-off successor, and a prefetch of over 20 s loses its source. | seen once | journal/independent-tests.md, journal/bugs/bug-move-during-store-outage.md |
+| If etcd fails just after a log leader's appointment, appends may stop for the whole outage. A failover that is prepared just before an outage may commit after it, although obsolete. | by reading | journal/independent-tests.md |
+| A joining log member without etcd or peers is never replaced, and a failover never uses a draining server. A controller that reaches one server of each role keeps its term, and shards that only FSM reads need never fail back. | by reading | journal/independent-tests.md, journal/bugs/bug-controller-without-object-store.md |
+| A log leader whose replies are up to 0.9 s late is never replaced. A shard server with expired credentials once stayed up. | by reading | journal/bugs/bug-late-server-is-not-suspected.md, journal/independent-tests.md |
+| With log workers at half a core, suspicions and elections fed each other, and 2,936 writers of an active fleet failed. | seen once | journal/unreleased-work.md |
+| Removed log servers delay the relay of an FSM read by 1.25 s each, after the current ones have failed. | by reading | journal/bugs/bug-relay-tries-removed-log-servers.md |
+| Without controllers, a Python read below the retention LSN took 7.5 s to fail. | seen once | journal/independent-tests.md |
+| A read-back that fails more often than every 4 minutes retains the database's log until that ends. A merge whose catch-up needs over 10 minutes is aborted, and any split cancels one. | by reading | journal/read-back.md, journal/bugs/bug-merge-outlasts-its-command.md |
+| A query on a read replica waited for over three minutes under truncations and `VACUUM FULL`, in one of two runs. It was not diagnosed. | seen once | journal/compute-replicas.md (Independent test) |
+| A rewrite of a system catalog fails with `No space left on device` while slots need over 512 KiB of mappings. Residuals that exceed the quota by 4 GiB, as after a large index build, replace the server, which ends every connection. | by reading | docs/compute.md, src/compute/behavior.md |
+| `bench.compute_failover` had not ended after 130 s; whether it was slow or stuck is unknown. The next run took 146 s. | seen once | journal/main-job-steps.md, journal/promise-check.md |
+| **Capacity.** On 48 saturated servers, 6 of 144 writers got no acknowledgement for 30 s. Above a worker's capacity, appends lose a third of their throughput. | seen once | journal/scale-out.md, docs/limits.md |
+| Under the main job, a branch took 8.6 s instead of under 1 s. | seen once | docs/performance.md (Branches) |
+| Six stalls: a hot shard refused reads for 30 s before any fault; retention stalled and 31,000 reads failed; two first scrubs took 100 s; a log fell to 1 MB/s for 10 s; two shard servers stopped answering; and 5 of 33 hand-overs timed out. | seen once | journal/unexplained-stalls.md |
+| One read across a power loss of all log servers took 20.6 s, and a cutover of 268 million pages 1.9 s. A migration stalled in seed 131 of `CorruptionTest`, and one run with the allocator's hooks failed with an unrecorded error. | seen once | journal/unreleased-work.md (Delays), journal/read-leases.md, journal/extent-hooks.md |
+
+## Other promises
+
+| What happens | Evidence | Source |
+|---|---|---|
+| Barriers of drops, truncations and database copies go to shards that own no page of them, where the brief says "exactly the shards". An independent reader judged that a breach; P6 got an exception. | by reading | journal/gaps-and-contradictions.md (gap 2), docs/architecture.md |
+| A retention window below the archive's delay of 5 minutes can leave `--from-archive` no recoverable LSN. After that command, a scrub of the cluster fails until each `NAME-lost-ID` is deleted. | by reading | journal/recovery-from-archive.md, docs/operations.md |
+| A rollback of etcd that loses only publications is not detected, and a running primary then cannot publish until it restarts. | by reading | journal/metadata-recovery.md (What remains) |
+| Other valid input is refused: a plain backup with a manifest that spans `CREATE TABLESPACE ... LOCATION` (seen), an archive that still has an earlier cluster's segments, and a repacked tar archive with a blocking factor above 20. | seen once | journal/independent-tests.md, journal/database-validation.md |
+| The periodic scrub reads 8 MiB/s, so a worker's daily pass over 2 TB takes three days. The background audit samples 16 pages in 5.5 s and no state pages; the brief asks that rot and replay bugs be caught across 10^10 pages. | by reading | src/integrity/behavior.md (Scrub, Audit) |
+| A source's replication slot stays, and retains WAL until its disk is full, after a killed import, a deleted database or a follower's removal. A warning or a manual step stands in place of a fix. | by reading | docs/postgresql.md, journal/tenants.md (Follower) |
+| SIGTERM unmounts a mount under a running PostgreSQL, with only a warning. | by reading | src/cli/mount_command.cc, docs/postgresql.md (Mount) |
+| A full disk evicts no file of the tail spool, and the file of a replica that stays closed is neither counted nor removed. | by reading | journal/tail-spool.md |
+| Failed backups of the metadata have no alert. `PagestoreReadsFailing` misses timeouts of whole requests, and `PagestoreSeveralLogServersDown` a server that is marked lost. | by reading | journal/independent-tests.md, deploy/alerts.yml |
+| One stopped log keeps its three servers unready until it resumes or is deleted, so the documented rolling restart cannot proceed on `/health/ready`. | by reading | journal/bugs/bug-stopped-log-is-not-reported.md |
+| Usage is understated: layers that a branch shares count for no database after their writer's deletion, and a change of the controller loses up to 10 minutes of reads. | by reading | docs/operations.md (Usage and limits) |
+| `shard migrate` is refused while a split's right child still moves, and `--to` accepts a target that is only a warm replica. Without the object store, `node drain`, `undrain`, `mark-lost` and `remove` take effect but report an error. | by reading | journal/partitions.md, journal/independent-tests.md, src/controller/behavior.md |
+| On a mount, a path through a symbolic link fails with `ESTALE` while other processes replace that link. One failed writeback anywhere on the overlay's file system keeps the root from opening until the next mount. | by reading | src/mount/behavior.md, journal/one-fuse-layer.md, journal/bugs/bug-listing-consumes-writeback-error.md |
