@@ -27,7 +27,7 @@ If the first step fails, as without a log majority or with a full store, the des
 An independent test of this fix, by a model, found two regressions:
 
 - The first step can last as long as a shard server is paused, and the check for a live writer preceded it. A deletion that had failed for its caller later took effect, under a new writer.
-  From version 8 on, the controller looks for a writer again after that step. Before the activation, the bug remains.
+  From version 8 on, the controller looks for a writer again after that step, and compares the commit LSN: a second test showed that the first alone misses a writer that has closed. Before the activation, the bug remains.
 - On a full store, the read-back waited until the branch had published its new layers, so the parent could not be deleted. It now waits only for edits that have replaced a stored layer.
   [The space can still stay in use](bug-full-store-keeps-deleted-parent.md).
 

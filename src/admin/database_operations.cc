@@ -47,16 +47,19 @@ Json describe_replica(const ShardInfo& partition, const WorkerLocation& replica,
   return row;
 }
 
-// A writer that has lost its connection has kWriterCheckDuration to append or to announce itself.
-Task<Result<bool>> has_live_writer(AdminSession session, Database& database) {
+// Returns the log's commit LSN unless it has a live writer. A writer that has lost its connection
+// has kWriterCheckDuration to append or to announce itself.
+Task<Result<std::optional<Lsn>>> find_idle_lsn(AdminSession session, Database& database) {
   CO_ASSIGN_OR_RETURN(const LogStatus first, co_await database.get_log_status());
   const GetWriterStatusRequest request{database.get_route().database_id};
   CO_ASSIGN_OR_RETURN(auto writer, co_await session.client.call_controller(request));
-  if (writer.is_connected) co_return true;
+  if (writer.is_connected) co_return std::nullopt;
   co_await sleep_for(session.runtime, kWriterCheckDuration);
   CO_ASSIGN_OR_RETURN(writer, co_await session.client.call_controller(request));
   CO_ASSIGN_OR_RETURN(const LogStatus last, co_await database.get_log_status());
-  co_return writer.is_connected || last.commit_position.lsn != first.commit_position.lsn;
+  if (writer.is_connected || last.commit_position.lsn != first.commit_position.lsn)
+    co_return std::nullopt;
+  co_return last.commit_position.lsn;
 }
 
 // Returns the committed split of the requested shard, if it is at the requested cut.
@@ -231,15 +234,16 @@ Task<Json> describe_replicas(AdminSession session, DatabaseRoute route) {
 
 Task<Result<Json>> delete_database(AdminSession session, Database& database, bool is_forced) {
   const DatabaseRoute route = database.get_route();
+  Result<std::optional<Lsn>> idle_lsn;
   if (!is_forced) {
-    const Result<bool> has_writer = co_await has_live_writer(session, database);
-    if (!has_writer) {
+    idle_lsn = co_await find_idle_lsn(session, database);
+    if (!idle_lsn) {
       co_return wrap_error(
-          has_writer.error(),
+          idle_lsn.error(),
           "cannot check database {} for a live writer, so only a forced deletion is possible: {}",
-          quote_text(route.name), has_writer.error().message);
+          quote_text(route.name), idle_lsn.error().message);
     }
-    if (*has_writer) {
+    if (!*idle_lsn) {
       co_return make_error(ErrorCode::kConflict,
                            "database {} has a live writer; stop it, or force the deletion",
                            quote_text(route.name));
@@ -251,7 +255,7 @@ Task<Result<Json>> delete_database(AdminSession session, Database& database, boo
     CO_RETURN_IF_ERROR(co_await client.call_controller(DeleteDatabaseRequest{route.database_id}));
   } else {
     CO_RETURN_IF_ERROR(
-        co_await client.call_controller(DeleteIdleDatabaseRequest{route.database_id}));
+        co_await client.call_controller(DeleteIdleDatabaseRequest{route.database_id, **idle_lsn}));
   }
   co_return Json{{"name", route.name}, {"id", route.database_id}};
 }

@@ -308,11 +308,11 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(CreateDatabaseReque
 }
 
 Task<Result<EmptyResponse>> ActiveController::delete_database(DatabaseId database_id,
-                                                              bool spares_writer) {
+                                                              std::optional<Lsn> idle_lsn) {
   if (const DatabaseRecord* database = catalog_.find_database(database_id)) {
     sequencer_.invalidate_sequences(make_name_subject(database->name));
   }
-  return lifecycle_.delete_database(database_id, spares_writer);
+  return lifecycle_.delete_database(database_id, idle_lsn);
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(RenameDatabaseRequest request) {

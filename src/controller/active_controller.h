@@ -58,10 +58,10 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<SplitShardRequest::Response>> handle_request(SplitShardRequest request);
   Task<Result<MergeShardsRequest::Response>> handle_request(MergeShardsRequest request);
   Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request) {
-    return delete_database(request.database_id, /*spares_writer=*/false);
+    return delete_database(request.database_id, std::nullopt);
   }
   Task<Result<EmptyResponse>> handle_request(DeleteIdleDatabaseRequest request) {
-    return delete_database(request.database_id, /*spares_writer=*/true);
+    return delete_database(request.database_id, request.commit_lsn);
   }
   Task<Result<EmptyResponse>> handle_request(LeaseLsnRequest request);
   Task<Result<DatabaseUsage>> handle_request(GetUsageRequest request);
@@ -108,7 +108,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   }
 
  private:
-  Task<Result<EmptyResponse>> delete_database(DatabaseId database_id, bool spares_writer);
+  Task<Result<EmptyResponse>> delete_database(DatabaseId database_id, std::optional<Lsn> idle_lsn);
   Task<> load_and_poll();
   Task<Status> load_catalog();
   [[nodiscard]] bool can_defer_route(const DatabaseRecord& previous,

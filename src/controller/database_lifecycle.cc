@@ -196,16 +196,11 @@ Task<Result<bool>> DatabaseLifecycle::prepare_deletion(DatabaseId database_id) {
 }
 
 Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DatabaseId database_id,
-                                                               bool spares_writer) {
+                                                               std::optional<Lsn> idle_lsn) {
   CO_ASSIGN_OR_RETURN(const bool has_waited, co_await prepare_deletion(database_id));
-  if (has_waited && spares_writer) {
-    CO_ASSIGN_OR_RETURN(const auto writer,
-                        co_await find_writer_connection(context_, {database_id}));
-    if (writer.is_connected && context_.catalog.find_database(database_id) != nullptr) {
-      co_return make_error(ErrorCode::kConflict,
-                           "database_id={} has got a live writer; stop it, or force the deletion",
-                           database_id);
-    }
+  if (has_waited && idle_lsn) {
+    const Status status = co_await check_log_is_idle(context_, database_id, *idle_lsn);
+    if (context_.catalog.find_database(database_id) != nullptr) CO_RETURN_IF_ERROR(status);
   }
   Status status = co_await context_.writer.update_database(
       database_id, [](CatalogWriter::DatabaseEdit& edit) -> Status {

@@ -22,7 +22,7 @@ class DatabaseLifecycle {
         shared_objects_(shared_objects) {}
 
   Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request);
-  Task<Result<EmptyResponse>> delete_database(DatabaseId database_id, bool spares_writer);
+  Task<Result<EmptyResponse>> delete_database(DatabaseId database_id, std::optional<Lsn> idle_lsn);
 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
 

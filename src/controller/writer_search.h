@@ -10,4 +10,7 @@ namespace pagestore {
 Task<Result<GetWriterStatusRequest::Response>> find_writer_connection(
     const TermContext& context, GetWriterStatusRequest request);
 
+// Returns kConflict if the database has a writer, or if its log no longer ends at commit_lsn.
+Task<Status> check_log_is_idle(const TermContext& context, DatabaseId database_id, Lsn commit_lsn);
+
 }  // namespace pagestore

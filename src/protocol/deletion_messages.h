@@ -5,14 +5,15 @@
 namespace pagestore {
 
 // From version 8 on. Like DeleteDatabaseRequest, for a caller that has found no live writer.
-// Returns kConflict if one has connected while the controller has waited for the database's
-// branches.
+// Returns kConflict if one has connected or appended while the controller has waited for the
+// database's branches.
 struct DeleteIdleDatabaseRequest {
   static constexpr uint16_t kType = 234;
   static constexpr uint32_t kFirstVersion = 8;
   using Response = EmptyResponse;
 
   DatabaseId database_id = DatabaseId::kNone;
+  Lsn commit_lsn;  // At that check.
 };
 
 }  // namespace pagestore

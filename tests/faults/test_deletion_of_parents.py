@@ -7,6 +7,8 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.recovering import (
     SMALL_CLUSTER,
@@ -40,7 +42,8 @@ def append_new_pages(cluster, name, wal, chunk_count):
             writer.append(wal.take_chunk())
 
 
-def test_delayed_deletion_spares_a_new_writer(start_cluster):
+@pytest.mark.parametrize("keeps_writer", [True, False])
+def test_delayed_deletion_spares_a_new_writer(start_cluster, keeps_writer):
     cluster = start_cluster(*OPTIONS)
     wal = create_loaded_database(cluster, "db")
     cluster.run("database", "branch", "copy", "--from=db")
@@ -50,10 +53,12 @@ def test_delayed_deletion_spares_a_new_writer(start_cluster):
     wait_until(lambda: list_log_objects(cluster.directory / "objects", 1), "the deletion has begun")
     with open_client(cluster) as client:
         writer = client.open_database("db").open_writer()
-        writer.append(wal.make_chunk())
+        if not keeps_writer:
+            writer.append(wal.make_chunk())
+            client.close()
         cluster.resume_node("shard-1", "shard-2")
         assert deletion.wait() == 1
-        writer.append(wal.make_chunk())
+    assert_pages_match(cluster, "db", wal)
 
 
 def test_log_is_released_while_branches_are_created(start_cluster):

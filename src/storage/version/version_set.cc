@@ -224,8 +224,9 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
       layers.quarantine = share_quarantine(std::move(quarantine));
     }
     ++edit_count_;
-    if (std::ranges::any_of(edit.replaced_layers, std::logical_not(), &StoredLayerEntry::is_orphan))
-      last_replacement_count_ = edit_count_;
+    const bool is_flush =
+        edit.output && std::ranges::all_of(edit.replaced_layers, &StoredLayerEntry::is_orphan);
+    if (!is_flush) last_replacement_count_ = edit_count_;
     set_layers(std::move(layers), edit.repair_source);
   }
   prepared_lsn_ = std::max(prepared_lsn_, edit.prepared_lsn);

@@ -111,7 +111,7 @@ class ShardVersionSet {
   }
   // Counts the edits that have changed the manifest's content.
   [[nodiscard]] uint64_t get_edit_count() const { return edit_count_; }
-  // Returns that count after the last edit that has replaced a stored layer.
+  // Returns that count after the last edit that has done more than add a new layer.
   [[nodiscard]] uint64_t get_last_replacement_count() const { return last_replacement_count_; }
   [[nodiscard]] bool is_published(uint64_t edit_count) const {
     return published_edit_count_ >= edit_count;
