@@ -70,7 +70,7 @@ class DatabaseCheck {
   Task<Result<std::vector<PageRepair>>> read_repairs() {
     CO_RETURN_IF_ERROR(co_await read_class_catalog());
     CO_RETURN_IF_ERROR(co_await read_first_pages());
-    if (scope_ == RepairScope::kLog) CO_RETURN_IF_ERROR(co_await check_conversion_map());
+    if (scope_ == RepairScope::kLog) CO_RETURN_IF_ERROR(co_await check_catalog_maps());
     if (!sequence_pages_.empty()) CO_RETURN_IF_ERROR(co_await repair_sequences());
     CO_RETURN_IF_ERROR(
         co_await run_concurrently(reader_.get_scheduler(), indexes_.size(), kConcurrentScanCount,
@@ -78,9 +78,9 @@ class DatabaseCheck {
     co_return std::move(repairs_);
   }
 
-  // Returns the visibility map of pg_conversion with the bits that it has lost, if any.
-  [[nodiscard]] const std::optional<PageRepair>& get_catalog_map_repair() const {
-    return catalog_map_repair_;
+  // Returns the visibility maps of catalogs with the bits that they have lost.
+  [[nodiscard]] const std::vector<PageRepair>& get_catalog_map_repairs() const {
+    return catalog_map_repairs_;
   }
 
  private:
@@ -90,7 +90,8 @@ class DatabaseCheck {
 
   Task<Status> read_class_catalog();
   Task<Status> read_first_pages();
-  Task<Status> check_conversion_map();
+  void add_catalog_page(const PageKey& key, Page page);
+  Task<Status> check_catalog_maps();
   // Replaces a multixact that has an update by that transaction.
   Task<Status> add_transaction_ids(postgres::heap::TupleHeader& header, std::set<uint32_t>& ids);
   Task<Result<std::set<uint32_t>>> read_committed_ids(std::set<uint32_t> ids);
@@ -106,7 +107,8 @@ class DatabaseCheck {
   std::vector<ClassRow> class_rows_;
   std::map<ForkId, Page> sequence_pages_;  // Those that allow unlogged values.
   std::vector<postgres::IndexRepair> indexes_;
-  std::optional<PageRepair> catalog_map_repair_;
+  std::map<PageKey, std::vector<BlockNumber>> all_visible_blocks_;  // Of catalogs, by map page.
+  std::vector<PageRepair> catalog_map_repairs_;
   std::vector<PageRepair> repairs_;
 };
 
@@ -117,7 +119,8 @@ Task<Status> DatabaseCheck::read_class_catalog() {
   std::optional<ForkId> fork_id = postgres::find_shared_catalog(map, postgres::kClassCatalogOid);
   if (!fork_id) co_return {};
   fork_id->relation.directory = directory_;
-  co_return co_await scan_fork(reader_, *fork_id, [this](const PageKey& /*key*/, Page page) {
+  co_return co_await scan_fork(reader_, *fork_id, [this](const PageKey& key, Page page) {
+    add_catalog_page(key, page);
     std::ranges::copy(postgres::parse_class_rows(page, directory_, content_.major_version),
                       std::back_inserter(class_rows_));
   });
@@ -147,27 +150,34 @@ Task<Status> DatabaseCheck::read_first_pages() {
   co_return co_await scan_pages(reader_, keys, check_page);
 }
 
-// A copy by STRATEGY WAL_LOG keeps the flags of the heap pages, and clears their map. Any later
-// image of the map would hide that, but this catalog hardly ever changes.
-Task<Status> DatabaseCheck::check_conversion_map() {
+void DatabaseCheck::add_catalog_page(const PageKey& key, Page page) {
+  if ((postgres::PageView(page).get_flags() & postgres::kPageAllVisible) != 0 &&
+      postgres::get_vm_block(key.block) == 0) {
+    all_visible_blocks_[{key.relation, Fork::kVm, 0}].push_back(key.block);
+  }
+}
+
+// A copy by STRATEGY WAL_LOG keeps the flags of the heap pages, and clears their map. A later image
+// of the map hides that, and so does a rewrite without a VACUUM. pg_conversion hardly ever has the
+// former, and pg_class the latter.
+Task<Status> DatabaseCheck::check_catalog_maps() {
   std::set<ForkId> fork_ids;
   for (const ClassRow& row : class_rows_) {
     if (row.oid == postgres::kConversionCatalogOid) fork_ids.insert(row.fork_id);
   }
   for (const ForkId& fork_id : fork_ids) {
-    const std::array keys{make_page_key(fork_id, 0), PageKey{fork_id.relation, Fork::kVm, 0}};
-    bool is_all_visible = false;
-    CO_RETURN_IF_ERROR(co_await scan_pages(reader_, keys, [&](const PageKey& key, Page page) {
-      if (key.fork == Fork::kMain) {
-        is_all_visible = (postgres::PageView(page).get_flags() & postgres::kPageAllVisible) != 0;
-      } else if (is_all_visible) {
-        const Page stored_page = page;
-        postgres::set_vm_bits(page, 0, postgres::kVmAllVisible);
-        if (page != stored_page) catalog_map_repair_ = {key, Buffer::copy_from(page)};
-      }
-    }));
+    const std::array keys{make_page_key(fork_id, 0)};
+    CO_RETURN_IF_ERROR(co_await scan_pages(
+        reader_, keys, std::bind_front(&DatabaseCheck::add_catalog_page, this)));
   }
-  co_return {};
+  std::vector<PageKey> map_keys;
+  for (const auto& [key, blocks] : all_visible_blocks_) map_keys.push_back(key);
+  co_return co_await scan_pages(reader_, map_keys, [this](const PageKey& key, Page page) {
+    const Page stored_page = page;
+    for (const BlockNumber block : all_visible_blocks_.at(key))
+      postgres::set_vm_bits(page, block, postgres::kVmAllVisible);
+    if (page != stored_page) catalog_map_repairs_.push_back({key, Buffer::copy_from(page)});
+  });
 }
 
 Task<Status> DatabaseCheck::add_transaction_ids(postgres::heap::TupleHeader& header,
@@ -274,11 +284,11 @@ Task<Status> DatabaseCheck::repair_index(postgres::IndexRepair& index) {
 }
 
 Task<Status> add_database_repairs(DatabaseCheck check, std::vector<PageRepair>& repairs,
-                                  std::map<uint32_t, PageRepair>& catalog_map_repairs) {
+                                  std::multimap<uint32_t, PageRepair>& catalog_map_repairs) {
   CO_ASSIGN_OR_RETURN(auto database_repairs, co_await check.read_repairs());
   std::ranges::move(database_repairs, std::back_inserter(repairs));
-  if (const auto& repair = check.get_catalog_map_repair())
-    catalog_map_repairs[repair->key.relation.directory.database_oid] = *repair;
+  for (const PageRepair& repair : check.get_catalog_map_repairs())
+    catalog_map_repairs.emplace(repair.key.relation.directory.database_oid, repair);
   co_return {};
 }
 
@@ -286,7 +296,7 @@ Task<Status> add_database_repairs(DatabaseCheck check, std::vector<PageRepair>& 
 // The keys of catalog_map_repairs are database OIDs. Those pages are last, since they end the
 // repair.
 Task<Status> add_visibility_maps(SnapshotReader& reader,
-                                 const std::map<uint32_t, PageRepair>& catalog_map_repairs,
+                                 const std::multimap<uint32_t, PageRepair>& catalog_map_repairs,
                                  std::vector<PageRepair>& repairs) {
   CO_ASSIGN_OR_RETURN(std::vector<ForkId> fork_ids,
                       co_await reader.list_fork_ids(postgres::ForkScope::kRelations));
@@ -320,7 +330,7 @@ Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
       directories.push_back(relation.directory);
   }
   std::vector<PageRepair> repairs;
-  std::map<uint32_t, PageRepair> catalog_map_repairs;
+  std::multimap<uint32_t, PageRepair> catalog_map_repairs;
   const auto check_database = [&](size_t index) {
     return add_database_repairs({reader, content, scope, first_unlogged_lsn, directories[index]},
                                 repairs, catalog_map_repairs);

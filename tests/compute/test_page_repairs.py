@@ -250,8 +250,12 @@ def start_standby(start_wal_server, scratch_directory):
     return start
 
 
+@pytest.mark.parametrize(
+    ("template_statement", "copy_statement"),
+    [("SELECT", "CREATE TABLE other (); VACUUM pg_class"), ("VACUUM FULL pg_conversion", "SELECT")],
+)
 def test_standby_keeps_no_frozen_bit_that_its_primary_has_lost(
-    create_database, start_compute, start_standby
+    create_database, start_compute, start_standby, template_statement, copy_statement
 ):
     create_database()
     compute = start_compute(autovacuum="off")
@@ -260,11 +264,12 @@ def test_standby_keeps_no_frozen_bit_that_its_primary_has_lost(
         "CREATE EXTENSION pg_visibility",
         "CREATE TABLE item AS SELECT generate_series(1, 1000) id",
         "VACUUM FREEZE item",
+        template_statement,
         database="seed",
     )
     compute.run_sql("CREATE DATABASE tenant TEMPLATE seed")
     with start_standby(compute) as standby:
-        run_script(compute, "CREATE TABLE other (); VACUUM pg_class")  # Logs an image of its map.
+        run_script(compute, copy_statement)
         compute.kill()
         compute = start_compute(autovacuum="off")
         run_script(compute, "SELECT FROM item WHERE id < 10 FOR KEY SHARE; CREATE TABLE marker ()")
