@@ -9,7 +9,15 @@ from pagestore import Credentials, ErrorCode, PagestoreError
 from pagestore.codec import decode_payload
 
 from tests.support.wire.encoder import encode_payload
-from tests.support.wire.frames import ERROR_TYPE, TOKEN_TYPE, Frame, encode_frame, read_frame
+from tests.support.wire.frames import (
+    BINDING_REQUEST_ID,
+    ERROR_TYPE,
+    FIRST_ROLLING_VERSION,
+    TOKEN_TYPE,
+    Frame,
+    encode_frame,
+    read_frame,
+)
 from tests.support.wire.messages import Error, ReplyT, Request
 
 
@@ -71,7 +79,10 @@ class ConnectionPool:
             return bytes(content)
 
         connection.sendall(encode_frame(request))
-        return read_frame(read_bytes)
+        reply = read_frame(read_bytes)
+        is_control_frame = reply.request_id in (0, BINDING_REQUEST_ID)
+        assert reply.version == (FIRST_ROLLING_VERSION if is_control_frame else request.version)
+        return reply
 
     def _call_node(self, connection: socket.socket, request: Frame) -> bytes:
         reply = self.exchange_frames(connection, request)

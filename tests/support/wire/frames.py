@@ -14,7 +14,7 @@ PROBE_TYPE = 0xFFFC
 PROBE_REQUEST_ID = 1 << 63
 BINDING_TYPE = 0xFFFB
 BINDING_REQUEST_ID = PROBE_REQUEST_ID + 1
-_FIRST_ROLLING_VERSION = 7  # Of the frames that open and close a connection.
+FIRST_ROLLING_VERSION = 7  # Of the frames that open and close a connection.
 _MAX_PAYLOAD_BYTES = 320 << 20
 _HEADER_FIELDS = struct.Struct("<HHIQQI")
 HEADER_BYTES = _HEADER_FIELDS.size + 4
@@ -57,7 +57,7 @@ def read_frame(read_bytes: Callable[[int], bytes]) -> Frame:
     version, frame_type, byte_count, request_id, timeout_us, payload_crc = (
         _HEADER_FIELDS.unpack_from(header)
     )
-    if not _FIRST_ROLLING_VERSION <= version <= PROTOCOL_VERSION:
+    if not FIRST_ROLLING_VERSION <= version <= PROTOCOL_VERSION:
         cause = f"protocol_version={version} expected={PROTOCOL_VERSION}"
     elif compute_crc32c(header[:-4]) != int.from_bytes(header[-4:], "little"):
         cause = "the header's CRC does not match"
