@@ -11,6 +11,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | The WAL that a compute shows | 3 regressions, none a loss | Kills within records of up to 870 MB; 59 backups of replicas; upgrade and rollback |
 | The read-back for branches | 4, of which 3 regressions | 28 runs without a lost page, also at depth 3 and after an upgrade |
 | Recovery | 7, of which 3 regressions | 83 random recoveries with kills, branches and renames, one run on MinIO; 21 recoveries of the stored clusters |
+| Stale computes, FSM leaves, and the corrections above | 4, of which 2 regressions | No stale answer after kills or 14 handovers between releases; 19,067 checked reads through a split and a restart; no release missed a damaged branch |
 
 What repeated:
 

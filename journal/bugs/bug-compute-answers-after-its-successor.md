@@ -52,3 +52,8 @@ Each start and each clean stop commit one more entry.
 - Two machines that were cloned from one memory image have one boot ID, so the socket proves nothing between them.
 - For 250 ms after a failover, the leader can miss a running writer that is not a compute, which a compute then fences without `--replace-writer`.
   That writer gets `fenced`, and loses no acknowledged append. A follower is protected by the check that the log ends with its source's shutdown checkpoint.
+
+## An open delay
+
+An independent test of this fix, by a model, started two computes within 0.2 s beside a running one. The winner waited 23 s for a server that had exited. By the code, the loser reports
+an ID that no record has, which replaces the real report in the leader's single entry (`src/log/writer_connections.h`). Keeping the last few IDs should end it. It has no test.
