@@ -11,14 +11,15 @@ constexpr size_t kMaxConcurrentKeyCount = 32;
 
 Task<Status> verify_keys(Runtime& runtime, const ShardReplica& replica, ShardStore& store,
                          std::vector<PageKey> keys) {
-  const ShardInfo shard = replica.get_info();
+  const HashRange range = replica.get_info().range;
+  const Lsn start_lsn = replica.get_info().start_lsn;
   const uint32_t stripe_size_pages = replica.get_database().get_map().stripe_size_pages;
   std::erase_if(keys, [&](const PageKey& key) {
-    return !shard.range.contains(compute_stripe_hash(key, stripe_size_pages));
+    return !range.contains(compute_stripe_hash(key, stripe_size_pages));
   });
   co_return co_await run_concurrently(
       runtime, keys.size(), kMaxConcurrentKeyCount,
-      [&](size_t index) { return store.verify_key_evidence(keys[index], shard.start_lsn); });
+      [&](size_t index) { return store.verify_key_evidence(keys[index], start_lsn); });
 }
 
 }  // namespace
