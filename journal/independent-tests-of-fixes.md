@@ -12,6 +12,9 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | The read-back for branches | 4, of which 3 regressions | 28 runs without a lost page, also at depth 3 and after an upgrade |
 | Recovery | 7, of which 3 regressions | 83 random recoveries with kills, branches and renames, one run on MinIO; 21 recoveries of the stored clusters |
 | Stale computes, FSM leaves, and the corrections above | 4, of which 2 regressions | No stale answer after kills or 14 handovers between releases; 19,067 checked reads through a split and a restart; no release missed a damaged branch |
+| The corrections for copies, recovery, large chunks and the journal's end | 2, both in the last | Chunks of 51 MiB through replicas, `wal serve` and the archive, also beside 0.3.0; 44 kills during a failover |
+
+The corrections of the finds in the last two rows have had no independent test.
 
 What repeated:
 

@@ -94,5 +94,6 @@ For each change, a model that had not written it compared the test with its form
 | `test_replica.py`, `test_wal_serve.py`, `test_recovery_after_revert.py` | No longer expect their bugs | Stricter |
 | `frame_format_test.cc`, `term_test.cc`, `test_recovery_refusals.py`, the wire client | Follow version 8 | As strict |
 | `IdleLogsCauseNoEvents...`, `SharedDiskTest`, `LogProgressTest` | A later first scrub; the former parameters for two writes | As strict |
+| `test_failback_of_many_shards.py`, three tests of `--from-archive` | Accept the verified mark in a name; adopt a database without a backup | As strict |
 | `bounded_work_test.cc` | Reads a leaf without the new check of its evidence, which has a test of its own | **Weaker, and not restored:** random histories no longer bound a client's read of a leaf |
 | `simulated_seeds` | Omits seed 268 | That seed is an [expected failure](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) |

@@ -28,7 +28,8 @@ My first version stored the end after any write. A start on the wrong disks then
 disks count as rolled back. The second stored nothing before the worker had appended an entry. An independent test of the fix, by a model, showed that
 an entry of any other log defeats that: 4 of 8 logs stayed stopped after their disks had returned. The third stored nothing while any replica of the worker was incomplete. I thought
 that this needed four faults to matter, but a second test showed that one stopped log then ends the detection for good. The record now has the former end for the replicas that
-are still incomplete, and the present end for all others.
+are still incomplete, and the present end for all others. A third test broke that twice: one former end for all of them gave none to a log that stopped later, and a returned disk lowered
+the record, so that its predecessor passed as current. Each stopped log now has its own end, and a rolled-back journal skips past the record instead.
 
 The same test refuted my claim that nothing can show a rollback within an outage of etcd: archiving continues, and the log restarted 34 MB below its own archive.
 An election with a lost voter and without a current majority now lists the archive after the longest log. Other elections do not, because a plain

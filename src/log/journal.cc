@@ -167,6 +167,7 @@ Task<Status> Journal::start_segment() {
   nonce_ = runtime_.get_random();
   previous_segment_ = synced_end_;
   write_offset_ = durable_offset_ = 0;
+  sequence_ = std::max(sequence_, skipped_sequence_);
   segments_.emplace(++sequence_, Segment{.storage = std::move(storage), .nonce = nonce_});
   if (segments_.size() == 1) first_live_sequence_ = sequence_;
   growth_signal_.notify_all();

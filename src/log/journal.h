@@ -69,6 +69,8 @@ class Journal {
   Future<bool> wait_until_synced(Ticket ticket);
   // Writes the durable end as soon as the record is synced, instead of after durable_end_delay.
   Future<bool> wait_until_durable(Ticket ticket);
+  // Continues in a new segment whose number is above sequence.
+  void skip_segments(uint64_t sequence);
   [[nodiscard]] SegmentEnd get_durable_end() const { return durable_end_; }
   // Returns the durable end once it is above previous_end.
   Task<SegmentEnd> wait_for_later_end(SegmentEnd previous_end);
@@ -244,6 +246,7 @@ class Journal {
   std::optional<TimePoint> allocation_start_time_;  // Set while reserve_space waits for the disk.
   Duration allocation_duration_{};                  // Of the completed waits.
 
+  uint64_t skipped_sequence_ = 0;
   SegmentEnd durable_end_;
   Ticket durable_ticket_ = 0;
   absl::btree_set<Ticket> awaited_tickets_;  // Of durability_waiters_.

@@ -11,6 +11,11 @@ Future<bool> Journal::wait_until_durable(Ticket ticket) {
   return durability_waiters_.wait(ticket);
 }
 
+void Journal::skip_segments(uint64_t sequence) {
+  skipped_sequence_ = sequence;
+  end_segments(sequence_);
+}
+
 Task<SegmentEnd> Journal::wait_for_later_end(SegmentEnd previous_end) {
   while (durable_end_ <= previous_end) co_await end_completion_signal_.wait();
   co_return durable_end_;

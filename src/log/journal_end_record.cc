@@ -13,6 +13,18 @@ std::string make_journal_end_key(const WorkerContext& context) {
 
 }  // namespace
 
+SegmentEnd JournalEndRecord::get_end(DatabaseId database_id) const {
+  const auto log =
+      std::ranges::lower_bound(stopped_logs, database_id, {}, &StoppedLog::database_id);
+  return log != stopped_logs.end() && log->database_id == database_id ? log->end : end;
+}
+
+SegmentEnd JournalEndRecord::get_min_end() const {
+  SegmentEnd min_end = end;
+  for (const StoppedLog& log : stopped_logs) min_end = std::min(min_end, log.end);
+  return min_end;
+}
+
 Task<JournalEndRecord> load_journal_end(const WorkerContext& context) {
   const Stored<JournalEndRecord> stored = co_await retry_until_success(
       context.runtime, 20ms, 500ms,
@@ -27,16 +39,20 @@ Task<JournalEndRecord> load_journal_end(const WorkerContext& context) {
 // one that the journal has had.
 Task<> publish_journal_ends(const WorkerContext& context, Journal& journal, JournalEndRecord loaded,
                             absl::AnyInvocable<std::vector<DatabaseId>()> list_incomplete_ids) {
-  JournalEndRecord record = loaded;
-  if (record.stopped_ids.empty()) record = {loaded.end, list_incomplete_ids(), loaded.end};
-  // The right disk has returned. Its end replaces the other's once its checkpoints are durable.
-  SegmentEnd published_end = std::min(loaded.end, journal.get_durable_end());
-  co_await journal.wait_until_durable(journal.get_last_ticket());
-  for (;; co_await sleep_for(context.runtime, kJournalEndInterval)) {
+  JournalEndRecord record;
+  for (const DatabaseId id : list_incomplete_ids())
+    record.stopped_logs.push_back({id, loaded.get_end(id)});
+  // From then on, only the checkpoints say which replicas the rollback has made incomplete.
+  if (journal.get_durable_end() < loaded.end) {
+    co_await journal.wait_until_durable(journal.get_last_ticket());
+    journal.skip_segments(loaded.end.sequence);
+  }
+  for (SegmentEnd published_end = loaded.end;;
+       co_await sleep_for(context.runtime, kJournalEndInterval)) {
     record.end = co_await journal.wait_for_later_end(published_end);
-    if (!record.stopped_ids.empty()) {
-      std::erase_if(record.stopped_ids, [ids = list_incomplete_ids()](DatabaseId id) {
-        return !std::ranges::binary_search(ids, id);
+    if (!record.stopped_logs.empty()) {
+      std::erase_if(record.stopped_logs, [ids = list_incomplete_ids()](const auto& log) {
+        return !std::ranges::binary_search(ids, log.database_id);
       });
     }
     if (get_active_version() >= JournalEndRecord::kFirstClusterVersion &&

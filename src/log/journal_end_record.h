@@ -16,14 +16,20 @@ struct JournalEndRecord {
   static constexpr uint32_t kFirstClusterVersion = 8;
   static constexpr Format kFormat{"PSJR", 1};
 
-  // Below it, the journal lacks something of every log.
-  [[nodiscard]] SegmentEnd get_min_end() const { return stopped_ids.empty() ? end : stopped_end; }
+  // A replica that has been incomplete since the journal had `end`. The worker may have started on
+  // an old copy of its disk, and the right one then still has all of that log.
+  struct StoppedLog {
+    DatabaseId database_id = DatabaseId::kNone;
+    SegmentEnd end;
+  };
 
-  SegmentEnd end;
-  // The replicas that have been incomplete since stopped_end, in ascending order. The worker may
-  // have started on an old copy of its disk, and the right one then still has all of these.
-  std::vector<DatabaseId> stopped_ids;
-  SegmentEnd stopped_end;
+  // Returns the end below which the journal can lack entries of that log.
+  [[nodiscard]] SegmentEnd get_end(DatabaseId database_id) const;
+  // Returns the lowest of those.
+  [[nodiscard]] SegmentEnd get_min_end() const;
+
+  SegmentEnd end;                        // Never decreases.
+  std::vector<StoppedLog> stopped_logs;  // By ID.
 };
 
 // Returns the copy for the worker's disk, or zeros if there is none. Retries until etcd answers.

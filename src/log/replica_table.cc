@@ -65,12 +65,16 @@ Task<> ReplicaTable::recover_journal(JournalEndRecord known_end) {
         log_error("journal_recovery_failed", {{"error", error}});
         replay = {};
       });
-  const bool is_rolled_back = environment_.journal.get_durable_end() < known_end.end;
+  const SegmentEnd end = environment_.journal.get_durable_end();
+  const bool is_rolled_back = end < known_end.end;
+  if (is_rolled_back) {
+    log_error("journal_rolled_back", {{"segment_sequence", end.sequence},
+                                      {"expected_segment_sequence", known_end.end.sequence}});
+  }
   has_journal_damage_ = replay.has_damage() || is_rolled_back;
   while (auto recovered = replay.take_log()) {
     auto& [database_id, log] = *recovered;
-    log.is_incomplete |=
-        is_rolled_back && !std::ranges::binary_search(known_end.stopped_ids, database_id);
+    log.is_incomplete |= end < known_end.get_end(database_id);
     for (const LogPosition& position : log.suspect_positions) {
       suspect_entries_.emplace_back(database_id, position);
     }

@@ -30,6 +30,26 @@ class RollbackTest : public testing::TestWithParam<size_t> {
     log_.appoint(2);
     return log_.get_status();
   }
+  // Of the first two servers.
+  std::vector<DiskSnapshot> take_snapshots() {
+    return {log_.servers[0].node.get_disk().take_snapshot(),
+            log_.servers[1].node.get_disk().take_snapshot()};
+  }
+  void write_other_log(DatabaseId database_id) {
+    EXPECT_TRUE(log_.call(OpenWriterRequest{database_id}));
+    log_.simulator.run_for(3 * kJournalEndInterval);
+  }
+  // Restarts all servers, the first ones on snapshots, and appoints the first for database_id.
+  void restart_on(const std::vector<DiskSnapshot>& snapshots, DatabaseId database_id) {
+    for (LogServer& server : log_.servers) server.crash();
+    for (size_t index = 0; index < snapshots.size(); ++index) {
+      log_.servers[index].node.get_disk().restore_snapshot(snapshots[index]);
+    }
+    for (LogServer& server : log_.servers) server.start();
+    DatabaseRoute route = log_.routes.at(database_id);
+    LogCluster::appoint_leader(route, log_.servers[0].identity);
+    log_.publish(route);
+  }
 
   LogScenario log_{{.segment_bytes = 64 * kKiB, .archive_object_bytes = 32 * kKiB}};
   std::vector<DiskSnapshot> snapshots_;
@@ -97,22 +117,56 @@ TEST_P(RollbackTest, StoppedLogDoesNotHideTheRollbackOfAnother) {
   EXPECT_FALSE(restart_log());
   const DatabaseId other_id{2};
   log_.publish(log_.make_first_route(other_id));
-  ASSERT_TRUE(log_.call(OpenWriterRequest{other_id}));
-  log_.simulator.run_for(3 * kJournalEndInterval);
-  for (size_t index = 0; index < 2; ++index) {
-    snapshots_[index] = log_.servers[index].node.get_disk().take_snapshot();
-  }
+  write_other_log(other_id);
+  const std::vector<DiskSnapshot> snapshots = take_snapshots();
   log_.separate(2);
-  ASSERT_TRUE(log_.call(OpenWriterRequest{other_id}));
-  log_.simulator.run_for(3 * kJournalEndInterval);
-  for (LogServer& server : log_.servers) server.crash();
+  write_other_log(other_id);
   log_.simulator.get_network().heal();
+  restart_on(snapshots, other_id);
+  EXPECT_FALSE(log_.call(GetLogStatusRequest{other_id}));
+}
+
+TEST_P(RollbackTest, SecondStoppedLogContinuesOnItsRightDisks) {
+  append_and_crash();
   roll_back_disk(0);
   roll_back_disk(1);
-  for (LogServer& server : log_.servers) server.start();
-  DatabaseRoute route = log_.routes.at(other_id);
-  log_.appoint_leader(route, log_.servers[2].identity);
-  log_.publish(route);
+  EXPECT_FALSE(restart_log());
+  const DatabaseId other_id{2};
+  log_.publish(log_.make_first_route(other_id));
+  write_other_log(other_id);
+  const std::vector<DiskSnapshot> old_snapshots = take_snapshots();
+  write_other_log(other_id);
+  const std::vector<DiskSnapshot> right_snapshots = take_snapshots();
+  restart_on(old_snapshots, other_id);
+  EXPECT_FALSE(log_.call(GetLogStatusRequest{other_id}));
+  log_.publish(log_.make_first_route(DatabaseId{3}));
+  write_other_log(DatabaseId{3});
+  restart_on(right_snapshots, other_id);
+  EXPECT_TRUE(log_.call(GetLogStatusRequest{other_id}));
+}
+
+TEST_P(RollbackTest, FormerDisksCountAsRolledBackBesideAStoppedLog) {
+  append_and_crash();
+  roll_back_disk(0);
+  roll_back_disk(1);
+  EXPECT_FALSE(restart_log());
+  const DatabaseId other_id{2};
+  log_.publish(log_.make_first_route(other_id));
+  write_other_log(other_id);
+  std::vector<DiskSnapshot> old_snapshots = take_snapshots();
+  for (int count = 0; count < 3; ++count) {  // Each start begins a segment.
+    restart_on(take_snapshots(), other_id);
+    write_other_log(other_id);
+  }
+  std::vector<DiskSnapshot> snapshots = take_snapshots();
+  const DiskSnapshot former_snapshot = std::exchange(snapshots[0], old_snapshots[0]);
+  restart_on(snapshots, other_id);
+  write_other_log(other_id);
+  log_.separate(2);
+  write_other_log(other_id);
+  log_.servers[1].replace_disk();
+  log_.simulator.get_network().heal();
+  restart_on({former_snapshot}, other_id);
   EXPECT_FALSE(log_.call(GetLogStatusRequest{other_id}));
 }
 
