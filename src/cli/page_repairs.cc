@@ -171,6 +171,7 @@ Task<Status> DatabaseCheck::check_catalog_maps() {
         reader_, keys, std::bind_front(&DatabaseCheck::add_catalog_page, this)));
   }
   std::vector<PageKey> map_keys;
+  map_keys.reserve(all_visible_blocks_.size());
   for (const auto& [key, blocks] : all_visible_blocks_) map_keys.push_back(key);
   co_return co_await scan_pages(reader_, map_keys, [this](const PageKey& key, Page page) {
     const Page stored_page = page;
