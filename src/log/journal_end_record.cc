@@ -1,6 +1,7 @@
 #include "log/journal_end_record.h"
 
 #include "base/log.h"
+#include "base/test_hook.h"
 #include "metadata/records.h"
 #include "runtime/retry.h"
 
@@ -26,6 +27,7 @@ SegmentEnd JournalEndRecord::get_min_end() const {
 }
 
 Task<JournalEndRecord> load_journal_end(const WorkerContext& context) {
+  if (is_test_hook_active("defect.log.ignore_journal_end")) co_return JournalEndRecord{};
   const Stored<JournalEndRecord> stored = co_await retry_until_success(
       context.runtime, 20ms, 500ms,
       [&] {

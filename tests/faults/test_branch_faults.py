@@ -155,6 +155,12 @@ def create_merged_layer(cluster):
     return wal, find_layer(cluster, "grandchild", 16000, 2)
 
 
+def delete_parent_and_its_log(cluster):
+    database_id = cluster.run_json("database", "delete", "parent", "--force")["id"]
+    pattern = f"objects/databases/{database_id}/log/*/*"
+    wait_until(lambda: not any(cluster.directory.glob(pattern)), "the parent's archive is erased")
+
+
 def test_logs_of_ancestors_repair_a_merged_layer(cluster):
     wal, layer = create_merged_layer(cluster)
     layer.unlink()
@@ -165,7 +171,7 @@ def test_logs_of_ancestors_repair_a_merged_layer(cluster):
 
 def test_remaining_logs_repair_their_part_of_a_merged_layer(cluster):
     wal, layer = create_merged_layer(cluster)
-    cluster.run("database", "delete", "parent", "--force")
+    delete_parent_and_its_log(cluster)
     cluster.activate_hook("fault.storage.expire_repair_timeout")
     keys = [make_key(block, OTHER_RELATION) for block in range(3)]
     for key in keys:
@@ -210,7 +216,7 @@ def test_second_partial_repair_quarantines_a_folded_image(cluster):
     wait_until(is_history_folded, "a compaction has folded the inherited history", 300)
     cluster.activate_hook("hold.storage.compaction")
     cluster.activate_hook("fault.storage.expire_repair_timeout")
-    cluster.run("database", "delete", "parent", "--force")
+    delete_parent_and_its_log(cluster)
     actions.erase_shard_caches(cluster)
     for block in (4, 24):
         layer = find_layer(cluster, "grandchild", 16000, block)

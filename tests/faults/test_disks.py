@@ -46,7 +46,10 @@ def test_log_waits_for_the_only_replica_with_the_acknowledged_appends(
 
 
 def test_checker_detects_vote_of_rolled_back_disk(start_small_cluster, start_checker):
-    cluster = start_small_cluster(hook_names=["defect.log.vote_while_recovering"])
+    # Either rule alone keeps that disk from voting.
+    cluster = start_small_cluster(
+        hook_names=["defect.log.vote_while_recovering", "defect.log.ignore_journal_end"]
+    )
     checker = start_checker(cluster, recovery_seconds=5, takeover_interval_ms=500)
     lose_acknowledged_appends_on_one_disk(checker, "rolled_back")
     checker.wait_for_increase(2, "writer_count")
