@@ -326,6 +326,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`verify` exceeded its memory limit with many databases](bug-verify-exceeds-memory.md)
 - [`verify` and `audit` failed when the log's start was released](bug-verify-loses-log-start.md)
 - [A warm replica served a page that its primary had quarantined](bug-warm-replica-misses-quarantine.md)
+- [A quarantine stays pending beside an unrepairable layer](bug-quarantine-stays-pending-beside-damage.md)
 
 ## Corruption, scrub and repair
 
