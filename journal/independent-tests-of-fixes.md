@@ -36,3 +36,4 @@ What repeated:
 - A paused recovery that resumes after a second one writes objects without a marker. A log with three rolled-back disks makes `--from-archive` refuse the whole cluster.
 - `database branch` of a recovered database below its branch point asks the lost log's leader, and fails.
 - The read-back with a passing `EIO`, on S3, after a rollback, and while a descendant moves.
+- On an overloaded machine, `test_report_covers_every_read_class_a_split_and_a_fault` twice saw no commit above 100 ms during the leader's pause, once with release 0.3.0. The pause may have begun at the end of the run.

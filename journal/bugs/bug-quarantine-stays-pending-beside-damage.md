@@ -1,6 +1,6 @@
 # A quarantine stays pending beside an unrepairable layer
 
-Found by a model, as a test that failed now and then. **Open.**
+Found by a model, as a test whose duration varied. **Open.**
 
 ## How it showed
 

@@ -3,11 +3,10 @@
 import pytest
 from pagestore import PagestoreError
 
-from tests.faults.recovering import get_archive_lsn
 from tests.security.test_branch_evidence import append_hint_image
 from tests.support.cluster import wait_until
 from tests.support.postgres import parse_lsn
-from tests.support.stored_objects import flip_bit, list_objects
+from tests.support.stored_objects import flip_bit, list_objects, wait_for_log_removal
 from tests.support.wal_generator import WalGenerator, make_key
 
 DAMAGED_KEY, CONTRADICTED_KEY, INTACT_KEY = make_key(100), make_key(1002), make_key(1001)
@@ -16,7 +15,7 @@ DAMAGED_KEY, CONTRADICTED_KEY, INTACT_KEY = make_key(100), make_key(1002), make_
 def append_images(writer, wal, blocks):
     for block in blocks:
         wal.append_page_image(make_key(block))
-    return writer.append(wal.take_chunk())
+    writer.append(wal.take_chunk())
 
 
 def test_unrepairable_block_leaves_other_pages_of_a_sealed_shard_readable(
@@ -26,13 +25,14 @@ def test_unrepairable_block_leaves_other_pages_of_a_sealed_shard_readable(
         "--shard-servers=1", "--memory-mib=256", "--controller-options=collection-interval=0.3"
     )
     cluster.run("database", "create", "db", "--shards=1", "--stripe-size=1", "--retention=0")
-    wal, writer = WalGenerator(), create_client(cluster).open_database("db").open_writer()
-    first_lsn = append_images(writer, wal, range(256))
+    wal, database = WalGenerator(), create_client(cluster).open_database("db")
+    writer = database.open_writer()
+    append_images(writer, wal, range(256))
+    next_index = database.get_log_status().commit_position.index + 1
     for _ in range(80):
         append_images(writer, wal, range(1000, 1064))
-    pattern = "objects/databases/1/log/*/0000000000000001-*"
-    wait_until(lambda: get_archive_lsn(cluster, "db") > first_lsn, "the log is archived")
-    wait_until(lambda: not any(cluster.directory.glob(pattern)), "the log is released")
+    wait_until(lambda: database.get_log_status().first_index >= next_index, "the log is released")
+    wait_for_log_removal(cluster, next_index)
     wait_until(
         lambda: parse_lsn(cluster.show_database("db")["retention_lsn"]) == wal.end_lsn,
         "retention has advanced",
