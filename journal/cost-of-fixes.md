@@ -107,3 +107,28 @@ A start lasts from the launch of `pagestore compute`, with an empty cache, to th
 | Steal, cores, of the whole part | 0.00; 0.00; 0.01 | 0.01; 0.00; 0.01 |  |
 | Mean disk write, of the whole part | 0.85; 0.27; 0.32 | 0.26; 0.27; 0.34 | 0.84 |
 
+
+## The share of full-page writes
+
+A second benchmark on another such VM, with the same pgbench runs and an explicit `full_page_writes`. Each round ran the columns from left to right.
+The VM's vCPUs waited at most 0.75 s for the host in a run; disk write time was not recorded. All balances matched the history.
+
+| Measure | d05794fa, off | 509bb173, off | 509bb173, on | Ratios to the first column |
+|---|---|---|---|---|
+| 32 clients, first 8 s, transactions/s | 7854; 7865; 7759 | 7324; 6833; 6822 | 4669; 4729; 4492 | 0.87; 0.59 |
+| Its WAL bytes per transaction | 550; 548; 550 | 552; 554; 554 | 10483; 10445; 10649 | 1.01; 19 |
+| 32 clients, next 8 s, transactions/s | 8882; 8276; 8804 | 7307; 7462; 7168 | 4940; 5240; 4812 | 0.83; 0.56 |
+| Its WAL bytes per transaction | 492; 492; 492 | 499; 500; 500 | 8369; 8489; 8307 | 1.02; 17 |
+| 1 client, next 4 s, transactions/s | 872; 772; 849 | 684; 741; 689 | 613; 733; 600 | 0.81; 0.72 |
+| Its WAL bytes per transaction | 452; 454; 454 | 461; 462; 465 | 9427; 9050; 9845 | 1.02; 21 |
+| Start of a new database | 192; 197; 189 | 186; 249; 201 | 224; 212; 223 | 1.05; 1.16 |
+
+The middle column contains all other fixes. The second durable write is the likely cause of its loss, but was not isolated.
+
+## Commands
+
+```sh
+build/pagestore bench --workload bench/workloads/NAME.toml --seed 61873 --json
+pgbench -i -IdtGvp --scale=67 CONNINFO
+pgbench --no-vacuum --protocol=prepared --client=CLIENTS --jobs=4 --time=SECONDS CONNINFO
+```
