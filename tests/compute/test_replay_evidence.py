@@ -34,7 +34,10 @@ def test_next_change_after_a_checkpoint_exposes_wrong_pages_and_replaces_them(
         session.run_sql(lock_rows)
         cluster.activate_hook("defect.replay.skip_delta")
         session.run_sql(lock_rows, "CHECKPOINT", lock_rows)
-        assert "evidence=previous_lsn" in str(list_findings(cluster))
+        wait_until(
+            lambda: "evidence=previous_lsn" in str(list_findings(cluster)),
+            "the background verifier has quarantined a page",
+        )
     cluster.deactivate_hook("defect.replay.skip_delta")
     compute.stop()
     assert start_compute().run_sql("SELECT count(*) FROM account") == [(1500,)]
