@@ -95,6 +95,7 @@ For each change, a model that had not written it compared the test with its form
 | `frame_format_test.cc`, `term_test.cc`, `test_recovery_refusals.py`, the wire client | Follow version 8 | As strict |
 | `IdleLogsCauseNoEvents...`, `SharedDiskTest`, `LogProgressTest` | A later first scrub; the former parameters for two writes | As strict |
 | `test_failback_of_many_shards.py`, three tests of `--from-archive` | Accept the verified mark in a name; adopt a database without a backup | As strict |
-| `test_checker_detects_vote_of_rolled_back_disk`, two tests of `test_branch_faults.py` | The first also plants a defect in the new detection of rollbacks; the others wait for the erasure of the deleted parent's archive | The same assertions. No second reader has checked these |
+| `test_checker_detects_vote_of_rolled_back_disk`, two tests of `test_branch_faults.py` | The first also plants a defect in the new detection of rollbacks; the others wait for the erasure of the deleted parent's archive | As strict. `LogDefectTest` still plants the former defect alone |
+| `test_replay_evidence.py` | Waits for the finding instead of asking once | As strict. The former test failed in half of its runs: `--report-only` starts no pass, and the background verifier reported within 0.11 s in 12 of 12. It fails with `full_page_writes` off |
 | `bounded_work_test.cc` | Reads a leaf without the new check of its evidence, which has a test of its own | **Weaker, and not restored:** random histories no longer bound a client's read of a leaf |
 | `simulated_seeds` | Omits seed 268 | That seed is an [expected failure](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) |

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import open_bug, wait_for_promise
 
 
 @pytest.fixture
@@ -57,4 +57,4 @@ def test_page_that_the_compute_has_found_different_is_quarantined(
         session.run_sql(insert.format(5000), "CHECKPOINT")
         metric_name = 'residuals_created_total{cause="unexplained"}'
         wait_until(lambda: compute.read_metric(metric_name) > 0, "a comparison has failed")
-        check_promise(list_findings(cluster), "the wrong pages are served")
+        wait_for_promise(lambda: list_findings(cluster), "a wrong page is quarantined", 10)

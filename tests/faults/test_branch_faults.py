@@ -158,7 +158,11 @@ def create_merged_layer(cluster):
 def delete_parent_and_its_log(cluster):
     database_id = cluster.run_json("database", "delete", "parent", "--force")["id"]
     pattern = f"objects/databases/{database_id}/log/*/*"
-    wait_until(lambda: not any(cluster.directory.glob(pattern)), "the parent's archive is erased")
+    wait_until(
+        lambda: not any(cluster.directory.glob(pattern)),
+        "the parent's archive is erased",
+        timeout_seconds=130,  # docs/operations.md allows 2 minutes and the time to delete.
+    )
 
 
 def test_logs_of_ancestors_repair_a_merged_layer(cluster):

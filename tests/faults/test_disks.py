@@ -46,7 +46,7 @@ def test_log_waits_for_the_only_replica_with_the_acknowledged_appends(
 
 
 def test_checker_detects_vote_of_rolled_back_disk(start_small_cluster, start_checker):
-    # Either rule alone keeps that disk from voting.
+    # The end in etcd would reveal this rollback before the vote.
     cluster = start_small_cluster(
         hook_names=["defect.log.vote_while_recovering", "defect.log.ignore_journal_end"]
     )
