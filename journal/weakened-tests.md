@@ -98,4 +98,7 @@ For each change, a model that had not written it compared the test with its form
 | `test_checker_detects_vote_of_rolled_back_disk`, two tests of `test_branch_faults.py` | The first also plants a defect in the new detection of rollbacks; the others wait for the erasure of the deleted parent's archive | As strict. `LogDefectTest` still plants the former defect alone |
 | `test_replay_evidence.py` | Waits for the finding instead of asking once | As strict. The former test failed in half of its runs: `--report-only` starts no pass, and the background verifier reported within 0.11 s in 12 of 12. It fails with `full_page_writes` off |
 | `bounded_work_test.cc` | Reads a leaf without the new check of its evidence, which has a test of its own | **Weaker, and not restored:** random histories no longer bound a client's read of a leaf |
+| `backpressure_test.cc` | The writer's window is 256 KiB again, instead of 120 KiB, since a commit takes two writes again | As strict: about the same load. **Unexplained:** with one write, a window of 128 KiB or a latency of 20 ms each failed one case, and the cause was never checked |
+| `model_test.cc` | Branches under object damage, and fails on a primary's `corruption` | Stricter. Between a merge and the next backup, only the runs with object loss damage the merged manifest, and they accept `corruption` |
+| `test_manual.py` | Finds the known issues in the README | As strict |
 | `simulated_seeds` | Omits seed 268 | That seed is an [expected failure](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) |
