@@ -34,3 +34,6 @@ The time until one lease after the activation. A check at version 7 would have t
 
 `tests/compatibility/test_sealed_shard_after_upgrade.py` starts the stored cluster of 0.2.1, and leaves evidence in the log of closed children alone.
 Its case without the activation is expected to fail. No test runs the programs of 0.2.1.
+
+The expected failure passed in one run of CI, and then in 5 of 30 runs under load. The test killed the shard servers a moment after the split, and a child opened at their restart
+and found the evidence. The unfinished move of the right child is the likely reason. The test now waits until no shard is open before the kill: 40 of 40 runs of each case gave the same result.

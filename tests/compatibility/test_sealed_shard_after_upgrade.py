@@ -4,7 +4,7 @@ import pytest
 
 from tests.compatibility.test_archive_recovery import extract_fixture
 from tests.faults.test_quarantine import AlteredDatabase, source, split_first_shard
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.open_bugs import check_promise, open_bug
 
 __all__ = ["source"]
@@ -17,7 +17,7 @@ __all__ = ["source"]
 def test_sealed_shard_refuses_a_contradicted_page(source, tmp_path, is_activated):
     extract_fixture("0.2.1", tmp_path)
     with Cluster(tmp_path / "cluster") as cluster:
-        cluster.start()
+        cluster.start("--shard-server-options=idle-timeout=1")
         assert cluster.run_json("node", "list")["active_version"] == 7
         database = AlteredDatabase(source, cluster)
         lsn = database.append_altered_record()
@@ -25,6 +25,11 @@ def test_sealed_shard_refuses_a_contradicted_page(source, tmp_path, is_activated
         database.append_wal()
         if is_activated:
             cluster.run("version", "activate", "8")
+        # A child that is still moving at the kill would open at the restart, and check its log.
+        wait_until(
+            lambda: cluster.sum_metric("pagestore_shard_open_replicas") == 0,
+            "all shards are closed",
+        )
         shard_server_names = [node.name for node in cluster.list_nodes("shard-server")]
         cluster.kill_node(*shard_server_names)
         database.append_evidence()
