@@ -8,8 +8,9 @@ retention LSN had not passed the slot after 150 s and 128 MB of LSNs.
 **Cause.** `find_restart_lsn` in `src/compute/saved_files.cc` recognizes an invalidated slot only by a `restart_lsn` of 0, which PostgreSQL sets only
 for the cause `wal_removed`.
 
-**Proposed fix.** Read the cause of the invalidation, which follows `restart_lsn` in the state file from version 16 on.
+**Fix.** `SlotState::needs_wal` also reads the cause of the invalidation, which follows `restart_lsn`. Version 15 has an LSN there, which is 0 for a
+valid slot too. A compute that inherits an invalidated slot computes the log's `first_needed_index` again, because 0.3.0 has saved it with that slot.
 
-**Test.** `test_slot_that_is_invalidated_as_idle_gets_no_lease` in `tests/versions/test_compute_on_later_versions.py` is expected to fail.
+**Test.** `test_slot_that_is_invalidated_as_idle_gets_no_lease` in `tests/versions/test_compute_on_later_versions.py`.
 
-**Open.** No fix has been attempted.
+**Cost.** None.

@@ -10,11 +10,12 @@ replica fails once, and is right after its replacement. The standby of a stock p
 is logged. The skipped IDs put the next ID into another segment, so a standby creates the old segment only up to the first page that it writes.
 Recovery tolerates a missing file, but not a short one.
 
-**Proposed fix.** If the log's state has the tracking off, append `COMMIT_TS_ZEROPAGE` records for the pages of prepared IDs to each startup WAL.
-Check that no `XLOG_PARAMETER_CHANGE` makes the standby delete them before the tracking starts.
+**Fix.** If the log has the tracking off, each start appends `COMMIT_TS_ZEROPAGE` for the pages of the prepared transactions and their
+subtransactions (`append_timestamp_pages` in `src/compute/skipped_transactions.cc`). A standby writes such a page whatever its setting. It deletes the
+files only at a change from on to off, after which the next start appends the records again.
 
-**Siblings.** One prepared transaction with subtransactions on several pages; [restores](bug-prepared-commit-panics-restore.md).
+**Siblings.** [Restores](bug-prepared-commit-panics-restore.md).
 
-**Test.** `test_standby_replays_prepared_commits_from_before_the_tracking` in `tests/compute/test_prepared_commits_on_copies.py` is expected to fail.
+**Test.** `test_standby_replays_prepared_commits_from_before_the_tracking` in `tests/compute/test_prepared_commits_on_copies.py`.
 
-**Open.** No fix has been attempted.
+**Cost.** One record for each such page at a start, and one more read of the prepared transactions.

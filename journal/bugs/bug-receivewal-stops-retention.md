@@ -8,8 +8,9 @@ segments. With `--synchronous`, it advances.
 **Cause.** Without a slot or `--synchronous`, the client reports no flushed LSN. `WalStream::receive_feedback` in `src/wal_server/wal_stream.cc`
 ignores the written LSN.
 
-**Proposed fix.** If a client reports no flushed LSN, lease the segment before that of its written one.
+**Fix.** If a client reports no flushed LSN, the stream leases its written one. The log keeps that whole segment, and `pg_receivewal` has synced the
+earlier ones.
 
-**Test.** `test_lease_follows_a_client_that_reports_no_flushed_lsn` in `tests/compute/test_wal_serve_leases.py` is expected to fail.
+**Test.** `test_lease_follows_a_client_that_reports_no_flushed_lsn` in `tests/compute/test_wal_serve_leases.py`.
 
-**Open.** No fix has been attempted.
+**Cost.** None.

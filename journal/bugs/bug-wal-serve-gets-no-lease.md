@@ -8,12 +8,12 @@ connects, and is paused for longer than the window. No lease is listed, and the 
 **Cause.** `WalStream::run_stream` in `src/wal_server/wal_stream.cc` rounds the LSN down to its segment's start, and `add_lease` refuses an LSN below
 the retention LSN. The stream only logs `lease_failed`.
 
-**Proposed fix.** Lease the greater of that LSN and the retention LSN. The log releases only whole segments.
+**Fix.** A stream leases its client's position, or [the retention LSN](bug-first-transaction-gets-no-lease.md) if that is higher. The log releases
+only whole segments below it. The first request no longer waits for 0.5 s.
 
-**Siblings.** [A compute's first transaction](bug-first-transaction-gets-no-lease.md). A client that [reports no flushed
-LSN](bug-receivewal-stops-retention.md) never gets a later lease either.
+**Siblings.** A client of a branch had no lease of the WAL that it read from an ancestor. It now has one until it has passed the branch point.
 
-**Test.** `test_client_in_the_segment_of_the_retention_lsn_gets_a_lease` in `tests/compute/test_wal_serve_leases.py` is expected to fail. It checks
-the lease, not the later loss.
+**Test.** `test_client_in_the_segment_of_the_retention_lsn_gets_a_lease` and `test_client_of_a_branch_gets_a_lease_of_the_inherited_wal` in
+`tests/compute/test_wal_serve_leases.py`. They check the lease, not the later loss.
 
-**Open.** No fix has been attempted.
+**Cost.** Clients no longer share the LSN of a segment's start, so each has up to five leases ([the limit](bug-lease-quota-prevents-replica-start.md)).

@@ -63,8 +63,11 @@ class CommandHost final : public compute::ComputeHost {
                                                      *reader, content.state, content.state_forks));
     CO_ASSIGN_OR_RETURN(auto repairs,
                         co_await read_page_repairs(*reader, content, RepairScope::kLog));
+    CO_ASSIGN_OR_RETURN(auto prepared_ids,
+                        co_await read_prepared_ids(*reader, content.state, content.state_forks));
     co_return compute::StartupChanges{{first_id, get_unused_transaction_id(content.state)},
-                                      std::move(repairs)};
+                                      std::move(repairs),
+                                      std::move(prepared_ids)};
   }
 
   void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {

@@ -96,7 +96,10 @@ class WalServeCommand : public DatabaseCommand {
     server.spawn(wal_server::serve_wal(
         context.system_runtime, database, std::move(listener),
         {.access = {verifier, tls_context.get()},
-         .request_lease = make_lease_requester(context.client, database, "wal-serve"),
+         .make_lease_requester =
+             [&context](const Database& source) {
+               return make_lease_requester(context.client, source, kWalServerLeaseHolder);
+             },
          .open_ancestor = std::bind_front(open_database_by_id, std::ref(context.client))}));
     context.options.print_result({{"host", host_}, {"port", port}},
                                  fmt::format("Serving WAL on host={} port={}", host_, port));

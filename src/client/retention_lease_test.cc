@@ -13,14 +13,16 @@ class RetentionLeaseTest : public testing::Test {
     tasks.spawn(hold_retention_lease(
         simulator.add_node("compute").get_runtime(),
         {[this] { return end_lsn; }, [this](Lsn max_lsn) { return std::min(max_lsn, base_lsn); },
-         std::bind_front(&RetentionLeaseTest::grant_lease, this)}));
+         std::bind_front(&RetentionLeaseTest::grant_lease, this), /*can_lag=*/false,
+         [this](Lsn lsn) { reported_lsn = lsn; }}));
   }
 
-  Task<Status> grant_lease(Lsn lsn, Duration duration) {
+  Task<Result<Lsn>> grant_lease(Lsn lsn) {
     if (is_controller_down)
       co_return make_error(ErrorCode::kUnavailable, "no controller is active");
-    expiry_times[lsn] = simulator.get_time() + duration;
-    co_return {};
+    lsn = std::max(lsn, retention_lsn);
+    expiry_times[lsn] = simulator.get_time() + kRetentionLeaseDuration;
+    co_return lsn;
   }
   Lsn get_leased_lsn() {
     std::erase_if(expiry_times,
@@ -31,6 +33,8 @@ class RetentionLeaseTest : public testing::Test {
   Simulator simulator;
   Lsn end_lsn{100};
   Lsn base_lsn = kMaxLsn;
+  Lsn retention_lsn;
+  Lsn reported_lsn;
   bool is_controller_down = false;
   std::map<Lsn, TimePoint> expiry_times;
   TaskGroup tasks;
@@ -53,6 +57,13 @@ TEST_F(RetentionLeaseTest, BaseOfAResidualStaysLeasedAcrossAControllerFailover) 
     is_controller_down = is_down;
     EXPECT_FALSE(simulator.run_until([this] { return get_leased_lsn() != base_lsn; }, 30s));
   }
+}
+
+TEST_F(RetentionLeaseTest, HolderLearnsThatItsLeaseIsAboveTheSelectedLsn) {
+  base_lsn = std::exchange(end_lsn, Lsn{200});
+  retention_lsn = Lsn{150};
+  simulator.run_for(1s);
+  EXPECT_EQ(reported_lsn, retention_lsn);
 }
 
 }  // namespace

@@ -53,6 +53,7 @@ struct StartupChanges {
   // The IDs that a restore skips, after the last that has ended or is prepared.
   TransactionIdRange skipped_ids;
   std::vector<postgres::PageRepair> page_repairs;
+  std::vector<uint32_t> prepared_ids;  // Includes subtransactions.
 };
 
 // The services of the command.

@@ -239,9 +239,25 @@ Task<Reply<>> DataDirectory::save_files() {
   co_return ErrorReply(std::errc::io_error);
 }
 
+Lsn DataDirectory::get_slot_restart_lsn() const {
+  return std::min(slot_restart_lsn_,
+                  parts_.saved_files != nullptr ? parts_.saved_files->get_restart_lsn() : kMaxLsn);
+}
+
+Task<Reply<>> DataDirectory::update_slot_restart_lsn() {
+  const Semaphore::Permit permit = co_await slot_mutex_.acquire();
+  const Result<FileList> states = co_await read_slot_states(tree_);
+  if (!states) co_return ErrorReply(std::errc::io_error);
+  slot_restart_lsn_ = find_restart_lsn(*states);
+  co_return {};
+}
+
 // This is the last step of ALTER SYSTEM, and of each change of a slot.
 Task<Reply<>> DataDirectory::sync_directory(NodeId node_id) {
-  if (node_id != fuse::kRootNodeId && tree_.get_node(node_id).path != kSlotDirectory) co_return {};
+  if (node_id != fuse::kRootNodeId) {
+    if (tree_.get_node(node_id).path != kSlotDirectory) co_return {};
+    if (const Reply<> reply = co_await update_slot_restart_lsn(); !reply) co_return reply;
+  }
   co_return co_await save_files();
 }
 

@@ -21,7 +21,8 @@ class DataDirectory final : public fuse::FileSystem {
     fuse::FileOwner owner;
   };
 
-  explicit DataDirectory(const Parts& parts) : parts_(parts), tree_(parts.tree) {}
+  explicit DataDirectory(const Parts& parts)
+      : parts_(parts), tree_(parts.tree), slot_mutex_(parts.cache.get_context().scheduler, 1) {}
 
   // The postmaster lists every directory, but only to remove temporary files. Its listings omit the
   // relations that are not loaded.
@@ -30,6 +31,8 @@ class DataDirectory final : public fuse::FileSystem {
   [[nodiscard]] std::vector<fuse::NodeId> list_files_over_quota() const;
   // Returns the start of the first segment in pg_wal, or kMaxLsn.
   [[nodiscard]] Lsn get_oldest_wal_lsn() const;
+  // Returns the lowest LSN that a slot needs here or after a replacement, or kMaxLsn.
+  [[nodiscard]] Lsn get_slot_restart_lsn() const;
 
   Task<Reply<fuse::Attributes>> look_up_entry(fuse::EntryName name) override;
   Task<Reply<fuse::Attributes>> create_node(fuse::EntryName name, mode_t mode,
@@ -65,6 +68,7 @@ class DataDirectory final : public fuse::FileSystem {
   [[nodiscard]] std::shared_ptr<FileContent> create_content(const std::string& path) const;
   [[nodiscard]] Reply<> check_change(std::string_view path) const;
   Task<Reply<>> save_files();
+  Task<Reply<>> update_slot_restart_lsn();
   [[nodiscard]] Reply<> add_name(Node& node, const fuse::EntryName& name);
   void mark_unlogged_files(const postgres::ForkSegment& new_segment);
 
@@ -72,6 +76,8 @@ class DataDirectory final : public fuse::FileSystem {
   FileTree& tree_;
   pid_t postmaster_id_ = -1;
   absl::flat_hash_set<fuse::NodeId> open_node_ids_;
+  Lsn slot_restart_lsn_ = kMaxLsn;  // Includes temporary slots, and those that are being created.
+  Semaphore slot_mutex_;
 };
 
 }  // namespace pagestore::compute

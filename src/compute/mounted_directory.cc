@@ -77,7 +77,7 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       catalog_(store_, cache_, tree_, state.fork_ids),
       directory_(
           {tree_, catalog_, cache_, state_blocks_, wal, saved_files, context.options.owner}) {
-  local_space_.set_min_base_lsn(start_lsn_);
+  local_space_.raise_min_base_lsn(start_lsn_);
   const postgres::WalCursor& cursor = wal.get_start_cursor();
   // pg_basebackup and a WAL receiver request this file. It is empty because every segment in pg_wal
   // has the name of this timeline.
@@ -158,19 +158,20 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
                                            {.allows_other_users = !options.owner.is_process_user(),
                                             .has_writeback_cache = true}));
   tasks_.spawn(load_deferred_files());
-  const char* holder = options.is_read_only ? kReplicaLeaseHolder : kPrimaryLeaseHolder;
+  const LeaseRequester request_lease =
+      make_lease_requester(context_.client, context_.database,
+                           options.is_read_only ? kReplicaLeaseHolder : kPrimaryLeaseHolder);
   tasks_.spawn(hold_retention_lease(
       context_.runtime,
       {std::bind_front(&ServerWal::get_read_lsn, &wal_),
-       std::bind_front(&MountedDirectory::select_leased_lsn, this),
-       make_lease_requester(context_.client, context_.database, holder), options.is_read_only}));
-  // The log refuses to release the WAL of a slot. Under this lease, it is asked only for older WAL.
-  if (saved_files_ != nullptr) {
-    tasks_.spawn(hold_retention_lease(
-        context_.runtime, {[] { return kMaxLsn; },
-                           [this](Lsn /*max_lsn*/) { return saved_files_->get_first_needed_lsn(); },
-                           make_lease_requester(context_.client, context_.database, holder)}));
-  }
+       std::bind_front(&MountedDirectory::select_leased_lsn, this), request_lease,
+       options.is_read_only, std::bind_front(&MountedDirectory::record_expired_history, this)}));
+  // The log refuses to release the WAL of a saved slot. Under this lease, it is asked only for
+  // older WAL. The other slots have only the lease.
+  tasks_.spawn(hold_retention_lease(
+      context_.runtime,
+      {[] { return kMaxLsn; },
+       [this](Lsn /*max_lsn*/) { return directory_.get_slot_restart_lsn(); }, request_lease}));
   tasks_.spawn(release_free_space());
   co_return {};
 }
@@ -190,8 +191,17 @@ Lsn MountedDirectory::select_leased_lsn(Lsn max_lsn) {
   const Lsn lsn = std::min({local_space_.get_oldest_base_lsn(),
                             wal_.get_oldest_needed_lsn(directory_.get_oldest_wal_lsn()),
                             unloaded_files_.empty() ? max_lsn : start_lsn_});
-  local_space_.set_min_base_lsn(lsn);
+  local_space_.raise_min_base_lsn(lsn);
   return lsn;
+}
+
+void MountedDirectory::record_expired_history(Lsn retention_lsn) {
+  local_space_.raise_min_base_lsn(retention_lsn);
+  if (const Lsn base_lsn = local_space_.get_oldest_base_lsn(); base_lsn < retention_lsn) {
+    log_warning("residual_base_expired", {{"base_lsn", base_lsn},
+                                          {"retention_lsn", retention_lsn},
+                                          {"effect", "a read of such a page replaces the server"}});
+  }
 }
 
 Task<> MountedDirectory::release_free_space() {

@@ -8,9 +8,6 @@
 
 namespace pagestore::compute {
 
-constexpr const char* kPrimaryLeaseHolder = "compute";
-constexpr const char* kReplicaLeaseHolder = "compute-replica";
-
 class MountedDirectory {
  public:
   // saved_files is null for a replica. After a call of on_failure, the object must be destroyed
@@ -43,6 +40,7 @@ class MountedDirectory {
   Task<Buffer> read_file_start(std::string_view path);
   Task<> load_deferred_files();
   Lsn select_leased_lsn(Lsn max_lsn);
+  void record_expired_history(Lsn retention_lsn);
   Task<> release_free_space();
 
   const ComputeContext& context_;

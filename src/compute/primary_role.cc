@@ -57,6 +57,7 @@ class PrimaryRole final : public Role {
       if (startup_wal_.get_chunk_size() >= kRepairChunkSize)
         CO_RETURN_IF_ERROR(co_await append_startup_wal());
     }
+    append_timestamp_pages(startup_wal_, changes.prepared_ids);
     append_aborts(startup_wal_, changes.skipped_ids);
     // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
     startup_wal_.append_segment_switch();

@@ -81,8 +81,10 @@ class ReplicaRole final : public Role {
     Database& database = context_.database;
     CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
     CO_ASSIGN_OR_RETURN(start_, co_await find_recovery_start(database, status.cursor));
-    co_return co_await make_lease_requester(context_.client, database, kReplicaLeaseHolder)(
-        start_.base_lsn, kRetentionLeaseDuration);
+    CO_RETURN_IF_ERROR(
+        co_await take_retention_lease(context_.client, database.get_route().database_id,
+                                      kReplicaLeaseHolder, start_.base_lsn, start_.base_lsn));
+    co_return {};
   }
 
   const ComputeContext& context_;

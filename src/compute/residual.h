@@ -27,7 +27,7 @@ class LocalSpace {
   }
   // Returns the LSN that the retention lease covers. A residual must not get a lower base.
   [[nodiscard]] Lsn get_min_base_lsn() const { return min_base_lsn_; }
-  void set_min_base_lsn(Lsn lsn) { min_base_lsn_ = lsn; }
+  void raise_min_base_lsn(Lsn lsn) { min_base_lsn_ = std::max(min_base_lsn_, lsn); }
 
  private:
   friend class Residual;

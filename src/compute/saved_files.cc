@@ -12,17 +12,32 @@
 namespace pagestore::compute {
 namespace {
 
-using Files = std::vector<ComputeFiles::File>;
+// The limits of the other files leave kSlotTargetBytes for the slots, whose writes cannot be
+// refused.
+constexpr size_t kMaxSettingsBytes = kMaxComputeFileBytes / 8;
+constexpr size_t kMaxMappingBytes = kMaxComputeFileBytes / 2;
+constexpr size_t kSlotTargetBytes = 340 * kKiB;
+constexpr size_t kMaxSlotCount = 1000;  // Each takes up to 300 bytes without its snapshot.
+// For the incomplete record and the server record, which can be added later.
+constexpr size_t kReservedBytes = 4 * kKiB;
+
+std::shared_ptr<FileContent> find_content(FileTree& tree, std::string_view path) {
+  const Node* node = tree.find_node(path);
+  return node != nullptr ? node->content : nullptr;
+}
+
+Task<Status> read_content(std::shared_ptr<FileContent> content, ComputeFiles::File& file) {
+  const auto parts = co_await content->read_bytes(0, content->get_size());
+  if (!parts) co_return make_error(ErrorCode::kIoError, "cannot read {} from the cache", file.path);
+  for (const Buffer& part : *parts) file.content += to_text(part);
+  co_return {};
+}
 
 // Returns false if the file does not exist.
-Task<Result<bool>> append_file(FileTree& tree, std::string path, Files& files) {
-  const Node* node = tree.find_node(path);
-  const std::shared_ptr<FileContent> content = node != nullptr ? node->content : nullptr;
+Task<Result<bool>> append_file(FileTree& tree, std::string path, FileList& files) {
+  const std::shared_ptr<FileContent> content = find_content(tree, path);
   if (content == nullptr) co_return false;
-  const auto parts = co_await content->read_bytes(0, content->get_size());
-  if (!parts) co_return make_error(ErrorCode::kIoError, "cannot read {} from the cache", path);
-  files.push_back({std::move(path)});
-  for (const Buffer& part : *parts) files.back().content += to_text(part);
+  CO_RETURN_IF_ERROR(co_await read_content(content, files.emplace_back(std::move(path))));
   co_return true;
 }
 
@@ -35,46 +50,58 @@ std::vector<std::string> list_paths(FileTree& tree, std::string_view directory_p
   return paths;
 }
 
-Task<Result<Files>> collect_slot_files(FileTree& tree) {
-  Files files;
-  for (const std::string& path : list_paths(tree, kSlotDirectory)) {
-    if (path.ends_with(".tmp")) continue;  // The slot is being created or dropped.
-    CO_ASSIGN_OR_RETURN(const bool exists, co_await append_file(tree, path + "/state", files));
-    if (!exists) continue;
-    const auto slot = SlotState::parse_file(to_bytes(files.back().content));
-    if (!slot || slot->persistency != SlotState::kPersistent) {
-      files.pop_back();
-      continue;
+// Omits the slots that are being created or dropped.
+std::vector<std::string> list_slot_directories(FileTree& tree) {
+  std::vector<std::string> paths = list_paths(tree, kSlotDirectory);
+  std::erase_if(paths, [](const std::string& path) { return path.ends_with(".tmp"); });
+  return paths;
+}
+
+// Returns the states of the persistent slots and their snapshots, within max_bytes.
+Task<Result<FileList>> collect_slot_files(FileTree& tree, const FileList& saved_files,
+                                          size_t max_bytes) {
+  CO_ASSIGN_OR_RETURN(FileList states, co_await read_slot_states(tree));
+  std::erase_if(states, [](const auto& file) {
+    const auto slot = SlotState::parse_file(to_bytes(file.content));
+    return !slot || slot->persistency != SlotState::kPersistent;
+  });
+  const auto find_saved_file = [&saved_files](const std::string& path) {
+    const auto file = std::ranges::find(saved_files, path, &ComputeFiles::File::path);
+    return file != saved_files.end() ? &*file : nullptr;
+  };
+  // A checkpoint can remove a snapshot from the tree during the reads below.
+  std::map<std::string, std::shared_ptr<FileContent>> new_snapshots;
+  const auto find_snapshot_size = [&](const std::string& path) -> std::optional<size_t> {
+    if (const auto* file = find_saved_file(path)) return file->content.size();
+    const auto& content = new_snapshots[path] = find_content(tree, path);
+    return content ? std::optional(content->get_size()) : std::nullopt;
+  };
+  FileList files = select_slot_files(std::move(states), saved_files, find_snapshot_size,
+                                     {std::min(kSlotTargetBytes, max_bytes), max_bytes});
+  for (ComputeFiles::File& file : files) {
+    if (file.path.starts_with(kSlotDirectory)) continue;
+    if (const auto* saved_file = find_saved_file(file.path)) {
+      file.content = saved_file->content;
+    } else {
+      CO_RETURN_IF_ERROR(co_await read_content(new_snapshots.at(file.path), file));
     }
-    // Without it, a decoder skips the transactions that end before it has built another snapshot.
-    const uint64_t lsn = slot->restart_lsn.value;
-    CO_RETURN_IF_ERROR(co_await append_file(
-        tree, fmt::format("pg_logical/snapshots/{:X}-{:X}.snap", lsn >> 32, lsn & UINT32_MAX),
-        files));
   }
-  for (const std::string& path : list_paths(tree, kMappingDirectory))
-    CO_RETURN_IF_ERROR(co_await append_file(tree, path, files));
   co_return files;
 }
 
-Lsn find_restart_lsn(const Files& files) {
-  Lsn lsn = kMaxLsn;
-  for (const auto& [path, content] : files) {
-    const auto slot = SlotState::parse_file(to_bytes(content));
-    if (path.starts_with(kSlotDirectory) && slot && slot->restart_lsn != Lsn{})
-      lsn = std::min(lsn, slot->restart_lsn);
-  }
-  return lsn;
-}
-
 // PostgreSQL writes the file with one call.
-Reply<> check_slot_write(bool is_replica, uint64_t offset, ByteSpan bytes) {
+Reply<> check_slot_write(bool is_replica, size_t other_slot_count, uint64_t offset,
+                         ByteSpan bytes) {
   const auto slot = offset == 0 ? SlotState::parse_file(bytes) : std::nullopt;
   if (slot && slot->persistency == SlotState::kTemporary) return {};
   if (is_replica) return refuse_change("a persistent slot on a replica", "create a temporary slot");
-  if (slot && slot->database_oid != 0) return {};
-  return refuse_change("a persistent physical slot",
-                       "stream from `pagestore wal serve`, or create a temporary slot");
+  if (!slot || slot->database_oid == 0) {
+    return refuse_change("a persistent physical slot",
+                         "stream from `pagestore wal serve`, or create a temporary slot");
+  }
+  if (other_slot_count < kMaxSlotCount) return {};
+  log_warning("too_many_slots", {{"max_slot_count", kMaxSlotCount}});
+  return ErrorReply(std::errc::no_space_on_device);
 }
 
 Reply<> check_size(std::string_view path, uint64_t size, uint64_t max_size) {
@@ -86,14 +113,24 @@ Reply<> check_size(std::string_view path, uint64_t size, uint64_t max_size) {
 // PostgreSQL writes the file with one call.
 Reply<> check_settings_write(uint64_t offset, ByteSpan bytes) {
   if (const Reply<> reply = check_archive_mode_setting(to_text(bytes)); !reply) return reply;
-  return check_size(kAutomaticSettingsPath, offset + bytes.size(), kMaxComputeFileBytes / 8);
+  return check_size(kAutomaticSettingsPath, offset + bytes.size(), kMaxSettingsBytes);
 }
 
 }  // namespace
 
-// The two limits leave room for the slots, whose writes a checkpoint cannot do without.
+Task<Result<FileList>> read_slot_states(FileTree& tree) {
+  FileList files;
+  for (const std::string& path : list_slot_directories(tree))
+    CO_RETURN_IF_ERROR(co_await append_file(tree, path + "/state", files));
+  co_return files;
+}
+
 CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path, bool is_replica) {
-  if (is_slot_state_path(path)) return std::bind_front(check_slot_write, is_replica);
+  if (is_slot_state_path(path)) {
+    const bool is_creation = path.ends_with(".tmp/state.tmp");
+    return std::bind_front(check_slot_write, is_replica,
+                           is_creation ? list_slot_directories(tree).size() : 0);
+  }
   if (path == kNewSettingsPath) {
     return check_settings_write;
   }
@@ -104,7 +141,7 @@ CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path, 
       const auto& content = tree.find_node(other_path)->content;
       size += other_path.size() + (content ? content->get_size() : 0);
     }
-    return check_size(kMappingDirectory, size, kMaxComputeFileBytes / 2);
+    return check_size(kMappingDirectory, size, kMaxMappingBytes);
   };
 }
 
@@ -129,13 +166,23 @@ std::string SavedFiles::load_settings(std::string_view restored_content,
 Task<Status> SavedFiles::save_changes(FileTree& tree) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
   ComputeFiles next;
-  CO_ASSIGN_OR_RETURN(next.files, co_await collect_slot_files(tree));
   if (includes_settings_) {
     CO_ASSIGN_OR_RETURN(
         const bool exists,
         co_await append_file(tree, std::string(kAutomaticSettingsPath), next.files));
     if (exists) next.files.back().content = settings_.make_saved_content(next.files.back().content);
   }
+  for (const std::string& path : list_paths(tree, kMappingDirectory)) {
+    // A refused write leaves an empty file.
+    if (const auto content = find_content(tree, path); content && content->get_size() != 0)
+      CO_RETURN_IF_ERROR(co_await append_file(tree, path, next.files));
+  }
+  size_t free_bytes = kMaxComputeFileBytes - kReservedBytes;
+  for (const auto& [path, content] : next.files)
+    free_bytes -= std::min(free_bytes, get_saved_size(path, content.size()));
+  CO_ASSIGN_OR_RETURN(FileList slot_files,
+                      co_await collect_slot_files(tree, saved_.files, free_bytes));
+  std::ranges::move(slot_files, std::back_inserter(next.files));
   std::ranges::copy_if(saved_.files, std::back_inserter(next.files), [](const auto& file) {
     return file.path == kIncompleteRecordPath || file.path == kServerRecordPath;
   });
@@ -173,7 +220,7 @@ Task<Status> SavedFiles::save_next_version(ComputeFiles next) {
   if (next.files == saved_.files) co_return {};
   next.version = saved_.version + 1;
   if (const Lsn lsn = get_segment_start(find_restart_lsn(next.files));
-      lsn == get_first_needed_lsn()) {
+      lsn == get_first_needed_lsn() && !has_outdated_index_) {
     next.first_needed_index = saved_.first_needed_index;
   } else if (lsn != kMaxLsn) {
     CO_ASSIGN_OR_RETURN(next.first_needed_index, co_await retry(scheduler_, {}, [&] {
@@ -183,6 +230,7 @@ Task<Status> SavedFiles::save_next_version(ComputeFiles next) {
   CO_RETURN_IF_ERROR(co_await retry(
       scheduler_, {}, [&] { return database_.save_compute_files(writer_epoch_, next); }));
   saved_ = std::move(next);
+  has_outdated_index_ = false;
   co_return {};
 }
 

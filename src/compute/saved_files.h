@@ -7,13 +7,16 @@
 #include "compute/incomplete_record.h"
 #include "compute/local_file.h"
 #include "compute/server_record.h"
-#include "protocol/compute_messages.h"
+#include "compute/slot_files.h"
 
 namespace pagestore::compute {
 
 // Returns an empty function unless path is that of a file that a primary saves.
 [[nodiscard]] CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path,
                                                        bool is_replica);
+
+// Returns the state files of all slots, whatever their persistency.
+Task<Result<FileList>> read_slot_states(FileTree& tree);
 
 class SavedFiles {
  public:
@@ -25,12 +28,13 @@ class SavedFiles {
         writer_epoch_(writer_epoch),
         segment_size_(segment_size),
         saved_(std::move(files)),
+        has_outdated_index_(has_invalidated_slot(saved_.files)),
         mutex_(scheduler, 1) {}
 
   [[nodiscard]] const std::vector<ComputeFiles::File>& get_files() const { return saved_.files; }
-  // Includes invalidated slots, which have no restart_lsn.
+  // Includes invalidated slots.
   [[nodiscard]] bool has_slots() const;
-  // Returns the lowest restart_lsn of the saved slots, or kMaxLsn.
+  // Returns the lowest restart_lsn of the valid saved slots, or kMaxLsn.
   [[nodiscard]] Lsn get_restart_lsn() const;
   // Returns the start of its segment, whose header a decoder reads, or kMaxLsn.
   [[nodiscard]] Lsn get_first_needed_lsn() const { return get_segment_start(get_restart_lsn()); }
@@ -62,6 +66,7 @@ class SavedFiles {
   const uint64_t writer_epoch_;
   const uint32_t segment_size_;
   ComputeFiles saved_;
+  bool has_outdated_index_;  // Release 0.3.0 retained the WAL of invalidated slots.
   AutomaticSettings settings_;
   bool includes_settings_ = false;
   Semaphore mutex_;

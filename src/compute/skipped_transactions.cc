@@ -1,5 +1,7 @@
 #include "compute/skipped_transactions.h"
 
+#include <set>
+
 #include "base/codec.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/state/control_state.h"
@@ -14,15 +16,19 @@ using namespace postgres;
 // A standby has room for 65 IDs for each of its process slots, of which it has at least 4.
 constexpr uint64_t kIdsPerRecord = 128;
 
+void append_zero_page(WalWriter& writer, uint8_t resource_manager, BlockNumber page_number) {
+  Bytes data;
+  append_fixed(data, uint64_t{page_number});
+  data.resize(get_layouts(writer.get_cursor().major_version).slru_page_number_size);
+  writer.append_record(
+      {.resource_manager = resource_manager, .info = kSlruZeroPage, .main_data = data});
+}
+
 void append_zero_pages(WalWriter& writer, const Slru& slru, uint8_t resource_manager,
                        std::span<const uint32_t> ids) {
   for (const uint32_t id : ids) {
-    if (id % slru.ids_per_page != 0 && id != kFirstNormalTransactionId) continue;
-    Bytes data;
-    append_fixed(data, uint64_t{slru.get_page_number(id)});
-    data.resize(get_layouts(writer.get_cursor().major_version).slru_page_number_size);
-    writer.append_record(
-        {.resource_manager = resource_manager, .info = kSlruZeroPage, .main_data = data});
+    if (id % slru.ids_per_page == 0 || id == kFirstNormalTransactionId)
+      append_zero_page(writer, resource_manager, slru.get_page_number(id));
   }
 }
 
@@ -48,6 +54,15 @@ void append_aborts(WalWriter& writer, TransactionIdRange ids) {
                           .info = kTransactionAbort | kTransactionHasSections,
                           .main_data = data});
   }
+}
+
+void append_timestamp_pages(WalWriter& writer, std::span<const uint32_t> prepared_ids) {
+  if (writer.get_cursor().tracks_commit_timestamps) return;
+  std::set<BlockNumber> page_numbers;
+  for (const uint32_t id : prepared_ids)
+    page_numbers.insert(kCommitTimestampSlru.get_page_number(id));
+  for (const BlockNumber page_number : page_numbers)
+    append_zero_page(writer, kCommitTsId, page_number);
 }
 
 }  // namespace pagestore::compute

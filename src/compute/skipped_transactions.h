@@ -15,4 +15,9 @@ struct TransactionIdRange {
 // Appends what a server logs if it assigns and aborts the IDs.
 void append_aborts(postgres::WalWriter& writer, TransactionIdRange ids);
 
+// If the server enables track_commit_timestamp, a standby creates only the page of the next ID. The
+// skip separates that from the pages of the prepared transactions, so this appends their creation,
+// unless the log has the tracking on.
+void append_timestamp_pages(postgres::WalWriter& writer, std::span<const uint32_t> prepared_ids);
+
 }  // namespace pagestore::compute

@@ -86,8 +86,7 @@ void WalAppender::keep_pages(Lsn lsn, const Buffer& pages) {
 
 // PostgreSQL reads a prepared transaction from the WAL until the next checkpoint.
 Lsn WalAppender::get_oldest_needed_lsn(Lsn first_lsn) const {
-  const Lsn lsn = std::max(transactions_.get_oldest_lsn(), first_lsn);
-  return lsn - lsn.value % kWalPageSize;
+  return std::max(transactions_.get_oldest_lsn(), first_lsn);
 }
 
 Task<Result<Buffer>> WalAppender::read_page(Lsn page_lsn, bool allows_gaps) {

@@ -35,13 +35,20 @@ void remove_expired_leases(DatabaseRecord& database, uint64_t now_ms, LeaseExpir
   });
 }
 
-// The leases of commands are counted separately, so that long leases cannot displace them.
+bool is_process_holder(std::string_view holder) {
+  return holder == kCommandLeaseHolder || holder == kPrimaryLeaseHolder ||
+         holder == kReplicaLeaseHolder || holder == kWalServerLeaseHolder;
+}
+
+// The leases of each kind of process are counted separately, so that no others can displace them.
 Status check_lease_limits(const DatabaseRecord& database, const LeaseRecord& new_lease) {
   std::set<Lsn> lsns{new_lease.lsn};
   size_t lease_count = 1;
   for (const LeaseRecord& lease : database.leases) {
-    if ((lease.holder == kCommandLeaseHolder) != (new_lease.holder == kCommandLeaseHolder))
+    if (lease.holder != new_lease.holder &&
+        (is_process_holder(lease.holder) || is_process_holder(new_lease.holder))) {
       continue;
+    }
     lsns.insert(lease.lsn);
     ++lease_count;
   }
@@ -50,6 +57,24 @@ Status check_lease_limits(const DatabaseRecord& database, const LeaseRecord& new
       ErrorCode::kConflict,
       "the database has too many leases: lsn_count={} (at most {}) lease_count={} (at most {})",
       lsns.size(), kMaxLeasedLsnCount, lease_count, kMaxLeaseCount);
+}
+
+// Makes existing retain everything that lease would.
+void extend_lease(LeaseRecord& existing, const LeaseRecord& lease) {
+  existing.lsn = std::min(existing.lsn, lease.lsn);
+  existing.expiry_unix_time_ms = std::max(existing.expiry_unix_time_ms, lease.expiry_unix_time_ms);
+  existing.renewal_deadline_ms = lease.renewal_deadline_ms;
+  existing.max_duration_seconds =
+      std::max(existing.max_duration_seconds, lease.max_duration_seconds);
+  existing.grant_id = lease.grant_id;
+}
+
+// Returns the holder's highest lease below lease.lsn, or else its lowest. It must have one.
+LeaseRecord& find_nearest_lease(DatabaseRecord& database, const LeaseRecord& lease) {
+  return *std::ranges::min_element(database.leases, {}, [&](const LeaseRecord& other) {
+    const auto [low_lsn, high_lsn] = std::minmax(other.lsn, lease.lsn);
+    return std::tuple(other.holder != lease.holder, other.lsn > lease.lsn, high_lsn - low_lsn);
+  });
 }
 
 // A holder may renew a lease that precedes the limit, because a mount's overlay is useless without.
@@ -154,15 +179,15 @@ Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms, L
   RETURN_IF_ERROR(check_lease_duration(database, lease));
   for (LeaseRecord& existing : database.leases) {
     if (existing.lsn != lease.lsn || existing.holder != lease.holder) continue;
-    existing.expiry_unix_time_ms =
-        std::max(existing.expiry_unix_time_ms, lease.expiry_unix_time_ms);
-    existing.renewal_deadline_ms = lease.renewal_deadline_ms;
-    existing.max_duration_seconds =
-        std::max(existing.max_duration_seconds, lease.max_duration_seconds);
-    existing.grant_id = lease.grant_id;
+    extend_lease(existing, lease);
     return {};
   }
-  RETURN_IF_ERROR(check_lease_limits(database, lease));
+  if (Status status = check_lease_limits(database, lease); !status) {
+    if (!is_process_holder(lease.holder) || lease.max_duration_seconds > kMinLeaseLimitSeconds)
+      return status;
+    extend_lease(find_nearest_lease(database, lease), lease);
+    return {};
+  }
   database.leases.push_back(std::move(lease));
   return {};
 }

@@ -38,6 +38,7 @@ enum class LeaseExpiry : uint8_t {
 
 // Adds lease, or extends the one of the same LSN and holder. Returns kLsnTooOld if lease.lsn is
 // below the retention LSN, and kConflict if the database has too many leases or a lower limit.
+// The short lease of a running process is never one too many: it extends another of its holder.
 Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms,
                  LeaseExpiry expiry = LeaseExpiry::kAll);
 

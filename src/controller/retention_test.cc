@@ -107,6 +107,25 @@ TEST(RetentionRulesTest, LeaseLimitsCountLsnsAndHoldersButNotCommands) {
   EXPECT_EQ(request_lease(1, ""), std::nullopt);
 }
 
+TEST(RetentionRulesTest, LeaseOfAProcessExtendsAnotherAtTheLimit) {
+  DatabaseRecord database;
+  for (const char* holder : {"", kWalServerLeaseHolder}) {
+    for (uint64_t index = 1; index <= 256; ++index)
+      EXPECT_SUCCESS(add_lease(database, {Lsn{10 * index}, holder, 2000}, 1000));
+  }
+  const auto request_lease = [&](uint64_t lsn, const char* holder, uint64_t duration_seconds) {
+    return get_error_code(add_lease(database, {Lsn{lsn}, holder, 3000, 0, duration_seconds}, 1000));
+  };
+  EXPECT_EQ(request_lease(29, kReplicaLeaseHolder, 60), std::nullopt);
+  EXPECT_EQ(request_lease(39, kWalServerLeaseHolder, 60), std::nullopt);
+  EXPECT_EQ(request_lease(5, kWalServerLeaseHolder, 60), std::nullopt);
+  EXPECT_EQ(request_lease(49, kWalServerLeaseHolder, 61), ErrorCode::kConflict);
+  EXPECT_EQ(database.leases.size(), 513);
+  advance_retention(database, {}, 2000);
+  const auto has_lsn = [](uint64_t lsn) { return testing::Field(&LeaseRecord::lsn, Lsn{lsn}); };
+  EXPECT_THAT(database.leases, testing::ElementsAre(has_lsn(5), has_lsn(30), has_lsn(29)));
+}
+
 TEST(RetentionRulesTest, LeasesOfVersion2HaveNoHolder) {
   DatabaseRecord database = make_two_shard_database();
   database.retention.legacy_leases = {{12'000, Lsn{99}}};

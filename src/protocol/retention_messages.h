@@ -34,8 +34,12 @@ struct SetRetentionRequest {
   uint64_t retention_seconds = 0;
 };
 
-// Holds the short leases of running commands. They have their own limit on the number of LSNs.
+// The holders of the short leases of running processes. Each has its own limit on the number of
+// LSNs.
 constexpr const char* kCommandLeaseHolder = "command";
+constexpr const char* kPrimaryLeaseHolder = "compute";
+constexpr const char* kReplicaLeaseHolder = "compute-replica";
+constexpr const char* kWalServerLeaseHolder = "wal-serve";
 constexpr size_t kMaxLeaseHolderBytes = 128;
 constexpr Duration kMaxLeaseRenewalInterval = 5min;
 

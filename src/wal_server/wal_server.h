@@ -1,7 +1,7 @@
 // Serves the committed WAL of a database by PostgreSQL's physical replication protocol.
 #pragma once
 
-#include "client/database.h"
+#include "client/retention_lease.h"
 #include "wal_server/authentication.h"
 
 namespace pagestore::wal_server {
@@ -14,7 +14,7 @@ struct ServerOptions {
 
   // The functions may be empty.
   // Is called to retain the WAL that a connected client would request after a restart.
-  std::function<Task<Status>(Lsn lsn, Duration duration)> request_lease;
+  std::function<LeaseRequester(const Database&)> make_lease_requester;
   // Opens an ancestor of a branch, whose log has the WAL before the branch point.
   std::function<Task<Result<std::unique_ptr<Database>>>(DatabaseId)> open_ancestor;
   std::function<void(Lsn replayed_lsn)> on_feedback;

@@ -1,6 +1,5 @@
 #include "wal_server/wal_stream.h"
 
-#include "client/retention_lease.h"
 #include "runtime/retry.h"
 #include "wal_server/log_reader.h"
 
@@ -39,14 +38,7 @@ class WalStream {
     tasks.spawn(end_stream_after(send_wal()));
     tasks.spawn(end_stream_after(receive_feedback()));
     tasks.spawn(end_stream_after(request_feedback()));
-    if (options_.request_lease) {
-      // After a restart, a client requests the whole of its last segment.
-      const auto select_lsn = [this](Lsn /*max_lsn*/) {
-        return flushed_lsn_ - flushed_lsn_.value % log_end_.segment_size;
-      };
-      tasks.spawn(hold_retention_lease(
-          scheduler_, {[] { return kMaxLsn; }, select_lsn, options_.request_lease}));
-    }
+    hold_lease(database_, kMaxLsn);
     if (!status_) co_await stream_ended_.wait();
     // No task may be cancelled within a message.
     const Semaphore::Permit permit = co_await send_mutex_.acquire();
@@ -55,6 +47,16 @@ class WalStream {
   }
 
  private:
+  // Retains the WAL of database before end_lsn that the client would request after a restart.
+  void hold_lease(const Database& database, Lsn end_lsn) {
+    if (!options_.make_lease_requester) return;
+    const auto select_lsn = [this, end_lsn](Lsn max_lsn) {
+      return flushed_lsn_ < end_lsn ? flushed_lsn_ : max_lsn;
+    };
+    lease_tasks_.spawn(hold_retention_lease(
+        scheduler_, {[] { return kMaxLsn; }, select_lsn, options_.make_lease_requester(database)}));
+  }
+
   Task<> end_stream_after(Task<Status> task) {
     const Status status = co_await task;
     if (!status_) status_ = status;
@@ -106,6 +108,7 @@ class WalStream {
                              "lsn={} precedes branch_lsn={}, and the log of the parent {} is lost",
                              sent_lsn_, end_lsn, route.name);
       }
+      hold_lease(**parent, end_lsn);
       ancestors.push_back({std::move(*parent), end_lsn});
     }
     for (; !ancestors.empty(); ancestors.pop_back()) {
@@ -164,9 +167,11 @@ class WalStream {
         co_return make_error(ErrorCode::kUnavailable, "the client has abandoned the stream");
       ByteReader reader(message.body);
       if (read_integer<char>(reader) != 'r') continue;  // No primary gets hot_standby_feedback.
-      std::ignore = read_integer<uint64_t>(reader);     // The written LSN.
+      const Lsn written_lsn{read_integer<uint64_t>(reader)};
       const Lsn flushed_lsn{read_integer<uint64_t>(reader)};
-      flushed_lsn_ = std::clamp(flushed_lsn, flushed_lsn_, sent_lsn_);
+      // By default, pg_receivewal reports no flushed LSN. It syncs each segment before the next.
+      flushed_lsn_ =
+          std::clamp(flushed_lsn == Lsn{} ? written_lsn : flushed_lsn, flushed_lsn_, sent_lsn_);
       replayed_lsn_ = Lsn{read_integer<uint64_t>(reader)};
       if (options_.on_feedback) options_.on_feedback(replayed_lsn_);
       std::ignore = read_integer<int64_t>(reader);  // The client's time.
@@ -186,6 +191,7 @@ class WalStream {
   Semaphore send_mutex_{scheduler_, 1};
   std::optional<Status> status_;
   Signal stream_ended_{scheduler_};
+  TaskGroup lease_tasks_;
 };
 
 }  // namespace

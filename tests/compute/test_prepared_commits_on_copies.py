@@ -18,7 +18,6 @@ SETTINGS = {"max_prepared_transactions": 2, "autovacuum": "off"}
 OPTIONS = ["--listen_addresses=", "--max_prepared_transactions=2", "--fsync=off"]
 
 
-@open_bug("bug-prepared-commit-stops-standby")
 def test_standby_replays_prepared_commits_from_before_the_tracking(
     create_database, start_compute, start_wal_server, scratch_directory
 ):
@@ -31,15 +30,8 @@ def test_standby_replays_prepared_commits_from_before_the_tracking(
 
         def wait_for_replay():
             [(lsn,)] = compute.run_sql("select pg_current_wal_flush_lsn()")
-
-            def has_replayed():
-                try:
-                    return standby.run_sql(f"select pg_last_wal_replay_lsn() >= '{lsn}'") == "t"
-                except RuntimeError:
-                    check_promise(SLRU_ERROR not in standby.read_log(), SLRU_ERROR)
-                    raise
-
-            wait_until(has_replayed, f"the standby has replayed lsn={lsn}")
+            query = f"select pg_last_wal_replay_lsn() >= '{lsn}'"
+            wait_until(lambda: standby.run_sql(query) == "t", f"the standby has replayed lsn={lsn}")
 
         conninfo_option = f"--primary_conninfo={format_conninfo(start_wal_server())}"
         standby.start(*OPTIONS, conninfo_option, ready_message="ready to accept read-only")

@@ -47,7 +47,6 @@ def check_replica_starts(replica, known_error):
         raise
 
 
-@open_bug("bug-lease-quota-prevents-replica-start")
 def test_replica_starts_with_a_full_quota_of_leases(cluster, source, replica):
     source.run_sql("create table item (id int)")
     script = "insert into item values (1); select pg_current_wal_flush_lsn();\n"
@@ -58,7 +57,7 @@ def test_replica_starts_with_a_full_quota_of_leases(cluster, source, replica):
     for lsn in lsns:
         body = json.dumps({"lsn": lsn, "duration_seconds": 3600})
         assert api.send("POST", "/v1/databases/db/leases", body).status == 200
-    check_replica_starts(replica, "too many leases")
+    replica.start("--read-only")
     assert replica.run_sql("select count(*) from item") == [(len(lsns) + 1,)]
 
 

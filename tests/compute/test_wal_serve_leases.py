@@ -2,12 +2,12 @@
 
 import contextlib
 
+import psycopg2.extras
 import pytest
 
 from tests.compute.test_wal_serve import format_conninfo, password_path, start_wal_server
 from tests.support import postgres
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import open_bug, wait_for_promise
 from tests.support.postgres import parse_lsn
 
 __all__ = ["password_path", "start_wal_server"]
@@ -22,8 +22,8 @@ def cluster(start_cluster):
     return start_cluster(*options, "--controller-options=collection-interval=0.5")
 
 
-def list_leased_lsns(cluster, holder):
-    leases = cluster.run_json("database", "retention", "db")["leases"]
+def list_leased_lsns(cluster, holder, database_name="db"):
+    leases = cluster.run_json("database", "retention", database_name)["leases"]
     return [parse_lsn(lease["lsn"]) for lease in leases if lease["holder"] == holder]
 
 
@@ -42,7 +42,6 @@ def receive_wal(port, directory):
             receiver.kill()
 
 
-@open_bug("bug-wal-serve-gets-no-lease")
 def test_client_in_the_segment_of_the_retention_lsn_gets_a_lease(
     cluster, start_server, start_wal_server, scratch_directory
 ):
@@ -59,10 +58,9 @@ def test_client_in_the_segment_of_the_retention_lsn_gets_a_lease(
         120,
     )
     with receive_wal(start_wal_server(), scratch_directory / "archive"):
-        wait_for_promise(lambda: list_leased_lsns(cluster, "wal-serve"), "a lease exists", 10)
+        wait_until(lambda: list_leased_lsns(cluster, "wal-serve"), "a lease exists", 10)
 
 
-@open_bug("bug-receivewal-stops-retention")
 def test_lease_follows_a_client_that_reports_no_flushed_lsn(
     cluster, create_database, start_compute, start_wal_server, scratch_directory
 ):
@@ -75,8 +73,30 @@ def test_lease_follows_a_client_that_reports_no_flushed_lsn(
         [first_lsn] = wait_until(lambda: list_leased_lsns(cluster, "wal-serve"), "a lease exists")
         compute.run_sql(*switch_segment * 3)
         wait_until(lambda: len(list(archive.glob("?" * 24))) >= 3, "3 segments are complete")
-        wait_for_promise(
+        wait_until(
             lambda: max(list_leased_lsns(cluster, "wal-serve")) > first_lsn,
             "the lease has left the first segment",
             RENEWAL_TIMEOUT_SECONDS,
+        )
+
+
+def test_client_of_a_branch_gets_a_lease_of_the_inherited_wal(
+    cluster, start_server, start_wal_server
+):
+    source = start_server()
+    cluster.run("database", "create", "parent", "--shards=1", f"--source={source.conninfo}")
+    source.run_sql("create table item as select generate_series(1, 1000)")
+    cluster.run("wal", "append", "parent", *source.get_wal_options())
+    branch_lsn = parse_lsn(cluster.show_database("parent")["commit_lsn"])
+    cluster.run("database", "branch", "db", "--from=parent")
+    segment_lsn = branch_lsn - branch_lsn % SEGMENT_SIZE
+    connection = psycopg2.connect(
+        format_conninfo(start_wal_server()),
+        connection_factory=psycopg2.extras.PhysicalReplicationConnection,
+    )
+    with contextlib.closing(connection):
+        connection.cursor().start_replication(start_lsn=segment_lsn)
+        wait_until(
+            lambda: list_leased_lsns(cluster, "wal-serve", "parent") == [segment_lsn],
+            "the parent has a lease",
         )

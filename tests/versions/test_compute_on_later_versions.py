@@ -57,7 +57,6 @@ def test_repeated_drop_of_a_database_removes_it_from_the_store(start_compute):
     check_promise(not directory.exists(), f"{directory} exists again")
 
 
-@open_bug("bug-idle-invalidated-slot-stops-retention")
 def test_slot_that_is_invalidated_as_idle_gets_no_lease(cluster, start_compute):
     compute = start_compute(wal_level="logical", idle_replication_slot_timeout=1)
     [(slot_lsn,)] = compute.run_sql(
@@ -77,5 +76,5 @@ def test_slot_that_is_invalidated_as_idle_gets_no_lease(cluster, start_compute):
     deadline = time.monotonic() + 2 * RENEWAL_INTERVAL_SECONDS
     while time.monotonic() < deadline:
         renewed_leases = [lease for lease in list_slot_leases() if lease not in previous_leases]
-        check_promise(not renewed_leases, f"slot_lsn={slot_lsn} has {renewed_leases}")
+        assert not renewed_leases, f"slot_lsn={slot_lsn}"
         time.sleep(0.5)
