@@ -23,6 +23,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Threads that wait for a CPU](thread-placement.md)
 - [Interference between threads on one machine](machine-interference.md)
 - [A permanent trace of the latency tail](latency-trace.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [Stalls that were seen once](unexplained-stalls.md)
 - [Scaling out on separate machines](scale-out.md)
 - [The system runtime](system-runtime.md)
