@@ -31,7 +31,7 @@ These failures are, or appear to be, bugs of PostgreSQL:
 ## Leads
 
 - After a cancelled `DROP DATABASE`, `CREATE DATABASE` with the same `OID` before a restart writes over the store's old relations, which could bring old
-  rows back.
+  rows back. It did, and [is now refused](bugs/bug-cancelled-database-drop-stays-in-store.md).
 - At the quota, `VACUUM` of an unlogged table failed once when it extended the visibility map, so it could not free the space.
 - By the code, `/health` of a compute stays 200 during `pg_ctl stop -m smart`, because `src/compute/instance.cc` never clears `is_ready_`.
 - `append_until` with an `end_lsn` at or below the log's end succeeds even if no record ends there (`starts_after_end` in `src/sdk/stream_cutter.cc`).

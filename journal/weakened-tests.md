@@ -102,3 +102,5 @@ For each change, a model that had not written it compared the test with its form
 | `model_test.cc` | Branches under object damage, and fails on a primary's `corruption` | Stricter. Between a merge and the next backup, only the runs with object loss damage the merged manifest, and they accept `corruption` |
 | `test_manual.py` | Finds the known issues in the README | As strict |
 | `simulated_seeds` | Omits seed 268 | That seed is an [expected failure](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) |
+| `test_standby_and_replica_follow_timeline_2` | Expects the compute's own timeline instead of 2, and is renamed | Awaits a second reader. The first compute of an import now switches |
+| `test_new_follower_of_a_branch_refuses_the_slot_of_the_parent` | Passes `--database-id`, without which an earlier check refuses the branch | Awaits a second reader |

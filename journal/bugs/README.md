@@ -267,6 +267,8 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [An import refused a healthy backup that an index build spanned](bug-torn-page-of-index-build.md)
 - [Open: a lagging follower does not pass two promotions in one segment](bug-two-promotions-in-one-segment.md)
 - [`wal follow` took unflushed WAL for a diverged history](bug-unflushed-wal-taken-as-diverged.md)
+- [An overlay loses its unfetched pages after its lease has expired](bug-unmounted-overlay-loses-pages.md)
+- [`wal append --until-lsn` with the primary's LSN takes abandoned records of a lagging standby](bug-until-lsn-of-primary-takes-abandoned-records.md)
 - [`wal append --until-lsn` took abandoned records from a lagging standby](bug-until-lsn-takes-abandoned-records.md)
 - [`verify` reports corruption while the retention LSN is within the base backup](bug-verify-starts-within-backup.md)
 - [A restarted `wal follow` appends undone WAL to the branch that has its database's name](bug-wal-follow-moves-to-renamed-branch.md)

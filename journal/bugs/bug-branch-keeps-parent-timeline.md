@@ -40,7 +40,7 @@ A recovery from that archive had the lost commit, and lacked the compute's. The 
 
 A compute with `--replace-writer` now switches if the log has the follower's mark. It removes the mark after the switch, so a successor repeats a switch that was not appended.
 It switches also if the log ends with a shutdown checkpoint, because the source can have run again. The source's standbys and archives need a new base backup after a failover.
-A log without the mark [still keeps its timeline](bug-root-database-shares-timeline.md).
+[A later fix](bug-root-database-shares-timeline.md) has extended this to every import.
 
 Test: `test_failover_leaves_the_timeline_of_the_source`.
 

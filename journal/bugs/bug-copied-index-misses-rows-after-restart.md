@@ -19,5 +19,19 @@ The second sets `pd_lower` itself. No test has a GIN index with two chains of pe
 
 **Cost.** Each start reads every BRIN index. A repaired one excludes no range until `VACUUM` or `REINDEX`.
 
-**Not repaired.** A BRIN index whose stale summaries had all returned to the map under release 0.3.0 looks intact. The posting trees of a GIN index from PostgreSQL 9.3 or earlier,
-and nonstandard pages of extensions, are lost in such a copy; only the written pages had them.
+**Not repaired.** A BRIN index whose stale summaries had all returned to the map under release 0.3.0 looks intact.
+
+## Posting trees of PostgreSQL 9.3
+
+Their items are above `pd_lower`. With such pages made by a test, a scan of the copy returned 0 of 200 rows, without an error.
+
+A compute now raises `pd_lower` of those pages in each GIN index whose metapage has a version below 2, so its own copies are whole. A source's copy has lost the items, which shows as a count of items that are all zero.
+The repair sets an undefined bit in `pd_flags` of such a page, so PostgreSQL fails with `invalid page in block` until `REINDEX`. The items cannot be rebuilt without the operator class.
+
+The test is `test_posting_trees_of_version_9_3_are_copied_whole_or_unreadable`; it has no internal posting page. Each start reads all of such an index, and the first holds its old posting pages in memory.
+
+## Pages of extensions: open
+
+No fix can cover a followed source. Its WAL lacks the bytes, and does not name the template, so two templates that differ only in those bytes give the same log. Nothing detects the loss either:
+a standard page has the same image. Stock standbys lose them too. A compute sees the written page, but most standard pages have stale bytes there, and it can append an image only while no server runs,
+so a kill would still lose them. `test_copy_keeps_data_between_the_bounds_of_a_page` is expected to fail.

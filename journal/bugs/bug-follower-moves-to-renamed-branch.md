@@ -37,6 +37,6 @@ Found by an independent test of this fix, by a model. Fixed for the service.
 After its refusal, a restarted service logged `slot_retained` with the remedy `pg_drop_replication_slot`. Once the operator had run that, the next retry created a new slot, and appended the undone `DROP TABLE`.
 
 The slot was the only guard. The service now makes the first append to a branch only if its table has `database-id`, whatever the slot is. The two exemptions above remain.
-Making the refusal final was rejected, because the next start of the service would append. `wal follow` omits the remedy after a conflict, but [still depends on the slot](bug-wal-follow-moves-to-renamed-branch.md).
+Making the refusal final was rejected, because the next start of the service would append. `wal follow` omits the remedy after a conflict, and [later got a similar check](bug-wal-follow-moves-to-renamed-branch.md).
 
 Test: `test_restarted_service_needs_the_id_of_a_branch`. Cost: a table that is meant to start following a branch needs `database-id`.

@@ -11,10 +11,21 @@ Nothing is checked at all if the last writer was a follower or `wal append` of 0
 
 The compute has no connection to the source, and the log is the same as after a complete move-in. Only a follower of this release marks a log as followed.
 
-## Next step
+## Why no compute can detect it
 
-A fix needs evidence from outside the log, such as the source's control file as an argument of the first compute. It has not been tried.
+Take two runs with the same WAL up to the shutdown checkpoint. In one the source stays stopped. In the other it starts, commits and stops while no follower runs. Those steps send nothing to the cluster,
+so the cluster's state, the compute's arguments and everything that it can reach are equal, if the source is on another machine. The compute therefore starts in both runs or in neither, and the first is the documented move-in.
+
+| Evidence | Objection |
+|---|---|
+| A running follower as a witness | It cannot tell a stopped source from an unreachable one |
+| A connection to the source's address | The source is stopped again, and another server can have that address |
+| The source's `pg_control` or checkpoint LSN as a required argument | Refuses the documented move-in. It shows only the time at which it was copied, as does `wal append` of the stopped source's `pg_wal`, which the manual now advises as the last step |
+
+The same holds for a writer without a mark. A library or `wal append` stores WAL up to an end that its caller states, and a compute on such a log is the documented way to run a copy.
+
+The missing commits stay on the source, and were never acknowledged by the cluster. The two histories [no longer share a timeline](bug-root-database-shares-timeline.md).
 
 ## Test
 
-`test_compute_has_the_commits_of_a_source_that_has_run_again` in `tests/compute/test_move_in.py`.
+`test_compute_has_the_commits_of_a_source_that_has_run_again` in `tests/compute/test_move_in.py` is expected to fail.

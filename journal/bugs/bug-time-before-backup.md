@@ -18,13 +18,16 @@ every such commit follows the start. `database show --times` uses the same bound
 
 Rounding up alone would refuse times that are provably right. It would also refuse the time directly after the import of a
 small database, so the import now ends only after the interval. The source's clock at the backup would be exact, but a backup
-directory does not have it. A checkpointer that stalls for over 0.1 s at that point can still exceed the margin.
+directory does not have it.
+
+A checkpointer that stalled for over 0.1 s at that point still exceeded the margin. The interval now ends 1.1 s after the time of the backup's `pg_control` itself, which PostgreSQL reads
+when it updates the file, after the checkpoint. Every import has stored that time. The test delays `time()` in the checkpointer with a preloaded library.
 
 ## Tests
 
-The first two tests of `tests/restore/test_targets.py`.
+The first three tests of `tests/restore/test_targets.py`.
 
 ## Cost
 
-Some right targets within 1.1 s of the backup's start are refused; the error gives the backup's LSN. The import of a backup
+Some right targets between the backup's start and 1.1 s after its last checkpoint, or after a standby's last update of `pg_control`, are refused; the error gives the backup's LSN. The import of a backup
 that is younger than 1.1 s waits for the rest of that time.

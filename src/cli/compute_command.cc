@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/database_command.h"
+#include "cli/orphaned_directories.h"
 #include "cli/page_repairs.h"
 #include "cli/restore_content.h"
 #include "cli/restore_state.h"
@@ -65,9 +66,11 @@ class CommandHost final : public compute::ComputeHost {
                         co_await read_page_repairs(*reader, content, RepairScope::kLog));
     CO_ASSIGN_OR_RETURN(auto prepared_ids,
                         co_await read_prepared_ids(*reader, content.state, content.state_forks));
+    CO_ASSIGN_OR_RETURN(auto directories, co_await read_orphaned_directories(*reader, content));
     co_return compute::StartupChanges{{first_id, get_unused_transaction_id(content.state)},
                                       std::move(repairs),
-                                      std::move(prepared_ids)};
+                                      std::move(prepared_ids),
+                                      std::move(directories)};
   }
 
   void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {
@@ -165,6 +168,7 @@ class ComputeCommand : public DatabaseCommand {
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     install_stop_handlers();
     options_.cluster_uuid = get_cluster_uuid(context.endpoint);
+    options_.cluster_version = get_cluster_version(context.endpoint);
     CommandHost host(context, database, options_);
     co_return co_await compute::run_compute(
         {context.system_runtime, context.client, database, host, options_});

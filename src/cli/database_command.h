@@ -25,6 +25,7 @@ class DatabaseCommand : public ClientCommand {
   virtual Task<Status> run_with_database(ClientContext& context, Database& database) = 0;
 
   [[nodiscard]] const std::string& get_database_name() const { return name_; }
+  [[nodiscard]] bool has_database_id() const { return database_id_.has_value(); }
 
  private:
   Task<Status> run_with_client(ClientContext& context) final {

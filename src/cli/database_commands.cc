@@ -123,6 +123,7 @@ class CreateCommand final : public ClientCommand {
     if (backup_directory_) {
       const bool requires_manifest = !assumes_complete_ && !initdb_.is_selected();
       CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_, requires_manifest));
+      backup->has_source = !initdb_.is_selected();
     }
     const std::string next_step =
         has_import && !initdb_.is_selected() ? describe_next_step(backup) : "";

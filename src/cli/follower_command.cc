@@ -79,14 +79,22 @@ class FollowerCommand final : public Command {
   bool apply_configuration() {
     const std::vector<FollowedDatabase>& databases = configuration_.databases;
     const std::scoped_lock lock(mutex_);
-    for (auto& [name, follower] : followers_) {
-      if (std::ranges::count(databases, follower.get_database()) == 0) follower.request_stop();
+    std::map<std::string, std::optional<WalFollower::Identity>> identities;
+    for (auto entry = followers_.begin(); entry != followers_.end();) {
+      auto& [name, follower] = *entry;
+      const auto database = std::ranges::find(databases, name, &FollowedDatabase::name);
+      const bool has_same_table =
+          database != databases.end() && database->has_same_table(follower.get_database());
+      // A replacement would fence the successor, which only a change of the table may do.
+      const bool is_fenced = follower.get_state() == SupervisedFollower::State::kFenced;
+      if (!has_same_table || (!is_fenced && *database != follower.get_database()))
+        follower.request_stop();
+      const bool is_removed = follower.is_stopping() && follower.has_ended();
+      if (is_removed && has_same_table) identities[name] = follower.get_identity();
+      entry = is_removed ? followers_.erase(entry) : std::next(entry);
     }
-    std::erase_if(followers_, [](const auto& entry) {
-      return entry.second.is_stopping() && entry.second.has_ended();
-    });
     for (const FollowedDatabase& database : databases)
-      followers_.try_emplace(database.name, database, metrics_);
+      followers_.try_emplace(database.name, database, metrics_, identities[database.name]);
     return std::ranges::none_of(followers_,
                                 [](const auto& entry) { return entry.second.is_stopping(); });
   }

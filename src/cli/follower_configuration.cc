@@ -50,13 +50,18 @@ FollowedDatabase read_database(TableReader& reader, const GlobalOptions& options
 
 }  // namespace
 
-bool FollowedDatabase::operator==(const FollowedDatabase& other) const {
+bool FollowedDatabase::has_same_table(const FollowedDatabase& other) const {
   const auto get_settings = [](const FollowedDatabase& database) {
     const auto& [name, database_id, source, options] = database;
-    return std::tie(name, database_id, source.conninfo, source.slot_name,
-                    options.controller_addresses, options.ca_file, options.token_file);
+    return std::tie(name, database_id, source.conninfo, source.slot_name, options.token_file);
   };
   return get_settings(*this) == get_settings(other);
+}
+
+bool FollowedDatabase::operator==(const FollowedDatabase& other) const {
+  return has_same_table(other) &&
+         options.controller_addresses == other.options.controller_addresses &&
+         options.ca_file == other.options.ca_file;
 }
 
 Result<FollowerConfiguration> load_follower_configuration(const std::string& path,

@@ -13,6 +13,8 @@ struct FollowedDatabase {
   wal_source::WalReceiver::Options source;
   GlobalOptions options;  // The cluster, and this database's credentials.
 
+  // Ignores the keys of the cluster.
+  [[nodiscard]] bool has_same_table(const FollowedDatabase& other) const;
   [[nodiscard]] bool operator==(const FollowedDatabase& other) const;
 };
 

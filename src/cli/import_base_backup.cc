@@ -3,6 +3,7 @@
 #include "cli/append_pipeline.h"
 #include "cli/progress.h"
 #include "cli/stop_signal.h"
+#include "client/follower_mark.h"
 #include "postgres/state/backup_slru_check.h"
 #include "postgres/state/backup_state.h"
 #include "postgres/state/tablespace_check.h"
@@ -66,11 +67,12 @@ Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressRe
   }
 }
 
-// `restore --time` may refuse a time just after the checkpoint's, but none after the import.
-Task<> wait_until_time_is_restorable(Runtime& runtime, postgres::Checkpoint checkpoint) {
+// `restore --time` may refuse a time just after those of pg_control, but none after the import.
+Task<> wait_until_time_is_restorable(Runtime& runtime, postgres::ControlFile file) {
+  const int64_t update_time = std::max(file.checkpoint.unix_time, file.unix_time);
   constexpr int64_t kMaxWaitMs = postgres::kMaxCheckpointTimeError / 1ms;
-  const auto age_ms = static_cast<int64_t>(runtime.get_unix_time_ms() -
-                                           1000 * static_cast<uint64_t>(checkpoint.unix_time));
+  const auto age_ms =
+      static_cast<int64_t>(runtime.get_unix_time_ms() - 1000 * static_cast<uint64_t>(update_time));
   co_await sleep_for(runtime, (kMaxWaitMs - std::clamp<int64_t>(age_ms, 0, kMaxWaitMs)) * 1ms);
 }
 
@@ -149,6 +151,8 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   ProgressReporter state_progress("Importing state", ProgressReporter::Unit::kBytes);
   ProgressReporter progress("Importing", ProgressReporter::Unit::kBytes, reader.get_page_bytes());
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Writer> writer, co_await database.open_writer());
+  if (backup.has_source)
+    CO_RETURN_IF_ERROR(co_await save_source_mark(database, writer->get_epoch()));
   AppendPipeline pipeline(runtime, *writer);
   const Lsn lsn = reader.get_cursor().end_lsn;
   const bool is_streamed = reader.is_streaming();
@@ -178,7 +182,7 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   }));
   CO_RETURN_IF_ERROR(co_await pipeline.append(ImportEnd{cursor}, [] {}));
   CO_RETURN_IF_ERROR(co_await pipeline.wait_until_idle());
-  co_await wait_until_time_is_restorable(runtime, reader.get_control_file().checkpoint);
+  co_await wait_until_time_is_restorable(runtime, reader.get_control_file());
   co_return {};
 }
 

@@ -7,8 +7,9 @@ namespace pagestore {
 
 struct OpenedBackup {
   std::shared_ptr<postgres::BaseBackupReader> reader;
-  bool has_wal = false;  // Its pg_wal reaches its consistency point.
-  std::string conninfo;  // Of the server, if reader is streaming.
+  bool has_wal = false;    // Its pg_wal reaches its consistency point.
+  std::string conninfo;    // Of the server, if reader is streaming.
+  bool has_source = true;  // False if the server of the backup no longer exists.
 };
 
 // Makes every check that does not need the content of relation files. requires_manifest is false

@@ -274,12 +274,16 @@ Task<Status> DatabaseCheck::repair_index(postgres::IndexRepair& index) {
   CO_RETURN_IF_ERROR(co_await scan_fork(
       reader_, index.get_fork_id(),
       [&](const PageKey& key, const Page& page) { index.add_page(key.block, page); }));
+  if (scope_ == RepairScope::kLog)
+    std::ranges::copy(index.get_posting_pages(), std::back_inserter(repairs_));
   std::vector<PageRepair> repairs = index.list_repairs();
   if (repairs.empty()) co_return {};
-  log_warning("index_repaired",
+  log_warning(index.has_lost_pages() ? "index_invalidated" : "index_repaired",
               {{"fork", index.get_fork_id()},
                {"cause", "CREATE DATABASE with STRATEGY WAL_LOG has not logged all of this index"},
-               {"effect", "a BRIN index has no summaries until VACUUM or REINDEX"}});
+               {"effect", index.has_lost_pages()
+                              ? "reads of its lost pages fail until REINDEX"
+                              : "a BRIN index has no summaries until VACUUM or REINDEX"}});
   std::ranges::move(repairs, std::back_inserter(repairs_));
   co_return {};
 }

@@ -35,8 +35,9 @@ std::string_view to_string(SupervisedFollower::State state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
-SupervisedFollower::SupervisedFollower(FollowedDatabase database, FollowerMetrics& metrics)
-    : database_(std::move(database)), metrics_(metrics), thread_([this] {
+SupervisedFollower::SupervisedFollower(FollowedDatabase database, FollowerMetrics& metrics,
+                                       std::optional<WalFollower::Identity> identity)
+    : database_(std::move(database)), identity_(identity), metrics_(metrics), thread_([this] {
         const State state = run_with_restarts();
         log_retained_slot(database_.name, database_.source);
         state_ = state;
@@ -90,12 +91,12 @@ GlobalOptions SupervisedFollower::make_options() const {
 
 Task<Status> SupervisedFollower::run_with_client(ClientContext& context) {
   bind_to_cluster(context.endpoint, cluster_uuid_);
-  wal_source::WalReceiver::Options source = database_.source;
   // The service restarts with a table that can be older than a swap of names.
-  source.refuses_new_branch = database_.database_id == DatabaseId::kNone;
+  const GuardedBranches guarded_branches =
+      database_.database_id == DatabaseId::kNone ? GuardedBranches::kAll : GuardedBranches::kNone;
   WalFollower follower(context.system_runtime, context.client, database_.name,
                        last_route_ ? last_route_->database_id : database_.database_id,
-                       std::move(source),
+                       guarded_branches, database_.source,
                        std::bind_front(&SupervisedFollower::record_progress, this), identity_);
   follower.set_former_log(former_log_);
   const Status status = co_await follower.follow_source(kStartupTimeout, stop_source_.get_token());

@@ -28,14 +28,18 @@ class SupervisedFollower final : private ClientCommand {
  public:
   enum class State : uint8_t { kConnecting, kStreaming, kFailing, kFenced, kStopped };
 
-  // metrics must have no series of this database.
-  SupervisedFollower(FollowedDatabase database, FollowerMetrics& metrics);
+  // metrics must have no series of this database. With the identity of an ended follower, this one
+  // does not fence the followers that have started after that one.
+  SupervisedFollower(FollowedDatabase database, FollowerMetrics& metrics,
+                     std::optional<WalFollower::Identity> identity);
   // Stops the thread, and waits for it.
   ~SupervisedFollower() override;
 
   [[nodiscard]] const FollowedDatabase& get_database() const { return database_; }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool has_ended() const { return state_ >= State::kFenced; }
+  // Requires has_ended().
+  [[nodiscard]] std::optional<WalFollower::Identity> get_identity() const { return identity_; }
   void request_stop() { stop_source_.request_stop(); }
   [[nodiscard]] bool is_stopping() const { return stop_source_.stop_requested(); }
 

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/append_pipeline.h"
+#include "cli/branch_guard.h"
 #include "cli/database_command.h"
 #include "cli/log_ancestry.h"
 #include "cli/progress.h"
@@ -58,7 +59,7 @@ class WalAppendCommand : public DatabaseCommand {
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     CO_ASSIGN_OR_RETURN(auto opened_reader, co_await open_reader(database));
     const auto reader = std::make_shared<ProvenWalReader>(std::move(opened_reader));
-    Status result = co_await append_new_records(context.runtime, database, reader);
+    Status result = co_await append_new_records(context, database, reader);
     if (result && reader->is_behind_cursor()) {
       result = co_await check_log_ancestry(context, database, *reader);
     }
@@ -89,8 +90,9 @@ class WalAppendCommand : public DatabaseCommand {
   }
 
   // Only a directory with a valid record that the log lacks fences the current writer.
-  Task<Status> append_new_records(Runtime& runtime, Database& database,
+  Task<Status> append_new_records(ClientContext& context, Database& database,
                                   std::shared_ptr<ProvenWalReader> reader) {
+    Runtime& runtime = context.runtime;
     Result<Chunks> chunks;
     while (true) {
       chunks = co_await start_read(runtime, reader);
@@ -101,10 +103,22 @@ class WalAppendCommand : public DatabaseCommand {
       CO_ASSIGN_OR_RETURN(*reader, co_await open_reader(database));
     }
     CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
+    if (!has_database_id() &&
+        postgres::find_timeline(reader->get_history(), position.cursor.end_lsn) ==
+            position.cursor.timeline) {
+      CO_ASSIGN_OR_RETURN(const auto refusal,
+                          co_await read_branch_refusal(context.client, database, position.cursor,
+                                                       GuardedBranches::kWithReusedName));
+      if (refusal) co_return Failure(*refusal);
+    }
     CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
     CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
-    if (has_follower_mark(files, position.active_writer_epoch))
+    if (has_follower_mark(files, position.active_writer_epoch)) {
       CO_RETURN_IF_ERROR(co_await save_follower_mark(database, writer->get_epoch()));
+    } else if (position.cursor.consistent_lsn != Lsn{} && !has_source_mark(files)) {
+      // An import of release 0.3.0 or earlier has saved none.
+      CO_RETURN_IF_ERROR(co_await save_source_mark(database, writer->get_epoch()));
+    }
     if (writer->get_initial_cursor().end_lsn != end_lsn_) {
       CO_ASSIGN_OR_RETURN(*reader, co_await open_reader(database));
       chunks = co_await start_read(runtime, reader);

@@ -50,13 +50,14 @@ class WalFollowCommand : public ClientCommand {
     install_reload_handler();  // There is nothing to reload.
     ProgressReporter reporter("Following", ProgressReporter::Unit::kBytes);
     WalFollower follower(runtime, context.client, database_name_,
-                         DatabaseId{database_id_.value_or(0)}, source_,
-                         [&](const WalFollower::Progress& progress) {
+                         DatabaseId{database_id_.value_or(0)},
+                         database_id_ ? GuardedBranches::kNone : GuardedBranches::kWithReusedName,
+                         source_, [&](const WalFollower::Progress& progress) {
                            if (progress.appended_bytes != 0)
                              reporter.add_completed(progress.appended_bytes);
                          });
     const Status status = co_await follower.follow_source(startup_timeout_seconds_ * 1s);
-    // A refused slot is all that keeps the next run from appending to a branch.
+    // The slot can be that of the database whose name the branch has taken.
     if (status || status.error().code != ErrorCode::kConflict)
       log_retained_slot(database_name_, source_);
     CO_RETURN_IF_ERROR(status);

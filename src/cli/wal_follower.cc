@@ -196,6 +196,9 @@ Task<Status> WalFollower::load_log_position() {
     co_return make_error(ErrorCode::kFenced, "writer_epoch={} has been replaced by writer_epoch={}",
                          writer_epoch_, position.active_writer_epoch);
   }
+  CO_ASSIGN_OR_RETURN(
+      source_.branch_refusal,
+      co_await read_branch_refusal(client_, *database_, position.cursor, guarded_branches_));
   known_writer_epoch_ = known_writer_epoch_.value_or(position.active_writer_epoch);
   start_at(position.cursor);
   pending_backup_ = position.pending_backup;

@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "cli/append_pipeline.h"
+#include "cli/branch_guard.h"
 #include "client/client.h"
 #include "net/system_runtime.h"
 #include "wal_source/wal_receiver.h"
@@ -32,12 +33,14 @@ class WalFollower {
   };
 
   WalFollower(SystemRuntime& runtime, Client& client, std::string database_name,
-              DatabaseId database_id, wal_source::WalReceiver::Options source,
-              ProgressHandler on_progress, std::optional<Identity> identity = std::nullopt)
+              DatabaseId database_id, GuardedBranches guarded_branches,
+              wal_source::WalReceiver::Options source, ProgressHandler on_progress,
+              std::optional<Identity> identity = std::nullopt)
       : runtime_(runtime),
         client_(client),
         database_name_(std::move(database_name)),
         database_id_(database_id),
+        guarded_branches_(guarded_branches),
         source_(std::move(source)),
         on_progress_(std::move(on_progress)),
         identity_(identity.value_or(Identity{runtime.get_random(), runtime.get_time()})) {}
@@ -76,6 +79,7 @@ class WalFollower {
   Client& client_;
   std::string database_name_;
   DatabaseId database_id_;  // As for Client::open_database.
+  const GuardedBranches guarded_branches_;
   wal_source::WalReceiver::Options source_;
   ProgressHandler on_progress_;
 

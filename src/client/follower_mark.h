@@ -16,4 +16,12 @@ constexpr std::string_view kFollowerMarkPath = "pagestore_followed";
 // Returns kFenced unless writer_epoch is the last.
 Task<Status> save_follower_mark(Database& database, uint64_t writer_epoch);
 
+// An empty file that marks a log whose timeline a server outside the cluster can continue. A
+// follower's mark implies it.
+constexpr std::string_view kSourceMarkPath = "pagestore_source";
+
+[[nodiscard]] bool has_source_mark(const ComputeFiles& files);
+// Returns kFenced unless writer_epoch is the last.
+Task<Status> save_source_mark(Database& database, uint64_t writer_epoch);
+
 }  // namespace pagestore

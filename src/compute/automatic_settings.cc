@@ -3,10 +3,16 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include <ranges>
+
+#include "base/log.h"
+
 namespace pagestore::compute {
 namespace {
 
 constexpr std::string_view kAlteredNamesPrefix = "# Changed by ALTER SYSTEM: ";
+// Release 0.3.0 has not saved this line.
+constexpr std::string_view kDetachedMark = "# Has no line of the role of a source.\n";
 
 // Returns the last value, which is the one that takes effect.
 std::optional<std::string> find_value(std::string_view content, std::string_view name) {
@@ -19,6 +25,32 @@ std::optional<std::string> find_value(std::string_view content, std::string_view
 
 void set_value(std::string& content, std::string_view name, const std::string& value) {
   if (find_value(content, name) != value) content += fmt::format("{} = '{}'\n", name, value);
+}
+
+// For a file that release 0.3.0 has saved. Its restore has put two overrides after the lines of the
+// source, and ALTER SYSTEM moves a setting to the end of the file. If it has moved or removed both,
+// any line can be the source's, except those two.
+std::string remove_source_lines(std::string_view content, bool is_copy) {
+  const auto lines = postgres::parse_configuration_lines(content);
+  std::map<std::string_view, size_t> override_indexes{{"archive_mode", lines.size()},
+                                                      {"synchronous_standby_names", lines.size()}};
+  for (size_t index = 0; index < lines.size(); ++index) {
+    if (const auto entry = override_indexes.find(lines[index].name);
+        entry != override_indexes.end())
+      entry->second = index;
+  }
+  const size_t end_index = std::ranges::min(override_indexes | std::views::values);
+  std::string result;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    const std::string& name = lines[index].name;
+    if (index < end_index && (postgres::is_role_of_source(name) ||
+                              (is_copy && name == postgres::kSubscriptionWorkerSetting))) {
+      log_warning("setting_disabled", {{"file", "postgresql.auto.conf"}, {"name", name}});
+    } else {
+      result += lines[index].text;
+    }
+  }
+  return result;
 }
 
 }  // namespace
@@ -37,6 +69,8 @@ std::string AutomaticSettings::make_initial_content(std::string_view restored_co
       altered_names_ = absl::StrSplit(names, ' ');
       content.erase(0, line_size + 1);
     }
+    content = content.starts_with(kDetachedMark) ? content.substr(kDetachedMark.size())
+                                                 : remove_source_lines(content, is_copy);
     for (const auto& [name, value] : logged_values) {
       // If neither file has the setting, postgresql.conf or the default has the logged value.
       if (!altered_names_.contains(name) &&
@@ -60,8 +94,9 @@ std::string AutomaticSettings::make_saved_content(std::string_view content) {
   for (const auto& [name, value] : initial_values_) {
     if (find_value(content, name) != value) altered_names_.insert(name);
   }
-  if (altered_names_.empty()) return std::string(content);
-  return fmt::format("{}{}\n{}", kAlteredNamesPrefix, fmt::join(altered_names_, " "), content);
+  if (altered_names_.empty()) return fmt::format("{}{}", kDetachedMark, content);
+  return fmt::format("{}{}\n{}{}", kAlteredNamesPrefix, fmt::join(altered_names_, " "),
+                     kDetachedMark, content);
 }
 
 }  // namespace pagestore::compute

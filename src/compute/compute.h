@@ -28,6 +28,7 @@ struct ComputeOptions {
   std::optional<std::string> bin_directory;
   std::vector<std::string> postgres_options;
   std::string cluster_uuid;
+  uint32_t cluster_version = 0;  // The active one at the start of the command.
 };
 
 // Sets pd_checksum in a page from the store. Empty if the cluster has no data checksums.
@@ -53,7 +54,8 @@ struct StartupChanges {
   // The IDs that a restore skips, after the last that has ended or is prepared.
   TransactionIdRange skipped_ids;
   std::vector<postgres::PageRepair> page_repairs;
-  std::vector<uint32_t> prepared_ids;  // Includes subtransactions.
+  std::vector<uint32_t> prepared_ids;             // Includes subtransactions.
+  std::vector<DirectoryId> orphaned_directories;  // Of databases that pg_database lacks.
 };
 
 // The services of the command.

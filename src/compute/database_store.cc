@@ -63,4 +63,10 @@ Task<Result<std::vector<ForkListing>>> DatabaseStore::read_initial_sizes(
   }
 }
 
+Task<Result<ForkSize>> DatabaseStore::read_current_size(ForkId fork_id) {
+  co_return co_await retry_read([&](TimePoint deadline) {
+    return database_.get_size(fork_id, get_read_lsn(), {}, deadline);
+  });
+}
+
 }  // namespace pagestore::compute

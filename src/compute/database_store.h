@@ -26,6 +26,7 @@ class DatabaseStore final : public Store {
                                                Lsn not_modified_since) override;
   // Returns those of fork_ids that exist. PostgreSQL must not have opened their relations yet.
   Task<Result<std::vector<ForkListing>>> read_initial_sizes(std::vector<ForkId> fork_ids);
+  Task<Result<ForkSize>> read_current_size(ForkId fork_id);
 
  private:
   template <typename Read>

@@ -36,20 +36,18 @@ class PrimaryRole final : public Role {
     if (is_followed)
       CO_RETURN_IF_ERROR(
           co_await check_source_has_shut_down(context_, writer_->get_initial_cursor()));
-    const bool is_failover = is_followed && context_.options.replaces_other_writer;
+    const bool has_source = is_followed || has_source_mark(files);
     CO_ASSIGN_OR_RETURN(previous_server_, ServerRecord::find_in_files(files));
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
-    // Precedes the first append, after which the log no longer ends with the source's checkpoint.
-    // A failover keeps the mark until the switch is in the log, so that a successor repeats it.
-    if (!is_failover) CO_RETURN_IF_ERROR(co_await saved_files_->remove_follower_mark());
     // Only an append shows the predecessor that it has been replaced, so one precedes the restore.
-    CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor(), is_failover));
+    CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor(), has_source));
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
     fencing_time_ = context_.runtime.get_time();
     lease_.emplace(context_.runtime, database, writer_epoch_, send_time, on_failure_);
-    if (is_failover) CO_RETURN_IF_ERROR(co_await saved_files_->remove_follower_mark());
+    // Until the switch is in the log, a successor must repeat it.
+    CO_RETURN_IF_ERROR(co_await saved_files_->remove_source_marks());
     CO_ASSIGN_OR_RETURN(const StartupChanges changes,
                         co_await context_.host.read_startup_changes(appended_lsn_));
     for (const postgres::PageRepair& repair : changes.page_repairs) {
@@ -58,6 +56,8 @@ class PrimaryRole final : public Role {
         CO_RETURN_IF_ERROR(co_await append_startup_wal());
     }
     append_timestamp_pages(startup_wal_, changes.prepared_ids);
+    for (const DirectoryId& directory : changes.orphaned_directories)
+      postgres::append_directory_drop(startup_wal_, directory);
     append_aborts(startup_wal_, changes.skipped_ids);
     // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
     startup_wal_.append_segment_switch();
@@ -182,12 +182,12 @@ class PrimaryRole final : public Role {
   }
 
   // A copy leaves the timeline of its origin before any other record of its own. So does a
-  // failover, because the source can have sent later WAL of that timeline to its standbys and
-  // archives.
-  Status write_first_record(const postgres::WalCursor& cursor, bool is_failover) {
+  // database with a source, which can send later WAL of that timeline to its standbys and archives,
+  // also after a shutdown.
+  Status write_first_record(const postgres::WalCursor& cursor, bool has_source) {
     const DatabaseRoute& route = context_.database.get_route();
     uint32_t timeline = cursor.timeline;
-    if (is_failover || wal_server::is_copy(route)) {
+    if (has_source || wal_server::is_copy(route)) {
       ASSIGN_OR_RETURN(timeline, wal_server::select_own_timeline(context_.options.cluster_uuid,
                                                                  route.database_id, timeline));
     }

@@ -1,6 +1,7 @@
 #include "compute/relation_catalog.h"
 
 #include "compute/relation_file.h"
+#include "postgres/state/state_keys.h"
 
 namespace pagestore::compute {
 namespace {
@@ -101,6 +102,15 @@ Task<Status> RelationCatalog::load_directory(std::string directory_path) {
     CO_ASSIGN_OR_RETURN(has_loaded, co_await load_batch(first, {first.directory, UINT32_MAX}));
   }
   co_return {};
+}
+
+Task<Result<bool>> RelationCatalog::has_stored_database(std::string directory_path) {
+  const auto segment =
+      postgres::parse_segment_path(directory_path + "/0", cache_.get_context().major_version);
+  if (!segment) co_return false;
+  const ForkId map_id{postgres::make_relation_map_id(segment->fork_id.relation.directory)};
+  CO_ASSIGN_OR_RETURN(const ForkSize size, co_await store_.read_current_size(map_id));
+  co_return size.exists;
 }
 
 }  // namespace pagestore::compute

@@ -23,6 +23,8 @@ class RelationCatalog {
   // Both have no effect for a path of another kind.
   Task<Status> load_relation(std::string file_path);
   Task<Status> load_directory(std::string directory_path);
+  // Returns true if directory_path is that of a database whose relation map is in the store.
+  Task<Result<bool>> has_stored_database(std::string directory_path);
 
  private:
   // Loads all forks of the first unloaded relations in the inclusive range. Returns false if it has

@@ -204,8 +204,9 @@ Task<Status> SavedFiles::save_server_record(std::optional<ServerRecord> record) 
                       record ? std::optional(record->format_text()) : std::nullopt);
 }
 
-Task<Status> SavedFiles::remove_follower_mark() {
-  return replace_file(kFollowerMarkPath, std::nullopt);
+Task<Status> SavedFiles::remove_source_marks() {
+  CO_RETURN_IF_ERROR(co_await replace_file(kFollowerMarkPath, std::nullopt));
+  co_return co_await replace_file(kSourceMarkPath, std::nullopt);
 }
 
 Task<Status> SavedFiles::replace_file(std::string_view path, std::optional<std::string> content) {

@@ -52,7 +52,7 @@ class SavedFiles {
   Task<Status> save_incomplete_record(IncompleteRecord record);
   // nullopt removes the record.
   Task<Status> save_server_record(std::optional<ServerRecord> record);
-  Task<Status> remove_follower_mark();
+  Task<Status> remove_source_marks();
 
  private:
   Task<Status> replace_file(std::string_view path, std::optional<std::string> content);

@@ -7,6 +7,9 @@
 #include "compute/mounted_directory.h"
 #include "compute/postgres_command.h"
 #include "compute/received_wal.h"
+#include "metadata/history.h"
+#include "protocol/origin_messages.h"
+#include "wal_server/timelines.h"
 
 namespace pagestore::compute {
 namespace {
@@ -16,6 +19,25 @@ Result<std::string> read_setting(const ChildProcess& process, const fuse::FileOw
   if (output) return output;
   return make_error(ErrorCode::kInvalidArgument, "PostgreSQL cannot start as user_id={}: {}",
                     owner.user_id, output.error().message);
+}
+
+// A node of release 0.3.0 gives a database that has been recovered from its whole archive the route
+// of any database that has been created after a recovery.
+Task<Status> check_route_has_origin(const ComputeContext& context) {
+  const DatabaseId id = context.database.get_route().database_id;
+  if (context.options.cluster_version >= 8 || wal_server::is_copy(context.database.get_route()) ||
+      get_generation_base(static_cast<uint64_t>(id)) == 0) {
+    co_return {};
+  }
+  const auto origin = co_await context.client.call_controller(GetOriginRequest{id});
+  if (origin && !origin->is_recovered) co_return {};
+  if (!origin && origin.error().code != ErrorCode::kPermissionDenied)
+    co_return Failure(origin.error());
+  co_return make_error(ErrorCode::kConflict,
+                       "database_id={} can have been recovered from an archive, which nodes of "
+                       "release 0.3.0 do not show, and its compute must not act as that of the "
+                       "lost database; upgrade the nodes first",
+                       id);
 }
 
 }  // namespace
@@ -37,6 +59,7 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
   CO_RETURN_IF_ERROR(check_program_version(command.front(), position.cursor.major_version));
   CO_RETURN_IF_ERROR(read_setting(option_check, owner));
   if (context.options.is_read_only) co_return false;
+  CO_RETURN_IF_ERROR(co_await check_route_has_origin(context));
   CO_ASSIGN_OR_RETURN(const auto writers, co_await database.announce_compute(0));
   // open_first_writer refuses a connected follower.
   if (!writers.has_other_writer) {
@@ -50,6 +73,11 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
 Task<Status> check_source_has_shut_down(const ComputeContext& context,
                                         postgres::WalCursor log_end) {
   if (context.options.replaces_other_writer) co_return {};
+  // A compute can have failed between its timeline switch and the removal of the mark.
+  if (wal_server::select_own_timeline(context.options.cluster_uuid,
+                                      context.database.get_route().database_id,
+                                      log_end.timeline) == log_end.timeline)
+    co_return {};
   CO_ASSIGN_OR_RETURN(const auto checkpoint,
                       co_await context.host.read_checkpoint(log_end.end_lsn));
   // Only a shutdown checkpoint is its own redo point.

@@ -26,6 +26,7 @@
 #include "controller/worker_mover.h"
 #include "controller/writer_search.h"
 #include "protocol/deletion_messages.h"
+#include "protocol/origin_messages.h"
 
 namespace pagestore {
 
@@ -65,6 +66,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   }
   Task<Result<EmptyResponse>> handle_request(LeaseLsnRequest request);
   Task<Result<DatabaseUsage>> handle_request(GetUsageRequest request);
+  Task<Result<GetOriginRequest::Response>> handle_request(GetOriginRequest request);
   Task<Result<LimitStatus>> handle_request(GetLimitsRequest request);
   Task<Result<LimitStatus>> handle_request(SetLimitsRequest request);
   Task<Result<RetentionStatus>> handle_request(GetRetentionRequest request);

@@ -40,7 +40,7 @@ class ElectedController final : public Controller {
     forward_requests<OrderedRequest<LeaseLsnRequest>, OrderedRequest<MigrateShardRequest>>();
     forward_requests<GetUsageRequest, GetLimitsRequest, OrderedRequest<SetLimitsRequest>>();
     forward_requests<GetVersionsRequest, ActivateVersionRequest, DeleteIdleDatabaseRequest>();
-    forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
+    forward_requests<GetWriterStatusRequest, VerifyBackupsRequest, GetOriginRequest>();
     forward_requests<CreateBranchRequest, OrderedRequest<CreateBranchRequest>,
                      RenameDatabaseRequest, OrderedRequest<RenameDatabaseRequest>,
                      ShareFindingRequest>();

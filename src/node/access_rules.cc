@@ -23,6 +23,7 @@
 #include "protocol/merge_messages.h"
 #include "protocol/node_messages.h"
 #include "protocol/ordered_messages.h"
+#include "protocol/origin_messages.h"
 #include "protocol/progress_relay_messages.h"
 #include "protocol/read_lease_messages.h"
 #include "protocol/record_cursors.h"
@@ -150,6 +151,7 @@ AccessRules create_rules() {
   add_rules<GetRetentionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
   add_rules<GetUsageRequest, GetLimitsRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<GetOriginRequest>(rules, {kWrite});
   add_rules<OrderedRequest<SetLimitsRequest>>(rules, {kClusterAdmin});
   add_rules<MergeShardsRequest>(rules, {kAdmin});
   add_rules<CheckCandidateRequest, BuildMergedShardRequest>(rules, {kNode});

@@ -135,7 +135,8 @@ Result<ControlFile> parse_control_content(const ControlFileContent& content) {
       .parameters = {.limits = load<decltype(ServerParameters::limits)>(&bytes[kLimitsOffset]),
                      .wal_level = load<uint32_t>(&bytes[kWalLevelOffset]),
                      .has_wal_log_hints = bytes[kWalLogHintsOffset],
-                     .tracks_commit_timestamps = bytes[kCommitTimestampsOffset]}};
+                     .tracks_commit_timestamps = bytes[kCommitTimestampsOffset]},
+      .unix_time = status.unix_time};
   if (!is_valid_segment_size(control_file.wal_segment_size)) {
     return make_error(ErrorCode::kCorruption, "pg_control has an invalid wal_segment_size={}",
                       control_file.wal_segment_size);

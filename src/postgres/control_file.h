@@ -72,6 +72,7 @@ struct ControlFile {
   Lsn checkpoint_lsn;
   Checkpoint checkpoint;
   ServerParameters parameters;
+  int64_t unix_time = 0;  // Of the file's last update, which follows the end of its checkpoint.
 };
 
 // Returns kCorruption for a damaged file, and kInvalidArgument for a cluster of an unsupported

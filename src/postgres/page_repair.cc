@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/codec.h"
+#include "postgres/record_reader.h"
 #include "postgres/redo/heap_format.h"
 #include "postgres/redo/index_page.h"
 #include "postgres/redo/resource_manager.h"
@@ -18,6 +20,8 @@ using index_redo::write_page_contents;
 
 // Sequences, BRIN, GIN and SP-GiST all have a special space of 8 bytes.
 constexpr size_t kSpecialOffset = kPageSize - 8;
+
+constexpr uint8_t kDatabaseDrop = 0x20;
 
 constexpr uint64_t kSequenceMagic = 0x1717;
 
@@ -45,9 +49,16 @@ struct BrinMetadata {
   BlockNumber last_map_block = 0;
 };
 
+constexpr uint16_t kGinPostingPage = 0x01;
+constexpr uint16_t kGinLeafPage = 0x02;
 constexpr uint16_t kGinMetapage = 0x08;
 constexpr uint16_t kGinPendingPage = 0x10;
 constexpr uint16_t kGinDeletedPage = 0x04;
+constexpr uint16_t kGinCompressedPage = 0x80;
+// The items of a posting page follow its right bound.
+constexpr size_t kGinItemsOffset = kPageHeaderSize + 8;
+// PostgreSQL reports an invalid page if pd_flags has this bit.
+constexpr uint16_t kInvalidPageFlag = 0x8000;
 
 struct GinSpecial {
   BlockNumber right_block = kInvalidBlock;
@@ -148,6 +159,14 @@ void append_page_repair(WalWriter& writer, const PageRepair& repair) {
   writer.append_record({.resource_manager = kXlogId, .info = kXlogImage, .blocks = {&block, 1}});
 }
 
+void append_directory_drop(WalWriter& writer, const DirectoryId& directory) {
+  Bytes main_data;
+  append_fixed(main_data,
+               std::array{directory.database_oid, uint32_t{1}, directory.tablespace_oid});
+  writer.append_record(
+      {.resource_manager = kDatabaseId, .info = kDatabaseDrop, .main_data = main_data});
+}
+
 bool allows_unlogged_values(Page page) {
   const ByteSpan bytes = find_sequence_state(page);
   if (bytes.empty()) return false;
@@ -185,6 +204,28 @@ IndexRepair::IndexRepair(const ForkId& fork_id, const Page& metapage) : fork_id_
   } else {
     method_ = get_gin_flags(metapage) == kGinMetapage ? Method::kGin : Method::kSpgist;
   }
+  has_old_gin_version_ =
+      method_ == Method::kGin && load<GinMetadata>(&metapage[kPageHeaderSize]).version < 2;
+}
+
+// Up to PostgreSQL 9.3, pd_lower precedes the items of a posting page.
+void IndexRepair::add_posting_page(BlockNumber block, Page page) {
+  PageView view(page);
+  const auto special = load<GinSpecial>(&page[kSpecialOffset]);
+  if (special.row_count == 0 || view.get_lower() > kGinItemsOffset ||
+      (view.get_flags() & kInvalidPageFlag) != 0)
+    return;
+  const bool is_leaf = (special.flags & kGinLeafPage) != 0;
+  const size_t item_size = sizeof(TupleId) + (is_leaf ? 0 : sizeof(BlockNumber));
+  const size_t end_offset = kGinItemsOffset + special.row_count * item_size;
+  if (end_offset > view.get_upper()) return;
+  if (is_all_zeros(view.get_bytes(kGinItemsOffset, item_size))) {
+    view.add_flags(kInvalidPageFlag);
+    lost_pages_.push_back(make_repair(block, page));
+  } else {
+    view.set_lower(end_offset);
+    posting_pages_.push_back(make_repair(block, page));
+  }
 }
 
 void IndexRepair::add_page(BlockNumber block, Page page) {
@@ -192,6 +233,9 @@ void IndexRepair::add_page(BlockNumber block, Page page) {
   if (method_ == Method::kGin) {
     if ((get_gin_flags(page) & (kGinPendingPage | kGinDeletedPage)) == kGinPendingPage)
       pending_pages_[block] = page;
+    if ((get_gin_flags(page) & (kGinPostingPage | kGinDeletedPage | kGinCompressedPage)) ==
+        kGinPostingPage)
+      add_posting_page(block, page);
   } else if (has_brin_type(page, kBrinRangeMapPage)) {
     range_map_blocks_.push_back(block);
     for (size_t offset = kPageHeaderSize; offset + sizeof(TupleId) <= kSpecialOffset;
@@ -212,7 +256,7 @@ PageRepair IndexRepair::make_repair(BlockNumber block, const Page& page) const {
 
 std::vector<PageRepair> IndexRepair::list_repairs() const {
   if (method_ == Method::kBrin) return list_brin_repairs();
-  if (!lacks_metadata_) return {};
+  if (!lacks_metadata_) return lost_pages_;
   if (method_ == Method::kGin) return list_gin_repairs();
   return {make_repair(0, make_metapage(SpgistSpecial(), SpgistMetadata()))};
 }
@@ -250,7 +294,7 @@ std::vector<PageRepair> IndexRepair::list_gin_repairs() const {
   for (const auto& [block, page] : pending_pages_)
     head_blocks.erase(get_special(block).right_block);
 
-  std::vector<PageRepair> repairs;
+  std::vector<PageRepair> repairs = lost_pages_;
   GinMetadata metadata;
   const auto link_tail = [&](BlockNumber right_block) {
     if (metadata.tail_block == kInvalidBlock) {

@@ -20,6 +20,9 @@ struct PageRepair {
 // Appends a full-page image.
 void append_page_repair(WalWriter& writer, const PageRepair& repair);
 
+// Appends the record with which DROP DATABASE removes a directory.
+void append_directory_drop(WalWriter& writer, const DirectoryId& directory);
+
 // Returns true if page is a sequence whose next calls of nextval write no WAL.
 [[nodiscard]] bool allows_unlogged_values(Page page);
 // Returns page after those calls.
@@ -36,21 +39,32 @@ class IndexRepair {
 
   [[nodiscard]] const ForkId& get_fork_id() const { return fork_id_; }
   // If this is true, add_page must receive each page, in ascending order.
-  [[nodiscard]] bool can_be_damaged() const { return method_ == Method::kBrin || lacks_metadata_; }
+  [[nodiscard]] bool can_be_damaged() const {
+    return method_ == Method::kBrin || lacks_metadata_ || has_old_gin_version_;
+  }
   void add_page(BlockNumber block, Page page);
   // Is empty for an intact index. After any prefix of the result, a new IndexRepair completes it.
   [[nodiscard]] std::vector<PageRepair> list_repairs() const;
+  // Returns the intact posting pages of PostgreSQL 9.3 or earlier, with a pd_lower that makes their
+  // images complete.
+  [[nodiscard]] const std::vector<PageRepair>& get_posting_pages() const { return posting_pages_; }
+  // If true, list_repairs makes each lost page invalid, so that PostgreSQL fails to read it.
+  [[nodiscard]] bool has_lost_pages() const { return !lost_pages_.empty(); }
 
  private:
   enum class Method : uint8_t { kOther, kBrin, kGin, kSpgist };
 
   [[nodiscard]] PageRepair make_repair(BlockNumber block, const Page& page) const;
+  void add_posting_page(BlockNumber block, Page page);
   [[nodiscard]] std::vector<PageRepair> list_brin_repairs() const;
   [[nodiscard]] std::vector<PageRepair> list_gin_repairs() const;
 
   ForkId fork_id_;
   Method method_ = Method::kOther;
   bool lacks_metadata_ = false;
+  bool has_old_gin_version_ = false;
+  std::vector<PageRepair> posting_pages_;
+  std::vector<PageRepair> lost_pages_;
   std::vector<BlockNumber> range_map_blocks_;
   std::vector<BlockNumber> summary_blocks_;
   uint64_t mapped_summary_count_ = 0;

@@ -16,8 +16,8 @@ struct Timestamp {
   friend constexpr auto operator<=>(Timestamp, Timestamp) = default;
 };
 
-// A checkpoint's redo LSN is chosen at most this long after the checkpoint's time, which is read
-// from a coarse clock just before and rounded down to seconds.
+// A time in pg_control is too low by at most this: it is read from a coarse clock, and rounded down
+// to seconds.
 constexpr std::chrono::microseconds kMaxCheckpointTimeError{1'100'000};
 
 [[nodiscard]] Timestamp make_timestamp(int64_t unix_time);

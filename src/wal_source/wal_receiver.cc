@@ -33,16 +33,17 @@ Status drop_created_slot(ReplicationConnection& connection, const std::string& n
   return lsn && lsn == created_slot.restart_lsn ? drop_slot(connection, name) : Status();
 }
 
-// The WAL after the branch point is what the branch was created to exclude.
-bool would_append_excluded_wal(const WalReceiver::Options& options, const WalCursor& cursor,
-                               const SourceState& source) {
-  return options.branch_lsn != Lsn{} && cursor.end_lsn == options.branch_lsn &&
-         postgres::find_timeline(source.history, cursor.end_lsn) == cursor.timeline;
+// At a branch point, such WAL is what the branch was created to exclude.
+bool continues_timeline(const SourceState& source, const WalCursor& cursor) {
+  return postgres::find_timeline(source.history, cursor.end_lsn) == cursor.timeline;
 }
 
 Status check_slot_owner(const WalReceiver::Options& options, Lsn slot_lsn, const WalCursor& cursor,
                         const SourceState& source) {
-  if (slot_lsn <= cursor.end_lsn || !would_append_excluded_wal(options, cursor, source)) return {};
+  const bool is_at_branch_point =
+      options.branch_lsn != Lsn{} && cursor.end_lsn == options.branch_lsn;
+  if (!is_at_branch_point || slot_lsn <= cursor.end_lsn || !continues_timeline(source, cursor))
+    return {};
   return make_error(
       ErrorCode::kConflict,
       "the database is a branch at lsn={}, but slot={} is at restart_lsn={}, so it "
@@ -71,13 +72,8 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
     RETURN_IF_ERROR(result);
     has_last_record = *result;
   }
-  if (options.refuses_new_branch && would_append_excluded_wal(options, cursor, source)) {
-    return make_error(ErrorCode::kConflict,
-                      "the database is a branch at lsn={}, which can have taken the name of the "
-                      "followed one. To append the source's later WAL to it, including what the "
-                      "branch has undone, set database-id in its table",
-                      cursor.end_lsn);
-  }
+  if (options.branch_refusal && continues_timeline(source, cursor))
+    return Failure(*options.branch_refusal);
   std::optional<Lsn> slot_lsn;
   bool is_slot_created = false;
   if (!options.slot_name.empty()) {

@@ -18,8 +18,8 @@ class WalReceiver {
     // If the log ends here, an existing slot beyond it is refused, unless the source's timeline
     // ends here too. Such a slot belongs to the parent of a branch that starts at this LSN.
     Lsn branch_lsn;
-    // Refuses such a log whatever the slot is, because only a name has selected it.
-    bool refuses_new_branch = false;
+    // If set, this is the result for a source whose timeline continues after the log's end.
+    std::optional<Error> branch_refusal;
   };
 
   // Identifies a slot that has not advanced.

@@ -4,6 +4,7 @@ import pytest
 
 from tests.oracle.conftest import sources
 from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, insert_note
+from tests.support.cluster import wait_until
 from tests.support.compute import Compute
 from tests.support.open_bugs import check_promise, open_bug
 
@@ -56,6 +57,27 @@ def test_partial_append_keeps_the_check_of_the_shutdown_checkpoint(sources, scra
         pytest.raises(RuntimeError, match="without that server's shutdown checkpoint"),
     ):
         compute.start()
+
+
+def test_replica_of_a_followed_database_continues_after_the_move(sources, scratch_directory):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    with (
+        Compute(sources.cluster, DATABASE_NAME, scratch_directory / "replica") as replica,
+        Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute,
+    ):
+        with sources.start_follower(primary) as follower:
+            primary.run_sql("CHECKPOINT")
+            sources.wait_for_log(follower, insert_note(primary, "followed"))
+            replica.start("--read-only")
+            primary.stop()
+            follower.terminate()
+        compute.start()
+        compute.run_sql("INSERT INTO event VALUES ('moved')")
+        replica.wait_for_server(2)
+        wait_until(
+            lambda: replica.run_sql(NOTES_QUERY) == [("followed,moved",)], "the replica has both"
+        )
 
 
 @open_bug("bug-move-in-misses-restarted-source")

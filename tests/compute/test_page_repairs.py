@@ -3,6 +3,7 @@
 import struct
 from contextlib import contextmanager
 
+import psycopg2
 import pytest
 
 from tests.compute.test_wal_serve import format_conninfo, password_path, start_wal_server
@@ -11,6 +12,7 @@ from tests.oracle.database import OracleDatabase
 from tests.oracle.sources import wait_for_replay, wait_for_result
 from tests.support import postgres
 from tests.support.compute import Compute
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer
 
 __all__ = ["password_path", "start_wal_server"]
@@ -229,6 +231,87 @@ def test_copied_indexes_of_version_10_find_all_rows_on_each_successor(
     replica = start_compute("--read-only")
     assert count_by_index(replica, "item WHERE tags @> '{5}'") == 200
     assert count_by_index(replica, "item WHERE name = '5'") == 200
+
+
+def convert_to_uncompressed_posting_page(page):
+    """Returns a leaf of a posting tree in the format of PostgreSQL 9.3."""
+    items, offset = [], 32
+    while offset < struct.unpack_from("<H", page, 12)[0]:
+        high, low, item, size = struct.unpack_from("<4H", page, offset)
+        items.append((high << 16 | low) << 11 | item)
+        delta = shift = 0
+        for byte in page[offset + 8 : offset + 8 + size]:
+            delta, shift = delta | (byte & 127) << shift, shift + 7
+            if byte < 128:
+                items.append(items[-1] + delta)
+                delta = shift = 0
+        offset += 8 + size + size % 2
+    content = b"".join(struct.pack("<3H", 0, item >> 11, item & 2047) for item in items)
+    header = page[:12] + struct.pack("<H", 24) + page[14:32]
+    special = page[-8:-4] + struct.pack("<2H", len(items), 3)
+    return header + content.ljust(8152, b"\0") + special
+
+
+def test_posting_trees_of_version_9_3_are_copied_whole_or_unreadable(
+    cluster, start_server, start_compute, scratch_directory
+):
+    source = start_server({"autovacuum": "off"})
+    source.run_sql("CREATE DATABASE seed")
+    script = """CREATE TABLE item WITH (fillfactor = 10) AS
+            SELECT id, ARRAY[id % 8] tags FROM generate_series(1, 16000) id;
+        CREATE INDEX item_tags ON item USING gin (tags);
+        DELETE FROM item WHERE id > 1600; VACUUM item;
+        SELECT pg_relation_filepath('item_tags')"""
+    path = source.data_directory / source.run_sql(script, "seed")
+    source.stop()
+    content = bytearray(path.read_bytes())
+    offsets = [x for x in range(0, len(content), 8192) if content[x + 8190] == 0x83]
+    assert offsets
+    for offset in offsets:
+        page = content[offset : offset + 8192]
+        content[offset : offset + 8192] = convert_to_uncompressed_posting_page(page)
+    struct.pack_into("<i", content, 72, 1)  # ginVersion
+    path.write_bytes(content)
+    source.start()
+    import_source(cluster, source)
+    source.run_sql("CREATE DATABASE tenant TEMPLATE seed")
+    query = "item WHERE tags @> '{5}'"
+    assert count_by_index(source, query) == 200
+    stop_source(cluster, source)
+
+    def check_server(server):
+        with pytest.raises((RuntimeError, psycopg2.Error), match="invalid page in block"):
+            assert count_by_index(server, query) == 200
+        run_script(server, "REINDEX INDEX item_tags")
+        assert count_by_index(server, query) == 200
+
+    check_each_successor(cluster, start_compute, scratch_directory, check_server)
+    start_compute().run_sql("DROP DATABASE tenant", "CREATE DATABASE tenant TEMPLATE seed")
+    assert count_by_index(start_compute(), query) == 200
+
+
+@open_bug("bug-copied-index-misses-rows-after-restart")
+def test_copy_keeps_data_between_the_bounds_of_a_page(cluster, start_server, start_compute):
+    source = start_server()
+    source.run_sql("CREATE DATABASE seed")
+    script = "CREATE TABLE item AS SELECT 1; SELECT pg_relation_filepath('item')"
+    relation_path = source.run_sql(script, "seed")
+    source.stop()
+    # The table stands for a relation of an extension with a nonstandard page layout.
+    with (source.data_directory / relation_path).open("r+b") as file:
+        file.seek(4096)
+        file.write(b"extension data")
+    source.start()
+    import_source(cluster, source)
+    stop_source(cluster, source)
+    compute = start_compute()
+    compute.run_sql("CREATE DATABASE tenant TEMPLATE seed", "CHECKPOINT")
+    query = "SELECT pg_read_binary_file(pg_relation_filepath('item'), 4096, 14)::text"
+    expected_rows = compute.run_sql(query, database="seed")
+    assert compute.run_sql(query, database="tenant") == expected_rows
+    compute.stop()
+    rows = start_compute().run_sql(query, database="tenant")
+    check_promise(rows == expected_rows, f"the copy has {rows}")
 
 
 @pytest.fixture

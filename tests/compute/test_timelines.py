@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 from contextlib import ExitStack
 
@@ -20,9 +21,13 @@ from tests.oracle.sources import DATABASE_NAME, insert_note, promote_server, wai
 from tests.support import postgres
 from tests.support.cluster import wait_until
 from tests.support.compute import Compute, Session
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer
+from tests.support.sdk_driver import SdkDriver
 
 __all__ = ["password_path", "sources"]
+
+SEGMENT_SIZE = 1 << 20
 
 
 @pytest.fixture
@@ -114,6 +119,31 @@ def test_database_recovered_from_its_archive_is_a_copy(cluster, create_database,
     assert compute.run_sql("SHOW max_logical_replication_workers") == [("0",)]
 
 
+@open_bug("bug-root-database-shares-timeline")
+def test_two_copies_of_a_cluster_give_a_branch_different_timelines(
+    start_cluster, scratch_directory
+):
+    cluster = start_cluster("--shard-servers=1", "--workers=1", "--memory-mib=512")
+    cluster.run("database", "create", "db", "--shards=1", "--initdb", "--", "--auth=trust")
+    cluster.run("database", "branch", "test", "--from=db")
+    cluster.stop()
+    for name in ("data", "objects"):
+        shutil.copytree(cluster.directory / name, cluster.directory / f"{name}-snapshot")
+    timelines = []
+    for index in range(2):
+        if index == 1:
+            for name in ("data", "objects"):
+                shutil.rmtree(cluster.directory / name)
+                (cluster.directory / f"{name}-snapshot").rename(cluster.directory / name)
+        cluster.start()
+        with Compute(cluster, "test", scratch_directory / f"compute_{index}") as compute:
+            compute.start()
+            timelines.append(read_timeline(compute))
+            compute.stop()
+        cluster.stop()
+    check_promise(timelines[0] != timelines[1], f"two histories have timeline={timelines[0]}")
+
+
 def test_failover_leaves_the_timeline_of_the_source(sources, serve_wal, scratch_directory):
     primary = sources.start_primary()
     sources.import_server(primary)
@@ -132,6 +162,42 @@ def test_failover_leaves_the_timeline_of_the_source(sources, serve_wal, scratch_
         assert read_timeline(compute) == timeline
     port = serve_wal(DATABASE_NAME)
     assert read_history(port, timeline) == [["1", switch_lsn]]
+    with pytest.raises(psycopg2.NotSupportedError, match="needs a new base backup"):
+        run_replication_command(port, f"START_REPLICATION {source_lsn} TIMELINE 1")
+
+
+@pytest.mark.parametrize("writer", ["follower", "command", "library"])
+def test_first_compute_of_an_import_leaves_the_timeline_of_the_source(
+    sources, serve_wal, scratch_directory, writer
+):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    lsn = insert_note(primary, "appended")
+    if writer == "follower":
+        with sources.start_follower(primary) as follower:
+            sources.wait_for_log(follower, lsn)
+            primary.stop()
+            follower.terminate()
+        primary.start()
+    elif writer == "command":
+        sources.append_wal(primary.wal_directory, f"--until-lsn={lsn}")
+    else:
+        start_lsn = postgres.parse_lsn(sources.get_commit_lsn()) // SEGMENT_SIZE * SEGMENT_SIZE
+        first_name = f"{1:08X}{start_lsn // SEGMENT_SIZE:016X}"
+        paths = sorted(path for path in primary.wal_directory.glob("0*") if not path.suffix)
+        content = b"".join(path.read_bytes() for path in paths if path.name >= first_name)
+        with SdkDriver(sources.cluster, DATABASE_NAME) as driver:
+            driver.run_command("open_writer")
+            driver.append_bytes(content, postgres.parse_lsn(lsn))
+    source_lsn = insert_note(primary, "only on the source")
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        compute.start()
+        timeline = read_timeline(compute)
+        assert timeline > 2
+        compute.kill()
+        compute.start()
+        assert read_timeline(compute) == timeline
+    port = serve_wal(DATABASE_NAME)
     with pytest.raises(psycopg2.NotSupportedError, match="needs a new base backup"):
         run_replication_command(port, f"START_REPLICATION {source_lsn} TIMELINE 1")
 

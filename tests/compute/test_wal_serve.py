@@ -173,7 +173,7 @@ def test_unsafe_options_are_refused(cluster, create_database, password_path):
     assert "all users may read" in read_error("db")
 
 
-def test_standby_and_replica_follow_timeline_2(
+def test_standby_and_replica_follow_an_import_of_timeline_2(
     cluster, start_server, promote_standby, start_compute, start_wal_server, scratch_directory
 ):
     source = start_server()
@@ -188,7 +188,9 @@ def test_standby_and_replica_follow_timeline_2(
     compute.run_client("pg_basebackup", "-cfast", "--no-sync", "-D", scratch_directory / "standby")
     (scratch_directory / "standby/standby.signal").touch()
     port = start_wal_server()
-    assert run_replication_command(port, "IDENTIFY_SYSTEM")[0][1] == "2"
+    [(timeline,)] = compute.run_sql("select timeline_id from pg_control_checkpoint()")
+    assert timeline > 2
+    assert run_replication_command(port, "IDENTIFY_SYSTEM")[0][1] == str(timeline)
     with PostgresServer(scratch_directory / "standby") as standby:
         options = [f"--primary_conninfo={format_conninfo(port)}", "--listen_addresses="]
         standby.start(*options, "--fsync=off", ready_message="started streaming WAL")

@@ -16,6 +16,7 @@ from tests.oracle.sources import (
     wait_for_replay,
     wait_for_result,
 )
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import format_lsn, parse_lsn, run_program
 
 SEGMENT_SIZE = 1 << 20
@@ -74,6 +75,21 @@ def test_append_ends_with_the_wal_that_a_standby_has_received(sources, wal_recyc
     lsn = original.run_sql("SELECT pg_last_wal_replay_lsn()")
     sources.append_wal(original.wal_directory, f"--until-lsn={lsn}")
     assert sources.query_restore() == expected_notes
+
+
+@open_bug("bug-until-lsn-of-primary-takes-abandoned-records", is_race=True)
+def test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby(sources):
+    standby, primary = start_rewound_pair(sources, "on", old_note_count=3)
+    primary.run_sql("SELECT FROM event FOR UPDATE; SELECT pg_switch_wal()")
+    lsn = insert_note(primary, "new_1")
+    wait_for_replay(standby, lsn)
+    standby.stop()
+    options = [f"--wal-directory={standby.wal_directory}"]
+    sources.run_command(
+        "wal append", *options, f"--until-lsn={insert_note(primary, 'new_2')}", check=False
+    )
+    notes = sources.query_restore()
+    check_promise("old" not in notes, f"the restore has notes={notes}")
 
 
 @pytest.mark.parametrize("library", ["cpp", "python"])

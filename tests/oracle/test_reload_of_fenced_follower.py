@@ -3,14 +3,12 @@
 from tests.oracle.sources import DATABASE_NAME, insert_note
 from tests.support.cluster import wait_until
 from tests.support.follower import FollowerService
-from tests.support.open_bugs import check_promise, open_bug
 
 
 def get_state(service, database_name=DATABASE_NAME):
     return service.fetch_readiness()[1]["databases"].get(database_name)
 
 
-@open_bug("bug-reload-restarts-fenced-follower")
 def test_fenced_follower_stays_stopped_if_only_the_controller_addresses_change(sources, tmp_path):
     primary = sources.start_primary()
     sources.import_server(primary)
@@ -27,5 +25,5 @@ def test_fenced_follower_stays_stopped_if_only_the_controller_addresses_change(s
     former.seed_addresses = sources.cluster.list_seed_addresses()
     former.reload([followed, {"name": "absent", "source": f"host={tmp_path}"}])
     wait_until(lambda: get_state(former, "absent"), "the service has applied the file")
-    state = get_state(former)
-    check_promise(state == "fenced", f"the former follower has state={state}")
+    assert get_state(former) == "fenced"
+    sources.wait_for_log(successor.process, insert_note(primary, "last"))

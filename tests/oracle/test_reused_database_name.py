@@ -2,10 +2,15 @@
 
 import pytest
 
-from tests.oracle.sources import DATABASE_NAME, insert_note, read_failure, wait_for_result
+from tests.oracle.sources import (
+    DATABASE_NAME,
+    get_flush_lsn,
+    insert_note,
+    read_failure,
+    wait_for_result,
+)
 from tests.support.cluster import wait_until
 from tests.support.follower import FollowerService
-from tests.support.open_bugs import check_promise, open_bug
 
 SLOT_QUERY = "SELECT restart_lsn FROM pg_replication_slots"
 
@@ -49,11 +54,12 @@ def test_new_follower_of_a_branch_refuses_the_slot_of_the_parent(sources):
     with sources.start_follower(primary) as follower:
         branch_lsn = replace_by_earlier_branch(sources, primary, follower)
         follower.terminate()
-    errors = read_failure(sources.start_follower(primary))
+    id_option = f"--database-id={sources.cluster.show_database(DATABASE_NAME)['id']}"
+    errors = read_failure(sources.start_follower(primary, id_option))
     assert "belongs to another database" in errors
     assert "pg_drop_replication_slot" not in errors
     assert sources.get_commit_lsn() == branch_lsn
-    follower = sources.start_follower(primary, "--slot=branch")
+    follower = sources.start_follower(primary, id_option, "--slot=branch")
     sources.wait_for_log(follower, insert_note(primary, "later"))
 
 
@@ -85,16 +91,40 @@ def test_restarted_service_needs_the_id_of_a_branch(sources):
     sources.wait_for_log(service.process, insert_note(primary, "later"))
 
 
-@open_bug("bug-wal-follow-moves-to-renamed-branch")
-def test_restarted_command_without_a_slot_refuses_a_branch(sources):
+def check_commands_need_the_id(sources, primary):
+    branch_lsn = sources.get_commit_lsn()
+    database_id = sources.cluster.show_database(DATABASE_NAME)["id"]
+    options = [f"--wal-directory={primary.wal_directory}", f"--until-lsn={get_flush_lsn(primary)}"]
+    assert f"--database-id {database_id}" in sources.read_refusal("wal append", *options)
+    for slot_options in ([], ["--no-slot"], ["--slot=new"]):
+        errors = read_failure(sources.start_follower(primary, *slot_options))
+        assert f"--database-id {database_id}" in errors
+    assert sources.get_commit_lsn() == branch_lsn
+    sources.run_command("wal append", *options, f"--database-id={database_id}")
+    sources.wait_for_log(sources.start_follower(primary), insert_note(primary, "later"))
+
+
+@pytest.mark.parametrize("is_parent_deleted", [False, True])
+def test_restarted_commands_need_the_id_of_a_renamed_branch(sources, is_parent_deleted):
     primary = sources.start_primary()
-    branch_lsn = replace_by_branch_and_drop_slot(sources, primary)
-    follower = sources.start_follower(primary, "--no-slot")
-    wait_until(
-        lambda: follower.poll() is not None or sources.get_commit_lsn() != branch_lsn,
-        "the follower exits or appends",
-    )
-    check_promise(sources.get_commit_lsn() == branch_lsn, "the branch has the undone WAL")
+    replace_by_branch_and_drop_slot(sources, primary)
+    if is_parent_deleted:
+        sources.cluster.run("database", "delete", "old", "--force")
+    check_commands_need_the_id(sources, primary)
+
+
+def test_commands_need_the_id_of_a_branch_with_the_former_name_of_a_recovered_parent(sources):
+    cluster = sources.cluster
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    lsn = insert_note(primary, "kept")
+    sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'undone')}")
+    cluster.run("database", "rename", DATABASE_NAME, "old")
+    cluster.stop()
+    cluster.run("metadata", "recover", "--force")
+    cluster.start()
+    cluster.run("database", "branch", DATABASE_NAME, "--from=old", f"--lsn={lsn}")
+    check_commands_need_the_id(sources, primary)
 
 
 @pytest.mark.parametrize("is_slot_active", [True, False])

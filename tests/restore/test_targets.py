@@ -1,7 +1,9 @@
 """Targets just before the base backup, during an advance of retention, and without the log."""
 
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -29,6 +31,37 @@ def test_time_in_the_second_before_the_backup_is_refused(
     with pytest.raises(RuntimeError, match="precedes the base backup"):
         restore(database, f"--time={early_time}", scratch_directory / "early")
     restore(database, f"--time={late_time}", scratch_directory / "late")
+
+
+def test_time_in_a_stall_of_the_checkpointer_at_the_start_of_the_backup_is_refused(
+    start_server, create_database, scratch_directory, monkeypatch
+):
+    library_path = scratch_directory / "stalling_clock.so"
+    options = ["-shared", "-fPIC", f'-DPID_PATH="{scratch_directory}/stall"', "-o", library_path]
+    subprocess.run(["gcc", Path(__file__).with_name("stalling_clock.c"), *options], check=True)
+    server = start_server({"autovacuum": "off"})
+    server.stop()
+    start_process = subprocess.Popen
+
+    def start_with_library(*arguments, env, **options):
+        return start_process(*arguments, env=env | {"LD_PRELOAD": str(library_path)}, **options)
+
+    with monkeypatch.context() as context:
+        context.setattr(subprocess, "Popen", start_with_library)
+        server.start()
+    pid = server.run_sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
+    stall_path = scratch_directory / f"stall.{pid}"
+    stall_path.touch()
+    recording = Recording.start(server)
+    stall_path.unlink()
+    # The backup has the commits of the 2 s after the checkpoint's time.
+    target_time = server.run_sql("SELECT checkpoint_time + '1.5 s' FROM pg_control_checkpoint()")
+    server.run_sql("CREATE TABLE orders ()")
+    server.mark_lsn()
+    database = create_database(recording, shard_count=1, stripe_size=2048)
+    database.append()
+    with pytest.raises(RuntimeError, match="precedes the base backup"):
+        restore(database, f"--time={target_time}", scratch_directory / "early")
 
 
 def test_time_after_first_commit_of_the_log_is_accepted(

@@ -11,7 +11,6 @@ import pytest
 from tests.mount.conftest import require_fuse
 from tests.support import postgres
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 
 __all__ = ["require_fuse"]
 
@@ -45,16 +44,20 @@ def cancel_drop_during_file_removal(compute):
     return directory if is_cancelled and not directory.exists() else None
 
 
-@open_bug("bug-cancelled-database-drop-stays-in-store")
 def test_repeated_drop_of_a_database_removes_it_from_the_store(start_compute):
     compute = start_compute(autovacuum="off")
     directory = wait_until(
         lambda: cancel_drop_during_file_removal(compute), "a cancellation hits the removal", 300
     )
     compute.run_sql("drop database shop")
+    # The store still has the former catalogs, which can be longer than the template's.
+    creation = f"create database again oid {directory.name}"
+    with pytest.raises(psycopg2.Error, match="Operation not supported"):
+        compute.run_sql(creation)
     compute.stop()
     compute.start()
-    check_promise(not directory.exists(), f"{directory} exists again")
+    assert not directory.exists()
+    compute.run_sql(creation)
 
 
 def test_slot_that_is_invalidated_as_idle_gets_no_lease(cluster, start_compute):

@@ -44,7 +44,9 @@ Task<Result<postgres::Timestamp>> find_time_after_backup(AdminSession& session, 
                                                          Lsn first_lsn, Lsn end_lsn) {
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(state));
   const postgres::Timestamp lower_bound = postgres::make_timestamp(backup.checkpoint.unix_time);
-  const postgres::Timestamp upper_bound{lower_bound.microseconds +
+  // The checkpoint's time is read before its redo LSN is chosen, and that of the file after.
+  const int64_t update_time = std::max(backup.checkpoint.unix_time, backup.unix_time);
+  const postgres::Timestamp upper_bound{postgres::make_timestamp(update_time).microseconds +
                                         postgres::kMaxCheckpointTimeError.count()};
   min_time = std::max(min_time, lower_bound);
   if (min_time >= upper_bound) co_return min_time;

@@ -20,20 +20,6 @@ bool is_external_location(const ConfigurationLine& line) {
          line.name == "ident_file" || line.name == "external_pid_file";
 }
 
-// Returns true if the setting ties the server to the source's archive, primary, standbys or past
-// recovery. Release 0.2.1 and earlier have stored shell commands, also those of modules.
-bool is_role_of_source(std::string_view name) {
-  constexpr auto kPrefixes = std::to_array<std::string_view>({"primary_", "recovery_target"});
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"archive_library", "archive_mode", "promote_trigger_file", "recovery_min_apply_delay",
-       "sync_replication_slots", "synchronized_standby_slots", "synchronous_standby_names"});
-  const bool is_custom = name.find('.') != std::string_view::npos;
-  const auto is_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
-  if (is_custom) return name == "basebackup_to_shell.command";
-  return name.ends_with("_command") || std::ranges::any_of(kPrefixes, is_prefix) ||
-         std::ranges::count(kNames, name) != 0;
-}
-
 // Returns the value that replaces that of line, if line names a socket directory that may be within
 // the source's data directory. The default is no substitute, since the user may be unable to write
 // it.
@@ -90,6 +76,18 @@ Status detach_file(Traversal& traversal, const fs::path& path, int depth) {
 }
 
 }  // namespace
+
+bool is_role_of_source(std::string_view name) {
+  constexpr auto kPrefixes = std::to_array<std::string_view>({"primary_", "recovery_target"});
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"archive_library", "archive_mode", "promote_trigger_file", "recovery_min_apply_delay",
+       "sync_replication_slots", "synchronized_standby_slots", "synchronous_standby_names"});
+  const bool is_custom = name.find('.') != std::string_view::npos;
+  const auto is_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
+  if (is_custom) return name == "basebackup_to_shell.command";
+  return name.ends_with("_command") || std::ranges::any_of(kPrefixes, is_prefix) ||
+         std::ranges::count(kNames, name) != 0;
+}
 
 bool leaves_directory(const fs::path& path) {
   return path.is_absolute() || (!path.empty() && *path.lexically_normal().begin() == "..");

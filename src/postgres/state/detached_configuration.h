@@ -27,6 +27,10 @@ using SettingValues = std::map<std::string, std::string, std::less<>>;
 // make the restored server run on the files of the source.
 [[nodiscard]] std::string disable_data_directory_setting(std::string_view content);
 
+// Returns true if the setting ties the server to the source's archive, primary, standbys or past
+// recovery. Release 0.2.1 and earlier have stored shell commands, also those of modules.
+[[nodiscard]] bool is_role_of_source(std::string_view name);
+
 struct DetachedSettings {
   SettingValues values;           // Of the lines that remain.
   SettingValues disabled_values;  // Of shell commands and the other settings of the source's role.

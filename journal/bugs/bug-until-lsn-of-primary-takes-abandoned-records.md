@@ -1,0 +1,20 @@
+# `wal append --until-lsn` with the primary's LSN takes abandoned records of a lagging standby
+
+**Found by** reading, by a model, as [the remaining assumption](../proven-wal-end.md#remaining-assumption) of the stated end. Reproduced. **Open: no fix is possible.**
+
+**Symptom.** A rewound standby has received one commit of the new timeline, and stops. The primary commits again. `wal append` of the standby's `pg_wal` with the primary's flush LSN stores a commit of the abandoned timeline.
+The manual requires the LSN of the server that writes the directory.
+
+**Cause.** The standby's last page has [abandoned records after the received ones](bug-append-takes-abandoned-records.md), and one of them ends at the stated LSN.
+
+**Proof.** A record has no timeline, and its CRC covers only its own bytes and the LSN of its predecessor. So a new primary can write the same bytes as the abandoned record: the same statement, with the next transaction ID,
+and a clock that gives the same commit time. A standby that has received this record has the same `pg_wal`, and its own replay LSN is the stated one. Its `pg_control` can be equal too, because a running or
+crashed standby updates that only when it writes a page. The command has the same input in both cases, and the second is the documented use.
+
+| Partial evidence | Objection |
+|---|---|
+| Commit times that decrease | They also do so between concurrent commits and after a step of the clock, and most records have no time |
+| `minRecoveryPoint` of a stopped standby | It can be below the replayed LSN after a clean shutdown too, and `pg_rewind` sets it beyond the copied WAL |
+| Never append the last page on a later timeline | Withholds the newest commits of every healthy standby after a promotion |
+
+**Test.** `test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby` in `tests/oracle/test_abandoned_records_in_standby_wal.py` is expected to fail. A record of the background writer can hide the bug.

@@ -1,0 +1,119 @@
+#include "cli/orphaned_directories.h"
+
+#include <set>
+
+#include "base/log.h"
+#include "postgres/shared_catalog.h"
+#include "postgres/state/state_file.h"
+#include "postgres/state/state_pages.h"
+
+namespace pagestore {
+namespace {
+
+struct DatabaseRow {
+  postgres::heap::TupleHeader header{};
+  uint32_t oid = 0;
+};
+
+Task<Result<std::vector<PageData>>> read_present_pages(SnapshotReader& reader,
+                                                       std::vector<PageKey> keys) {
+  std::vector<PageData> pages;
+  for (std::span<const PageKey> rest = keys; !rest.empty();) {
+    const std::span<const PageKey> batch = rest.first(std::min(rest.size(), kMaxPagesPerRead));
+    rest = rest.subspan(batch.size());
+    CO_ASSIGN_OR_RETURN(auto batch_pages, co_await reader.get_pages(batch));
+    std::ranges::move(batch_pages, std::back_inserter(pages));
+  }
+  if (std::ranges::all_of(pages, &PageData::is_present)) co_return pages;
+  co_return make_error(ErrorCode::kCorruption, "key={} or a later one is absent", keys.front());
+}
+
+// Returns every version of each row.
+Task<Result<std::vector<DatabaseRow>>> read_database_rows(SnapshotReader& reader) {
+  const std::vector<PageKey> map_keys{
+      {postgres::make_relation_map_id(postgres::kSharedCatalogDirectory)}};
+  CO_ASSIGN_OR_RETURN(const auto map_pages, co_await read_present_pages(reader, map_keys));
+  CO_ASSIGN_OR_RETURN(const Buffer map, postgres::decode_state_file(map_pages.front().bytes));
+  const auto fork_id = postgres::find_shared_catalog(map, postgres::kDatabaseCatalogOid);
+  std::vector<DatabaseRow> rows;
+  if (!fork_id) co_return rows;
+  CO_ASSIGN_OR_RETURN(const ForkSize size, co_await reader.get_size(*fork_id));
+  std::vector<PageKey> keys;
+  while (keys.size() < size.block_count) keys.push_back(make_page_key(*fork_id, keys.size()));
+  CO_ASSIGN_OR_RETURN(const auto pages, co_await read_present_pages(reader, std::move(keys)));
+  for (const PageData& stored_page : pages) {
+    auto page = load<Page>(stored_page.bytes.data());
+    for (const auto& [header, data] : postgres::list_catalog_tuples(page)) {
+      if (data.size() >= sizeof(uint32_t)) rows.push_back({header, load<uint32_t>(data.data())});
+    }
+  }
+  co_return rows;
+}
+
+// Returns a superset of the OIDs of the visible rows.
+Task<Result<std::set<uint32_t>>> read_database_oids(SnapshotReader& reader) {
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await read_database_rows(reader));
+  // The first pass collects the pages of pg_xact that the hint bits do not replace.
+  std::map<PageKey, Buffer> status_pages;
+  for (const DatabaseRow& row : rows) {
+    std::ignore = postgres::is_row_visible(
+        [&](uint32_t id) {
+          status_pages.try_emplace(postgres::get_status_key(id));
+          return true;
+        },
+        row.header);
+  }
+  for (auto& [key, page] : status_pages) {
+    const std::vector keys{key};
+    CO_ASSIGN_OR_RETURN(const auto pages, co_await read_present_pages(reader, keys));
+    page = pages.front().bytes;
+  }
+  const auto is_committed = [&](uint32_t id) {
+    return postgres::get_status(status_pages.at(postgres::get_status_key(id)), id) ==
+           postgres::TransactionStatus::kCommitted;
+  };
+  std::set<uint32_t> oids;
+  for (const auto& [header, oid] : rows) {
+    if ((header.infomask & postgres::heap::kXmaxIsMulti) != 0 ||
+        postgres::is_row_visible(is_committed, header)) {
+      oids.insert(oid);
+    }
+  }
+  co_return oids;
+}
+
+}  // namespace
+
+Task<Result<std::vector<DirectoryId>>> read_orphaned_directories(SnapshotReader& reader,
+                                                                 const RestoreContent& content) {
+  std::vector<DirectoryId> directories;
+  const Result<std::set<uint32_t>> live_oids = co_await read_database_oids(reader);
+  if (!live_oids && live_oids.error().code != ErrorCode::kCorruption)
+    co_return Failure(live_oids.error());
+  if (!live_oids) log_warning("databases_not_checked", {{"error", live_oids.error()}});
+  if (!live_oids || live_oids->empty()) co_return directories;
+  std::set<uint32_t> orphaned_oids;
+  for (const ForkListing& fork : content.state_forks) {
+    const auto& [directory, relation_number] = fork.fork_id.relation;
+    if (directory.tablespace_oid != 0 && directory.database_oid != 0 && relation_number == 0 &&
+        !live_oids->contains(directory.database_oid)) {
+      orphaned_oids.insert(directory.database_oid);
+      directories.push_back(directory);
+    }
+  }
+  if (orphaned_oids.empty()) co_return directories;
+  // The directories in other tablespaces are first, because a later start finds only these.
+  CO_ASSIGN_OR_RETURN(const auto fork_ids,
+                      co_await reader.list_fork_ids(postgres::ForkScope::kRelations));
+  for (const ForkId& fork_id : fork_ids) {
+    const DirectoryId& directory = fork_id.relation.directory;
+    if (orphaned_oids.contains(directory.database_oid) &&
+        std::ranges::count(directories, directory) == 0) {
+      directories.insert(directories.begin(), directory);
+    }
+  }
+  for (const uint32_t oid : orphaned_oids) log_info("orphaned_database_dropped", {{"oid", oid}});
+  co_return directories;
+}
+
+}  // namespace pagestore

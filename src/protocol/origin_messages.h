@@ -1,0 +1,19 @@
+#pragma once
+
+#include "protocol/route.h"
+
+namespace pagestore {
+
+// To the active controller. A node of release 0.3.0 answers kPermissionDenied.
+struct GetOriginRequest {
+  static constexpr uint16_t kType = 89;
+  struct Response {
+    bool is_recovered = false;  // `metadata recover --from-archive` has created the database.
+    // It has been renamed, or another database, possibly a deleted one, has had its name.
+    bool may_have_reused_name = false;
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+};
+
+}  // namespace pagestore
