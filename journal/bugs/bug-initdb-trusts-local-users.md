@@ -1,15 +1,17 @@
-# After `--initdb`, every local user is a superuser
+# After `--initdb`, every local user was a superuser
 
-**Found by** a review of the known limits, and reproduced by an independent test, by a model.
+**Found by** a review of the known limits, and reproduced by an independent test, by a model. Fixed.
 
-**Symptom.** After `database create --initdb` without options, the user `nobody` connects to a compute as `postgres` without a password, and can so
-run programs as the compute's owner. `-- --auth=peer` prevents it.
+**Symptom.** After `database create --initdb` without options, the user `nobody` connected to a compute as `postgres` without a password, and could so
+run programs as the compute's owner.
 
-**Cause.** `src/cli/initdb.cc` passes no `--auth`, and the default of `initdb` is `trust`.
+**Cause.** `src/cli/initdb.cc` passed no `--auth`, and the default of `initdb` is `trust`.
 
-**Proposed fix.** Pass `--auth-local=peer --auth-host=scram-sha-256` unless the caller has chosen a method. The manual's recipes and the tests that
-rely on `trust` must then state it.
+**Fix.** `--auth-local=peer --auth-host=scram-sha-256` precede the caller's options. Peer authentication alone would lock out a caller who is not the Unix
+user `postgres`, since the superuser has that name and no password. So a map also lets the caller and the owner of `initdb` connect as `postgres`, as stock `initdb`
+does by naming the superuser after its caller. An explicit local method gets no map.
 
-**Test.** `test_initdb_without_options_trusts_nobody` in `tests/compute/test_authentication_rules.py` is expected to fail.
+**Tests.** `test_initdb_without_options_trusts_nobody` and `test_initdb_admits_only_its_caller_and_owner_as_the_superuser` in
+`tests/compute/test_authentication_rules.py`.
 
-**Open.** No fix has been attempted.
+**Cost.** TCP clients need a password. Databases that `--initdb` of 0.3.0 has created keep `trust`, which cannot be told from an explicit `--auth=trust`.

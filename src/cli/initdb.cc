@@ -1,8 +1,11 @@
 #include "cli/initdb.h"
 
+#include <absl/strings/str_replace.h>
+#include <pwd.h>
 #include <sys/stat.h>
 
 #include <cstring>
+#include <set>
 #include <thread>
 
 #include "cli/stop_signal.h"
@@ -52,6 +55,31 @@ Status check_initdb_option(std::string_view option) {
                     fmt::join(kAllowedOptions, ", "));
 }
 
+bool selects_local_method(std::string_view option) {
+  const std::string_view name = option.substr(0, option.find('='));
+  return name.starts_with("-A") || name == "--auth" || name == "--auth-local";
+}
+
+Status overwrite_file(const std::filesystem::path& path, std::string_view content) {
+  ASSIGN_OR_RETURN(const auto file, BlockingFile::open(path, O_WRONLY | O_TRUNC | O_NOFOLLOW));
+  return file.write_at(0, to_bytes(content));
+}
+
+// Extends peer authentication so that the Unix users in user_ids can connect as the role postgres.
+Status map_users_to_superuser(const std::filesystem::path& data_directory,
+                              const std::set<uid_t>& user_ids) {
+  std::string mappings = "initdb /^(.*)$ \\1\n";
+  for (const uid_t user_id : user_ids) {
+    if (const passwd* entry = ::getpwuid(user_id))
+      mappings += fmt::format("initdb \"{}\" postgres\n", entry->pw_name);
+  }
+  RETURN_IF_ERROR(overwrite_file(data_directory / "pg_ident.conf", mappings));
+  ASSIGN_OR_RETURN(const Bytes rules, read_whole_file(data_directory / "pg_hba.conf"));
+  return overwrite_file(
+      data_directory / "pg_hba.conf",
+      absl::StrReplaceAll(std::string(to_text(rules)), {{" peer\n", " peer map=initdb\n"}}));
+}
+
 // PGHOST, PGPORT, PGOPTIONS and the like are meant for the caller's own servers.
 std::vector<std::string> make_environment() {
   std::vector<std::string> variables;
@@ -94,8 +122,13 @@ Status InitdbSource::check_usage() {
                         "the argument '--bin-directory' needs --initdb");
     }
     if (!owner_name_ && initdb_options_.empty()) return {};
-    return make_error(ErrorCode::kInvalidArgument, "the argument '{}' needs --initdb",
-                      owner_name_ ? "--owner" : initdb_options_[0]);
+    if (owner_name_) {
+      return make_error(ErrorCode::kInvalidArgument, "the argument '--owner' needs --initdb");
+    }
+    // They are not shown, because they can be the rest of an unquoted --source with its password.
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an argument after the name needs --initdb; a connection string must be one "
+                      "quoted argument");
   }
   for (const std::string& option : initdb_options_) RETURN_IF_ERROR(check_initdb_option(option));
   if (!owner_name_ && ::geteuid() == 0) owner_name_ = "postgres";
@@ -130,9 +163,13 @@ Result<std::filesystem::path> InitdbSource::create_base_backup() {
 
   std::vector<std::string> initdb{bin_directory + "/initdb", "--pgdata=" + path + "/data",
                                   "--username=postgres",     "--encoding=UTF8",
-                                  "--locale=C.UTF-8",        "--no-sync"};
+                                  "--locale=C.UTF-8",        "--no-sync",
+                                  "--auth-local=peer",       "--auth-host=scram-sha-256"};
   initdb.insert(initdb.end(), initdb_options_.begin(), initdb_options_.end());
   RETURN_IF_ERROR(run_program(initdb, options));
+  if (std::ranges::none_of(initdb_options_, selects_local_method)) {
+    RETURN_IF_ERROR(map_users_to_superuser(work_directory / "data", {::geteuid(), owner_.user_id}));
+  }
 
   // The cluster's own pg_hba.conf may require a password.
   ASSIGN_OR_RETURN(const auto hba_file,

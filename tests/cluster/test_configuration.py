@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import tomllib
 
 import pytest
 
@@ -26,6 +27,15 @@ def run_program(*arguments):
     return subprocess.run(command, capture_output=True, text=True, timeout=60)
 
 
+def issue_credentials(directory):
+    """Returns the directory of a node on 127.0.0.1."""
+    authority_option = f"--authority={directory}/authority"
+    options = [authority_option, "--host=127.0.0.1", f"--output-directory={directory}/node"]
+    run_program("credentials", "init", authority_option).check_returncode()
+    run_program("credentials", "issue", "node", *options).check_returncode()
+    return directory / "node"
+
+
 def check_config(path, *options, role="shard-server"):
     return run_program(role, f"--config={path}", "--check-config", *options)
 
@@ -37,8 +47,14 @@ def test_example_file_loads(tmp_path, role, encoding, newline):
     path.write_text(
         (REPOSITORY_DIRECTORY / f"deploy/{role}.toml").read_text(), encoding, None, newline
     )
-    result = check_config(path, role=role)
+    result = check_config(path, f"--credentials={issue_credentials(tmp_path)}", role=role)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_example_file_requires_credentials(role):
+    settings = tomllib.loads((REPOSITORY_DIRECTORY / f"deploy/{role}.toml").read_text())
+    assert settings["credentials"] == "/etc/pagestore/credentials"
 
 
 @pytest.mark.parametrize(

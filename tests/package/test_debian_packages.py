@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from tests.cluster.test_configuration import issue_credentials
 from tests.support.cluster import Cluster, wait_until
 from tests.support.markdown import list_broken_links, list_manual_pages
 
@@ -49,7 +50,7 @@ def test_unit_starts_the_program_with_a_valid_configuration(package_root, tmp_pa
         .replace("/usr", f"{package_root}/usr")
         .replace(" /etc", f" {package_root}/etc")
     )
-    run_command(*command.split(), "--check-config")
+    run_command(*command.split(), "--check-config", f"--credentials={issue_credentials(tmp_path)}")
     configuration = (package_root / f"etc/pagestore/{role}.toml").read_text()
     assert all(f'"/var/lib/{path}"' in configuration for path in settings["StateDirectory"].split())
 
