@@ -1,17 +1,18 @@
-# A usage error prints the password of a connection string
+# A usage error printed the password of a connection string
 
-**Found by** an independent test of upgrades and the operator's tools, by a model.
+**Found by** an independent test of upgrades and the operator's tools, by a model. Fixed.
 
 **Symptom.** With an unquoted `--source $SOURCE`, with `--source` for a command that lacks it, or after an option without its value: `The following
-arguments were not expected: password=...`.
-
-**Cause.** `CommandLine::run` in `src/cli/command_line.cc` prints the message of CLI11 unchanged, and that message quotes the arguments.
-
-**Proposed fix.** Omit from the message each argument for which `may_contain_password` holds.
-
-**Siblings.** Each seen once: an `--etcd` URL whose password has a comma, an `--object-store` URL with a signature in its query, and a token that is
+arguments were not expected: password=...`. Other errors quoted an `--etcd` URL whose password has a comma, an `--object-store` URL with a signature in its query, and a token that was
 given as `token-file`.
 
-**Test.** `test_usage_error_omits_the_password` in `tests/security/test_passwords_in_usage_errors.py` is expected to fail.
+**Cause.** The messages of CLI11 and of the value parsers quote their arguments.
 
-**Open.** No fix has been attempted.
+**Fix.** Only `--source` and the arguments after `--` accept a value with `password=`, or a URL with a user or a query; any other option refuses it before its parser runs. If the command
+line has such a value or `--source`, unexpected arguments are described by their option names. A list is checked before it is split, and a missing credential file whose path looks like a token is not quoted.
+
+Omitting only the arguments with a password was not enough: the shell splits `password = 'a b'` into four.
+
+**Test.** `test_usage_error_omits_the_password` in `tests/security/test_passwords_in_usage_errors.py`.
+
+**Cost.** Those usage errors are less specific.

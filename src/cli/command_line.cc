@@ -13,6 +13,7 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/print_text.h"
+#include "net/http_client.h"
 #include "security/credentials.h"
 #include "wal_source/replication_connection.h"
 
@@ -21,6 +22,7 @@ namespace {
 
 constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
+constexpr std::string_view kSourceOption = "--source";
 
 const std::map<std::string, std::string> kGroupDescriptions{
     {"cluster", "Start, stop and inspect a cluster on this machine"},
@@ -35,11 +37,44 @@ const std::map<std::string, std::string> kGroupDescriptions{
     {"wal", "Append PostgreSQL WAL"},
 };
 
+// Refuses a secret before the error of a parser or of a command can quote it.
+Status check_value_has_no_secret(std::string_view text) {
+  if (text.find("://") != std::string_view::npos) RETURN_IF_ERROR(check_url_has_no_secret(text));
+  const size_t index = text.find("password");
+  const size_t next_index = text.find_first_not_of(' ', index + std::size("password") - 1);
+  if (index == std::string_view::npos || next_index == std::string_view::npos ||
+      text[next_index] != '=') {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the value has a password, which only the quoted value of --source may have");
+}
+
+// An unquoted connection string consists of any number of arguments.
+bool may_precede_secret(std::string_view argument) {
+  return argument.starts_with(kSourceOption) || !check_value_has_no_secret(argument);
+}
+
+// Describes the unexpected arguments by the names of their options only.
+std::string describe_without_values(const std::vector<std::string>& arguments) {
+  std::string text = "The arguments are invalid";
+  for (const std::string& argument : arguments) {
+    if (argument.starts_with("--") && argument != "--") {
+      text +=
+          fmt::format("; {} was not expected", argument.substr(0, argument.find_first_of("= ")));
+    }
+  }
+  return text +
+         ". Values are not shown, because they can have a password; a connection string "
+         "must be one quoted argument";
+}
+
 void add_argument(CLI::App& parser, const Argument& argument, bool checks_presence) {
   const auto parse = [argument](const std::string& text) {
-    if (const Status status = argument.parse(text); !status) {
-      throw CLI::ValidationError(argument.name, status.error().message);
-    }
+    const bool accepts_secret = argument.name == kSourceOption || argument.is_trailing;
+    Status status = accepts_secret ? Status() : check_value_has_no_secret(text);
+    if (status) status = argument.parse(text);
+    if (!status) throw CLI::ValidationError(argument.name, status.error().message);
   };
   if (argument.type == ValueType::kBoolean) {
     parser.add_flag_callback(argument.name, [parse] { parse(""); }, argument.description);
@@ -100,10 +135,9 @@ Status apply_setting(const ArgumentList& arguments, const std::string& setting) 
 
 // Overwrites a connection string with a password in the memory that `ps` shows.
 void hide_passwords(std::span<char*> arguments) {
-  constexpr std::string_view kOption = "--source";
   for (size_t index = 1; index < arguments.size(); ++index) {
     const std::string_view text = arguments[index];
-    const bool has_value = text.starts_with(kOption) || arguments[index - 1] == kOption;
+    const bool has_value = text.starts_with(kSourceOption) || arguments[index - 1] == kSourceOption;
     if (has_value && wal_source::may_contain_password(text)) {
       std::fill_n(arguments[index], text.size(), 'x');
     }
@@ -147,14 +181,22 @@ class CommandLine {
       root_.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {
       const std::vector<std::string> words = root_.remaining(/*recurse=*/true);
-      if (error.get_exit_code() != 0 && !words.empty() &&
-          std::ranges::none_of(commands_,
-                               [](const auto& entry) { return entry.parser->parsed(); })) {
-        print_text(stderr, "{} is not a command\nRun with --help for more information.\n",
-                   quote_text(words.front()));
-        return kUsageStatus;
+      if (error.get_exit_code() == 0) return root_.exit(error);
+      const bool has_command =
+          std::ranges::any_of(commands_, [](const auto& entry) { return entry.parser->parsed(); });
+      const bool lacks_command = !has_command && !words.empty();
+      const bool quotes_arguments = lacks_command ||
+                                    dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr ||
+                                    dynamic_cast<const CLI::ConversionError*>(&error) != nullptr;
+      std::string message = error.what();
+      if (lacks_command && !may_precede_secret(words.front())) {
+        message = quote_text(words.front()) + " is not a command";
+      } else if (quotes_arguments &&
+                 std::any_of(arguments + 1, arguments + argument_count, may_precede_secret)) {
+        message = describe_without_values(words);
       }
-      return root_.exit(error) == 0 ? 0 : kUsageStatus;
+      print_text(stderr, "{}\nRun with --help for more information.\n", message);
+      return kUsageStatus;
     }
     hide_passwords(std::span(arguments, argument_count));
     const Subcommand& selected = *std::ranges::find_if(

@@ -121,6 +121,14 @@ class CurlClient final : public HttpClient {
   uint64_t last_transfer_id_ = 0;
 };
 
+Status check_url_has_no_user(std::string_view url) {
+  if (url.find('@') == std::string_view::npos) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "a URL must not contain a user or a password; S3 keys belong in "
+      "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and the user of etcd in PAGESTORE_ETCD_USER");
+}
+
 }  // namespace
 
 Result<std::unique_ptr<HttpClient>> HttpClient::create(Scheduler& scheduler) {
@@ -132,15 +140,14 @@ Result<std::unique_ptr<HttpClient>> HttpClient::create(Scheduler& scheduler) {
 }
 
 Status check_url_has_no_secret(std::string_view url) {
-  if (url.find('@') == std::string_view::npos) return {};
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "a URL must not contain a user or a password; S3 keys belong in "
-      "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and the user of etcd in PAGESTORE_ETCD_USER");
+  RETURN_IF_ERROR(check_url_has_no_user(url));
+  if (url.find('?') == std::string_view::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a URL must not contain a query, such as the signature of a presigned URL");
 }
 
 Status check_http_url(const std::string& url) {
-  RETURN_IF_ERROR(check_url_has_no_secret(url));
+  RETURN_IF_ERROR(check_url_has_no_user(url));
   if (!absl::StartsWithIgnoreCase(url, "http://") && !absl::StartsWithIgnoreCase(url, "https://")) {
     return make_error(ErrorCode::kInvalidArgument, "url={} needs the scheme http or https",
                       quote_text(url));

@@ -66,9 +66,10 @@ class HttpClient {
   virtual Future<Result<HttpResponse>> send(HttpRequest request) = 0;
 };
 
-// Refuses a URL with a user or a password, which logs and process arguments would show.
+// Refuses a URL with a user, a password or a query, which logs and process arguments would show.
 Status check_url_has_no_secret(std::string_view url);
-// Also requires the scheme http or https, and a valid host and port. Resolves no name.
+// Accepts a query, but requires the scheme http or https, and a valid host and port. Resolves no
+// name.
 Status check_http_url(const std::string& url);
 
 // Encodes every byte other than A-Z, a-z, 0-9, '-', '.', '_' and '~'.

@@ -126,6 +126,12 @@ Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::s
 }  // namespace
 
 Result<std::string> read_credential_file(const std::string& path) {
+  // The base64url form of `{"`, with which the header of a token starts.
+  if (std::error_code error; path.starts_with("eyJ") && !fs::exists(path, error)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a token is given instead of the path of a credential file; write it to a "
+                      "file, or set PAGESTORE_TOKEN");
+  }
   ASSIGN_OR_RETURN(const BlockingFile file, BlockingFile::open(path));
   ASSIGN_OR_RETURN(const uint64_t file_bytes, file.get_size());
   if (file_bytes > kMaxFileBytes) {
