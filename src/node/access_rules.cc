@@ -95,7 +95,10 @@ Result<size_t> check_request(const Identity& peer, ScopeSet scopes, Frame& frame
                    decode<Request>(frame.payload, kMaxRequestElementCount, frame.version));
   // The handler finds the database by name, and then compares its ID.
   if constexpr (requires { request.name, request.database_id; }) {
-    if (peer.database_id != 0) {
+    // A client requests its route again by the name in that route, which a rename changes.
+    const bool requests_own_route = std::same_as<Request, GetRouteRequest> &&
+                                    request.database_id == DatabaseId{peer.database_id};
+    if (peer.database_id != 0 && !requests_own_route) {
       request.database_id = DatabaseId{request.name == peer.database_name ? peer.database_id : 0};
       frame.payload = encode(request, frame.version);
     }
