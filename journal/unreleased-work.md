@@ -67,8 +67,7 @@ have tests. [Uneven load](bugs/bug-load-stays-off-restarted-server.md) and some 
 | A cutover of 268 million pages took 1.9 s, and one read across a power loss of all log servers 20.6 s | Unknown | Nothing |
 | A versioned bucket would collect about 400,000 delete markers under `metadata/cluster/`, by calculation | The controller replaces and lists those objects up to five times a second | Delete them by version, which needs `s3:DeleteObjectVersion` |
 
-TLS connections also send neither a server name nor `close_notify`. `SSL_set_tlsext_host_name` for a host that is no IP address, and a non-blocking
-`SSL_shutdown` before the close, would add them.
+TLS connections also sent neither a server name nor `close_notify`. That is [fixed](bugs/bug-tls-lacks-server-name.md).
 
 ## Not bugs of 0.2.0
 

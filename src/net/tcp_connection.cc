@@ -153,6 +153,7 @@ void TcpConnection::close() {
 void TcpConnection::close_socket() {
   if (is_established_ && !is_write_blocked_) {
     writer_.write_frames(socket_.native_handle(), tls_.get());
+    if (tls_) tls_->send_close_notify(socket_.native_handle());
   }
   boost::system::error_code error;
   std::ignore = socket_.close(error);

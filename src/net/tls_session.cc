@@ -1,5 +1,6 @@
 #include "net/tls_session.h"
 
+#include <arpa/inet.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
@@ -20,6 +21,12 @@ constexpr size_t kMaxBatchBytes = 3 * kRecordBytes;
 
 // A session borrows this while it writes, and keeps it only if its socket is full.
 thread_local Bytes spare_output;
+
+bool is_ip_address(const std::string& host) {
+  in6_addr address{};
+  return ::inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+         ::inet_pton(AF_INET6, host.c_str(), &address) == 1;
+}
 
 }  // namespace
 
@@ -71,7 +78,11 @@ Status TlsSession::start_client(SSL_CTX& context, const std::string& host) {
   SSL_set_connect_state(ssl_.get());
   X509_VERIFY_PARAM_set_time(SSL_get0_param(ssl_.get()), static_cast<time_t>(get_unix_seconds()));
   // An empty host would turn the check off. OpenSSL recognizes an IP address.
-  if (!host.empty() && SSL_set1_host(ssl_.get(), host.c_str()) == 1) return {};
+  // RFC 6066 allows only a DNS name as the server name.
+  if (!host.empty() && SSL_set1_host(ssl_.get(), host.c_str()) == 1 &&
+      (is_ip_address(host) || SSL_set_tlsext_host_name(ssl_.get(), host.c_str()) == 1)) {
+    return {};
+  }
   return make_error(ErrorCode::kInvalidArgument, "host {} is not valid for TLS", quote_text(host));
 }
 
@@ -180,6 +191,12 @@ bool TlsSession::send_output(int descriptor) {
   sent_output_bytes_ = 0;
   output_.clear();
   return true;
+}
+
+void TlsSession::send_close_notify(int descriptor) {
+  if (!is_started() || !output_.empty()) return;
+  if (SSL_shutdown(ssl_.get()) >= 0) std::ignore = send_output(descriptor);
+  ERR_clear_error();
 }
 
 ssize_t TlsSession::write_segments(int descriptor, std::span<const iovec> segments) {

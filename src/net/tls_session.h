@@ -40,6 +40,8 @@ class TlsSession {
   // Like a non-blocking writev. After EAGAIN, the next call's segments must start with the same
   // bytes, because some of them have been encrypted.
   ssize_t write_segments(int descriptor, std::span<const iovec> segments);
+  // Sends the alert unless earlier output is pending or the socket is full. No write may follow.
+  void send_close_notify(int descriptor);
 
   // For tests.
   void set_records_per_key(uint64_t record_count) { records_per_key_ = record_count; }

@@ -37,6 +37,8 @@ class Connection {
  public:
   Connection(SystemRuntime& runtime, Descriptor socket)
       : runtime_(runtime), socket_(std::move(socket)) {}
+  Connection(const Connection&) = delete;
+  ~Connection() { tls_.send_close_notify(socket_.get_number()); }
 
   // Every wait that starts from now on fails with kTimeout at deadline, unless that is extended.
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
