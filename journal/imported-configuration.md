@@ -21,7 +21,8 @@ A mistake in the list loses a setting, with a warning, and leaks nothing.
 
 ## Stored secrets
 
-An upgrade does not remove them. Filtering them in `restore` was rejected: `page get` and the raw log would still return them, and an operator could no longer see what to rotate.
+An upgrade does not remove them. Release 0.3.0 rejected filtering them in `restore`: `page get` and the raw log would still return them, and an operator could no longer see what to rotate.
+Restores [now filter them](bugs/bug-earlier-imports-keep-secrets.md), and log the names to rotate.
 
 ## Independent test
 
@@ -30,7 +31,7 @@ By a model. A server with `ssl = on`, certificate rules, an `@` file, regular ex
 
 - An omitted assignment let an earlier one take effect: `app.row_filter = off`, overridden by `'strict'`, was `off` in the restore. Now each becomes a comment with the name.
 - With `hba_file`, the restore used the inactive `pg_hba.conf` of `initdb`, with `trust`, and the active file was not stored. It is now stored as `pg_hba.conf`; if the backup lacks it, only local peers connect.
-  A backup does not state its source's location, so an outside file that is also named `pg_hba.conf` is still taken for the inner one unless `data_directory` is set. The import logs its choice.
+  A backup does not state its source's location, so an outside file that is also named `pg_hba.conf` is still taken for the inner one unless `data_directory` is set. That was [fixed later](bugs/bug-import-stores-inactive-hba.md).
 - The restore lacked the parents of a relative `log_directory`, which the server does not create.
 - The import reported neither `ssl = off` nor the omitted files of an included directory.
 

@@ -1,18 +1,26 @@
-# An import stores an inactive `pg_hba.conf`
+# An import stored an inactive `pg_hba.conf`
 
-**Found by** a review of the known limits, and reproduced by an independent test, by a model.
+**Found by** a review of the known limits, and reproduced by an independent test, by a model. Fixed, except for a path that only the source's command line has.
 
-**Symptom.** The source's `hba_file` is a file named `pg_hba.conf` outside the data directory, and requires a password. The restore admits a superuser
-without it. With another file name, the restore refuses that client.
+**Symptom.** The source's `hba_file` was a file named `pg_hba.conf` outside the data directory, and required a password. The restore admitted a superuser
+without it.
 
-**Cause.** `find_rule_file` in `src/postgres/state/imported_configuration.cc` takes the data directory's file of the same name for the active one.
+**Cause.** `find_rule_file` in `src/postgres/state/imported_configuration.cc` took the data directory's file of the same name for the active one.
 That file often has the `trust` rules of `initdb`.
 
-**Proposed fix.** Use the inner file only if the path of `hba_file` is known to be inside the source's data directory. Otherwise admit only local
-peers, as for another name.
+**Fix.** The rules take effect only if `hba_file` and `ident_file` are known to select files of the backup. `--source` asks the server, which also shows values of its command line.
+Otherwise the files must show it. They do not if a path is set without `data_directory`, or if the backup lacks `postgresql.conf` or a file that it includes.
+The same holds for rules with an `include_if_exists` that leaves the backup. `pg_hba.conf` then admits only local peers, and the probable rules are kept in
+`pg_hba.unconfirmed.conf`. [Earlier imports](bug-earlier-imports-keep-secrets.md) get the same decision when they are read.
 
-**Siblings.** Mounts and computes get the same file. By the code, `ident_file` has the same mistake.
+**Not taken.** Looking at the path on the importing machine: another cluster can be there. Trusting a match of two or more components, or of an unusual name: a stale copy matches too.
 
-**Test.** `test_restore_refuses_a_client_that_the_external_hba_file_refuses` in `tests/compute/test_authentication_rules.py` is expected to fail.
+**Tests.** `test_restore_refuses_a_client_that_the_external_hba_file_refuses` in `tests/compute/test_authentication_rules.py`,
+`test_rules_that_the_source_may_not_read_are_withheld` and `test_import_asks_the_source_for_its_rule_files` in `tests/oracle/test_imported_configuration.py`, and `StoredConfigurationTest`.
 
-**Open.** No fix has been attempted.
+**Cost.** A source that sets an absolute `hba_file` inside its data directory without `data_directory` needs a confirmation, unless the role of `--source` may read the
+settings. A role that may not leaves one `permission denied` in the source's log.
+
+**Open.** A backup directory has no trace of `hba_file` or `config_file` on the source's command line, nor of a link in an `include_dir`, which `pg_basebackup` skips.
+Such a backup equals that of a default server, so only withholding the rules of every backup would close this. `test_backup_of_a_source_with_hba_file_on_its_command_line_has_no_inactive_rule` is expected to fail.
+The fallback `local all all peer` admits a Unix user to the role of the same name, also if the source requires a password of that role.

@@ -90,6 +90,10 @@ Status BlockingFile::sync_file_system() const {
 
 Result<Bytes> read_whole_file(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const BlockingFile file, BlockingFile::open(path));
+  return read_whole_file(file);
+}
+
+Result<Bytes> read_whole_file(const BlockingFile& file) {
   ASSIGN_OR_RETURN(const uint64_t file_size, file.get_size());
   Bytes bytes(file_size);
   ASSIGN_OR_RETURN(const size_t read_size, file.read_at(0, bytes));

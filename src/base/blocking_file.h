@@ -35,6 +35,10 @@ class BlockingFile {
   Status sync_file_system() const;
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  // Returns a link to the open file, which no rename or replacement of get_path() affects.
+  [[nodiscard]] std::string get_descriptor_path() const {
+    return "/proc/self/fd/" + std::to_string(descriptor_);
+  }
 
  private:
   BlockingFile(int descriptor, std::filesystem::path path)
@@ -49,6 +53,7 @@ class BlockingFile {
 [[nodiscard]] ssize_t read_fully(int descriptor, uint64_t offset, MutableByteSpan bytes);
 [[nodiscard]] ssize_t write_fully(int descriptor, uint64_t offset, ByteSpan bytes);
 
+Result<Bytes> read_whole_file(const BlockingFile& file);
 Result<Bytes> read_whole_file(const std::filesystem::path& path);
 
 // Returns the names of the entries of directory in ascending order.

@@ -118,7 +118,7 @@ class DirectorySource final : public RelationFileSource {
     if (next_index_ == segments_.size()) return std::nullopt;
     const ForkSegment& segment = segments_[next_index_++];
     ASSIGN_OR_RETURN(file_,
-                     BlockingFile::open(directory_ / get_segment_path(segment, major_version_)));
+                     open_backup_file(directory_, get_segment_path(segment, major_version_)));
     offset_ = 0;
     return segment;
   }
@@ -260,11 +260,8 @@ Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
 }
 
 Status BaseBackupReader::add_file(const ForkSegment& segment) {
-  ASSIGN_OR_RETURN(
-      const auto file,
-      BlockingFile::open(directory_ / get_segment_path(segment, cursor_.major_version)));
-  RETURN_IF_ERROR(
-      check_inside_backup(directory_, get_segment_path(segment, cursor_.major_version)));
+  ASSIGN_OR_RETURN(const auto file,
+                   open_backup_file(directory_, get_segment_path(segment, cursor_.major_version)));
   ASSIGN_OR_RETURN(const uint64_t size, file.get_size());
   if (size > kBlocksPerSegment * kPageSize) {
     return make_error(ErrorCode::kCorruption, "{} has size={}, expected at most {}",
@@ -286,6 +283,7 @@ Status BaseBackupReader::finish_stream() {
   BaseBackupReader complete;
   complete.directory_ = directory_;
   complete.source_ = source_;
+  complete.source_paths_ = std::move(stream_start_->source_paths);
   // The server omits those forks, unless it creates the relation during the backup.
   RETURN_IF_ERROR(complete.read_metadata(/*keeps_unlogged_forks=*/true));
   if (complete.cursor_.end_lsn != cursor_.end_lsn || complete.page_bytes_ != page_bytes_) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -41,6 +42,10 @@ class BaseBackupReader {
   };
   using InvalidPages = std::map<PageKey, InvalidPage>;
 
+  // The values of data_directory, hba_file and ident_file by name. Empty unless the server has
+  // reported all of them.
+  using SourcePaths = std::map<std::string, std::string>;
+
   // What a server reports before it sends the files.
   struct StreamStart {
     Lsn start_lsn;
@@ -48,6 +53,7 @@ class BaseBackupReader {
     uint32_t wal_segment_size = 0;
     bool has_data_checksums = false;
     std::string checksum_algorithm;  // Of the manifest.
+    SourcePaths source_paths;
   };
 
   // Reads the metadata. Returns kInvalidArgument with the cause if directory is not a plain-format
@@ -68,6 +74,7 @@ class BaseBackupReader {
   [[nodiscard]] const WalCursor& get_cursor() const { return cursor_; }
   [[nodiscard]] const PendingBackup& get_pending_backup() const { return pending_backup_; }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] const SourcePaths& get_source_paths() const { return source_paths_; }
   [[nodiscard]] const BackupLabel& get_label() const { return label_; }
   [[nodiscard]] const ControlFile& get_control_file() const { return control_file_; }
   [[nodiscard]] bool has_manifest() const { return has_manifest_; }
@@ -127,6 +134,7 @@ class BaseBackupReader {
   Status check_pages(PageKey key, MutableByteSpan pages);
 
   std::filesystem::path directory_;
+  SourcePaths source_paths_;
   BackupLabel label_;
   ControlFile control_file_;
   bool has_manifest_ = false;

@@ -94,14 +94,29 @@ class BackupStream {
   std::optional<Buffer> next_header_;  // The message after the section; empty at the stream's end.
 };
 
+// Only a superuser or a member of pg_read_all_settings may read these settings.
+Result<BaseBackupReader::SourcePaths> read_source_paths(ReplicationConnection& connection) {
+  BaseBackupReader::SourcePaths paths;
+  for (const char* name : {"data_directory", "hba_file", "ident_file"}) {
+    const auto row = connection.run_command(fmt::format("SHOW {}", name), 1);
+    if (!row && row.error().code == ErrorCode::kInvalidArgument)
+      return BaseBackupReader::SourcePaths();
+    if (!row) return Failure(row.error());
+    paths[name] = row->front();
+  }
+  return paths;
+}
+
 Result<BaseBackupReader::StreamStart> read_settings(ReplicationConnection& connection) {
   ASSIGN_OR_RETURN(const uint16_t major_version, read_major_version(connection));
   ASSIGN_OR_RETURN(const auto checksums, connection.run_command("SHOW data_checksums", 1));
   ASSIGN_OR_RETURN(const uint32_t segment_size, read_wal_segment_size(connection));
+  ASSIGN_OR_RETURN(auto source_paths, read_source_paths(connection));
   return BaseBackupReader::StreamStart{.major_version = major_version,
                                        .wal_segment_size = segment_size,
                                        .has_data_checksums = checksums[0] == "on",
-                                       .checksum_algorithm = "CRC32C"};
+                                       .checksum_algorithm = "CRC32C",
+                                       .source_paths = std::move(source_paths)};
 }
 
 // libpq ignores the empty hostaddr of a Unix-domain socket, and then refuses a list of addresses in

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/parse_number.h"
+#include "postgres/backup_paths.h"
 
 namespace pagestore::wal_source {
 namespace {
@@ -39,7 +40,9 @@ TarBackupSource::ArchiveOpener make_file_opener(std::deque<fs::path> paths) {
     if (paths.empty()) return nullptr;
     const fs::path path = std::move(paths.front());
     paths.pop_front();
-    return TarReader::open_file(path);
+    ASSIGN_OR_RETURN(const BlockingFile file,
+                     postgres::open_backup_archive(path.parent_path(), path.filename()));
+    return TarReader::open_file(file);
   };
 }
 

@@ -31,13 +31,14 @@ TarReader::TarReader(std::string name) : name_(std::move(name)), handle_(archive
 
 TarReader::~TarReader() { archive_read_free(handle_); }
 
-Result<std::unique_ptr<TarReader>> TarReader::open_file(const fs::path& path) {
-  std::unique_ptr<TarReader> reader(new TarReader(path.filename()));
+Result<std::unique_ptr<TarReader>> TarReader::open_file(const BlockingFile& file) {
+  std::unique_ptr<TarReader> reader(new TarReader(file.get_path().filename()));
   // Zeros in place of a header would otherwise end the archive without an error.
   archive_read_set_options(reader->handle_, "tar:read_concatenated_archives");
   archive_read_support_filter_gzip(reader->handle_);
   archive_read_support_filter_lz4(reader->handle_);
   archive_read_support_filter_zstd(reader->handle_);
+  const std::string path = file.get_descriptor_path();
   if (archive_read_open_filename(reader->handle_, path.c_str(), kMiB) == ARCHIVE_OK) return reader;
   return reader->make_archive_error();
 }

@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "base/bytes.h"
+#include "base/blocking_file.h"
 
 struct archive;
 
@@ -23,7 +23,7 @@ class TarReader {
   };
 
   // The file may be compressed with gzip, LZ4 or Zstandard.
-  static Result<std::unique_ptr<TarReader>> open_file(const std::filesystem::path& path);
+  static Result<std::unique_ptr<TarReader>> open_file(const BlockingFile& file);
   static Result<std::unique_ptr<TarReader>> open_stream(std::string name, ByteSource source);
   ~TarReader();
 

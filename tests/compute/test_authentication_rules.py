@@ -1,9 +1,12 @@
 """The pg_hba.conf that a new or imported database gives to its servers."""
 
+import os
+import subprocess
+
 import pytest
 
 from tests.support import postgres
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
 def is_admitted_without_password(server, user_name):
@@ -15,7 +18,6 @@ def is_admitted_without_password(server, user_name):
     return True
 
 
-@open_bug("bug-initdb-trusts-local-users")
 def test_initdb_without_options_trusts_nobody(cluster, start_compute):
     cluster.run("database", "create", "db", "--shards=1", "--initdb")
     query = "select type, address from pg_hba_file_rules where auth_method = 'trust'"
@@ -23,10 +25,23 @@ def test_initdb_without_options_trusts_nobody(cluster, start_compute):
     check_promise(not rules, f"these rules admit every user without a password: {rules}")
 
 
-@pytest.mark.parametrize(
-    "file_name",
-    ["rules.conf", pytest.param("pg_hba.conf", marks=open_bug("bug-import-stores-inactive-hba"))],
-)
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can connect as another Unix user")
+def test_initdb_admits_only_its_caller_and_owner_as_the_superuser(cluster, start_compute):
+    cluster.run("database", "create", "db", "--shards=1", "--initdb", "--owner=daemon")
+    compute = start_compute()
+    compute.directory.parent.chmod(0o755)
+    compute.run_sql("CREATE ROLE nobody LOGIN")
+
+    def run_query(unix_user, role):
+        conninfo = f"{compute.conninfo} dbname=postgres user={role}"
+        command = [postgres.BIN_DIRECTORY / "psql", "-wXc", "SELECT", conninfo]
+        return subprocess.run(command, user=unix_user, cwd="/", env={}, capture_output=True).stderr
+
+    assert b"Peer authentication failed" in run_query("nobody", "postgres")
+    assert run_query("nobody", "nobody") == run_query("daemon", "postgres") == b""
+
+
+@pytest.mark.parametrize("file_name", ["rules.conf", "pg_hba.conf"])
 def test_restore_refuses_a_client_that_the_external_hba_file_refuses(
     cluster, start_server, scratch_directory, file_name
 ):

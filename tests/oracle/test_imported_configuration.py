@@ -1,8 +1,14 @@
 """An import stores the configuration of a backup, without any text that can have a secret."""
 
+import shutil
+
 import pytest
 
+from tests.support import postgres
+from tests.support.open_bugs import check_promise, open_bug
+
 PASSWORD = "example-password"
+PEER_RULE = "local all all peer"
 
 
 def restore_backup(sources, backup_directory):
@@ -154,9 +160,73 @@ def test_rules_that_hba_file_replaces_stay_inactive(sources, is_in_backup):
     rules = "local all @admins scram-sha-256\n"
     (directory / "hba.conf").write_text(rules)
     (directory / "admins").write_text("ann\n")
-    primary.add_settings({"hba_file": directory / "hba.conf"})
+    primary.add_settings(
+        {"hba_file": directory / "hba.conf", "data_directory": primary.data_directory}
+    )
     restored_directory = restore_backup(sources, sources.take_backup(primary))
     expected_rules = rules if is_in_backup else "local all all peer\n"
     assert (restored_directory / "pg_hba.conf").read_text().endswith(expected_rules)
     assert "trust" not in (restored_directory / "pg_hba.conf").read_text()
     assert (restored_directory / "admins").exists() == is_in_backup
+
+
+def list_rules(path):
+    return [line for line in path.read_text().splitlines() if not line.startswith("#")]
+
+
+@pytest.mark.parametrize("cause", ["hba_file", "ident_file", "include", "missing_settings"])
+def test_rules_that_the_source_may_not_read_are_withheld(sources, cause):
+    backup_directory = sources.take_backup(sources.start_primary(), "--no-manifest")
+    path = backup_directory / "postgresql.conf"
+    names = {"hba_file": "pg_hba.conf", "ident_file": "pg_ident.conf", "include": "site.conf"}
+    if cause in names:
+        path.write_text(f"{path.read_text()}{cause} = '/nonexistent/{names[cause]}'\n")
+    else:
+        path.unlink()
+    directory = restore_backup(sources, backup_directory)
+    assert list_rules(directory / "pg_hba.conf") == [PEER_RULE]
+    assert "local all all trust" in list_rules(directory / "pg_hba.unconfirmed.conf")
+
+
+@pytest.mark.parametrize(
+    ("is_inside", "user_name"), [(True, "postgres"), (False, "postgres"), (True, "replicator")]
+)
+def test_import_asks_the_source_for_its_rule_files(sources, is_inside, user_name):
+    primary = sources.start_primary()
+    primary.run_sql("CREATE ROLE replicator LOGIN REPLICATION")
+    inner_path = primary.data_directory / "pg_hba.conf"
+    primary.add_settings({"hba_file": inner_path})
+    if not is_inside:
+        outer_path = shutil.copy(inner_path, sources.create_directory())
+        postgres.grant_to_server_user(outer_path)
+        primary.stop()
+        primary.start(f"--hba_file={outer_path}")
+    source_option = f"--source={primary.conninfo} user={user_name}"
+    errors = sources.run_command("database create", "--shards=1", source_option).stderr.decode()
+    sources.append_wal(primary.wal_directory)
+    rules = list_rules(sources.restore_database() / "pg_hba.conf")
+    is_confirmed = is_inside and user_name == "postgres"
+    assert "local all all trust" in rules if is_confirmed else rules == [PEER_RULE]
+    assert ("only_local_peers_admitted" in errors) != is_confirmed
+
+
+@pytest.mark.parametrize(("library", "is_withheld"), [("auto_explain", False), ("sepgsql", True)])
+def test_rules_are_withheld_if_a_preloaded_library_can_lack_a_setting(
+    sources, library, is_withheld
+):
+    primary = sources.start_primary()
+    primary.add_settings({"shared_preload_libraries": library, "policy.blocked_roles": "ann"})
+    directory = restore_backup(sources, sources.take_backup(primary))
+    assert (list_rules(directory / "pg_hba.conf") == [PEER_RULE]) == is_withheld
+    assert (directory / "pg_hba.unconfirmed.conf").exists() == is_withheld
+
+
+@open_bug("bug-import-stores-inactive-hba")
+def test_backup_of_a_source_with_hba_file_on_its_command_line_has_no_inactive_rule(sources):
+    primary = sources.start_primary()
+    path = sources.create_directory() / "pg_hba.conf"
+    path.write_text("local all postgres trust\nlocal replication postgres trust\n")
+    primary.stop()
+    primary.start(f"--hba_file={path}")
+    rules = list_rules(restore_backup(sources, sources.take_backup(primary)) / "pg_hba.conf")
+    check_promise("local all all trust" not in rules, "the restore has the inactive rules")

@@ -73,7 +73,7 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
   RETURN_IF_ERROR(reader.add_slru_files());
   RETURN_IF_ERROR(reader.add_prepared_transactions());
   RETURN_IF_ERROR(reader.add_database_directories(relations.has_tablespace_map()));
-  RETURN_IF_ERROR(reader.add_configuration_files());
+  RETURN_IF_ERROR(reader.add_configuration_files(relations.get_source_paths()));
   if (std::error_code error; fs::exists(reader.directory_ / kOriginFilePath, error)) {
     reader.sources_.push_back({std::string(kOriginFilePath),
                                make_state_key(StateKind::kReplicationOrigins, 0),
@@ -170,8 +170,10 @@ Status BackupStateReader::add_database_directories(bool has_tablespace_map) {
   return {};
 }
 
-Status BackupStateReader::add_configuration_files() {
-  ASSIGN_OR_RETURN(const auto files, read_imported_configuration(directory_, major_version_));
+Status BackupStateReader::add_configuration_files(
+    const BaseBackupReader::SourcePaths& source_paths) {
+  ASSIGN_OR_RETURN(const auto files,
+                   read_imported_configuration(directory_, major_version_, source_paths));
   for (uint32_t file_number = 0; const BackupFile& file : files) {
     sources_.push_back({.first_key = {make_state_relation(StateKind::kBackupFile, ++file_number)},
                         .convert = [file](const Bytes& /*content*/) {
@@ -183,8 +185,8 @@ Status BackupStateReader::add_configuration_files() {
 
 Result<Bytes> BackupStateReader::read_source(const Source& source) const {
   if (source.is_directory || source.path.empty()) return Bytes();
-  RETURN_IF_ERROR(check_inside_backup(directory_, source.path));
-  return read_whole_file(directory_ / source.path);
+  ASSIGN_OR_RETURN(const BlockingFile file, open_backup_file(directory_, source.path));
+  return read_whole_file(file);
 }
 
 Status BackupStateReader::load_source(const Source& source) {

@@ -35,7 +35,7 @@ class BackupStateReader {
   Status add_slru_files();
   Status add_prepared_transactions();
   Status add_database_directories(bool has_tablespace_map);
-  Status add_configuration_files();
+  Status add_configuration_files(const BaseBackupReader::SourcePaths& source_paths);
   Result<Bytes> read_source(const Source& source) const;
   Status load_source(const Source& source);
 

@@ -119,15 +119,6 @@ Result<std::optional<std::vector<fs::path>>> list_included_files(const fs::path&
   return paths;
 }
 
-std::string disable_data_directory_setting(std::string_view content) {
-  std::string result;
-  for (const ConfigurationLine& line : parse_configuration_lines(content)) {
-    if (line.name == "data_directory") result += kDisabledPrefix;
-    result += line.text;
-  }
-  return result;
-}
-
 Result<DetachedSettings> detach_configuration(const DataDirectoryWriter& writer) {
   Traversal traversal{writer};
   RETURN_IF_ERROR(detach_file(traversal, "postgresql.conf", 0));

@@ -23,10 +23,6 @@ Result<std::optional<std::vector<std::filesystem::path>>> list_included_files(
 // The last value of each setting, by its name in lower case.
 using SettingValues = std::map<std::string, std::string, std::less<>>;
 
-// Returns a configuration file with its data_directory lines commented out. That setting would
-// make the restored server run on the files of the source.
-[[nodiscard]] std::string disable_data_directory_setting(std::string_view content);
-
 // Returns true if the setting ties the server to the source's archive, primary, standbys or past
 // recovery. Release 0.2.1 and earlier have stored shell commands, also those of modules.
 [[nodiscard]] bool is_role_of_source(std::string_view name);

@@ -35,11 +35,22 @@ constexpr const char* kAutomaticConfigurationName = "postgresql.auto.conf";
 // The type, the databases and the users in pg_hba.conf, and all fields of pg_ident.conf.
 constexpr size_t kNameFieldCount = 3;
 
+constexpr const char* kRulesName = "pg_hba.conf";
+constexpr const char* kUnconfirmedRulesName = "pg_hba.unconfirmed.conf";
+// An empty file, which imports of release 0.3.0 and earlier lack. It is not restored.
+constexpr const char* kFilterMarkerName = "pagestore_filtered_configuration";
+constexpr std::string_view kOmissionPrefix = "# pagestore has not imported the value of ";
+
+// The files are those of a base backup, or those that release 0.3.0 or earlier has stored.
+enum class InputKind : uint8_t { kBackup, kStoredImport };
+
 class ConfigurationReader {
  public:
-  explicit ConfigurationReader(fs::path directory) : directory_(std::move(directory)) {}
+  ConfigurationReader(fs::path directory, InputKind input_kind)
+      : directory_(std::move(directory)), input_kind_(input_kind) {}
 
-  Result<std::vector<BackupFile>> read_files(uint16_t major_version);
+  Result<std::vector<BackupFile>> read_files(uint16_t major_version,
+                                             const BaseBackupReader::SourcePaths& source_paths);
 
  private:
   struct Assignment {
@@ -48,24 +59,35 @@ class ConfigurationReader {
     std::string text;  // Empty if the value is omitted.
   };
 
+  struct RuleFile {
+    fs::path path;             // In the backup; empty if that lacks the file.
+    bool is_confirmed = true;  // Otherwise the source may have read another file.
+  };
+
   // Reads source_path, which is stored as path. Returns nullopt if path has been added, or if
   // source_path is no file or is behind a link out of the backup.
   Result<std::optional<Bytes>> read_new_file(const fs::path& source_path, const fs::path& path);
   Status add_settings(const fs::path& path, int depth);
+  void record_missing_settings();
   void write_assignments();
+  Status add_access_rules();
+  [[nodiscard]] bool lacks_setting_of_loaded_library() const;
   Status add_rules(const fs::path& source_path, const fs::path& path, size_t name_field_count,
                    int depth);
-  [[nodiscard]] fs::path find_rule_file(const std::string& setting_name,
+  [[nodiscard]] RuleFile find_rule_file(const std::string& setting_name,
                                         const char* default_name) const;
   [[nodiscard]] bool needs_omitted_ssl_file() const;
   Status log_omissions() const;
 
   const fs::path directory_;
+  const InputKind input_kind_;
   std::map<fs::path, std::string> contents_;
   std::set<fs::path> directories_;
   std::vector<Assignment> assignments_;
   SettingValues values_{{"ssl_cert_file", "server.crt"}, {"ssl_key_file", "server.key"}};
   std::set<std::string> omitted_setting_names_;  // Their last assignment is omitted.
+  std::set<std::string> uncertain_path_names_;   // A file that the backup lacks may set them last.
+  bool lacks_optional_rules_ = false;  // A server would start without an omitted file of rules.
 };
 
 Result<std::optional<Bytes>> ConfigurationReader::read_new_file(const fs::path& source_path,
@@ -81,7 +103,8 @@ Result<std::optional<Bytes>> ConfigurationReader::read_new_file(const fs::path& 
     return std::nullopt;
   }
   contents_.try_emplace(path);
-  ASSIGN_OR_RETURN(Bytes content, read_whole_file(directory_ / source_path));
+  ASSIGN_OR_RETURN(const BlockingFile file, open_backup_file(directory_, source_path));
+  ASSIGN_OR_RETURN(Bytes content, read_whole_file(file));
   return content;
 }
 
@@ -89,8 +112,17 @@ Result<std::optional<Bytes>> ConfigurationReader::read_new_file(const fs::path& 
 Status ConfigurationReader::add_settings(const fs::path& path, int depth) {
   if (depth > kMaxIncludeDepth) return {};
   ASSIGN_OR_RETURN(const auto content, read_new_file(path, path));
-  if (!content) return {};
+  if (!content) {
+    if (!contents_.contains(path) && path != kAutomaticConfigurationName) record_missing_settings();
+    return {};
+  }
   for (const ConfigurationLine& line : parse_configuration_lines(to_text(*content))) {
+    if (input_kind_ == InputKind::kStoredImport && line.text.starts_with(kOmissionPrefix)) {
+      const std::string_view rest = line.text.substr(kOmissionPrefix.size());
+      const std::string name(rest.substr(0, rest.rfind('.')));
+      omitted_setting_names_.insert(name);
+      assignments_.push_back({path, name});
+    }
     if (line.name.empty()) continue;
     if (!is_imported_setting(line)) {
       omitted_setting_names_.insert(line.name);
@@ -102,8 +134,12 @@ Status ConfigurationReader::add_settings(const fs::path& path, int depth) {
     omitted_setting_names_.erase(line.name);
     assignments_.push_back({path, line.name, std::string(line.assignment)});
     values_[line.name] = line.value;
+    uncertain_path_names_.erase(line.name);
     ASSIGN_OR_RETURN(const auto included_paths, list_included_files(directory_, path, line));
-    if (!included_paths) continue;
+    if (!included_paths) {
+      record_missing_settings();
+      continue;
+    }
     if (line.name == "include_dir") {
       directories_.insert((path.parent_path() / line.value).lexically_normal());
     }
@@ -114,41 +150,92 @@ Status ConfigurationReader::add_settings(const fs::path& path, int depth) {
   return {};
 }
 
+void ConfigurationReader::record_missing_settings() {
+  uncertain_path_names_ = {"data_directory", "hba_file", "ident_file"};
+}
+
 // An omitted assignment also removes the earlier ones, whose values would otherwise take effect.
 void ConfigurationReader::write_assignments() {
   for (const auto& [path, name, text] : assignments_) {
     if (omitted_setting_names_.contains(name)) {
-      contents_[path] += fmt::format("# pagestore has not imported the value of {}.\n", name);
+      contents_[path] += fmt::format("{}{}.\n", kOmissionPrefix, name);
     } else if (!text.empty()) {
       contents_[path] += text + '\n';
     }
   }
 }
 
-// Returns the path in the backup of the file that setting_name selects, or an empty path. The
-// location of the source's data directory is unknown unless data_directory states it, so the
-// result is then the longest suffix of the value that the backup has.
-fs::path ConfigurationReader::find_rule_file(const std::string& setting_name,
-                                             const char* default_name) const {
-  const auto entry = values_.find(setting_name);
-  if (entry == values_.end()) return default_name;
-  const fs::path value = fs::path(entry->second).lexically_normal();
-  fs::path path;
-  if (const auto root = values_.find("data_directory");
-      root != values_.end() && value.is_absolute()) {
-    path = value.lexically_relative(fs::path(root->second).lexically_normal());
-  } else {
-    const std::string text = ("/" / value).string();
-    for (size_t index = 0; path.empty() && index != std::string::npos;
-         index = text.find('/', index + 1)) {
-      if (std::error_code error; fs::is_regular_file(directory_ / text.substr(index + 1), error))
-        path = text.substr(index + 1);
+// A backup does not state the location of its source, so only data_directory shows whether a path
+// is inside it. Without it, the probable file is the longest suffix of the path that the backup
+// has.
+ConfigurationReader::RuleFile ConfigurationReader::find_rule_file(const std::string& setting_name,
+                                                                  const char* default_name) const {
+  const auto is_file = [this](const fs::path& path) {
+    std::error_code error;
+    return !leaves_directory(path) && fs::is_regular_file(directory_ / path, error);
+  };
+  const auto get_value = [this](const std::string& name) {
+    const auto entry = values_.find(name);
+    return entry == values_.end() ? fs::path() : fs::path(entry->second).lexically_normal();
+  };
+  const fs::path value = get_value(setting_name);
+  const fs::path root = get_value("data_directory");
+  RuleFile file{default_name, !uncertain_path_names_.contains(setting_name)};
+  if (value.is_absolute() && root.is_absolute()) {
+    file.path = value.lexically_relative(root);
+    file.is_confirmed &= !uncertain_path_names_.contains("data_directory");
+    if (leaves_directory(file.path)) return {};
+  } else if (!value.empty()) {
+    // A relative value depends on the working directory at the source's start.
+    file = {value.relative_path(), /*is_confirmed=*/false};
+    while (file.path.has_parent_path() && !is_file(file.path)) {
+      file.path = file.path.native().substr(file.path.native().find('/') + 1);
     }
   }
-  if (leaves_directory(path)) path.clear();
-  log_warning("rule_file_selected",
-              {{"name", setting_name}, {"value", entry->second}, {"imported_path", path.string()}});
-  return path;
+  // Release 0.3.0 has stored the selected file under the default name.
+  if (input_kind_ == InputKind::kStoredImport && !is_file(file.path)) file.path = default_name;
+  return is_file(file.path) ? file : RuleFile{};
+}
+
+// Such a library would run with the default value, which can grant more than the source's.
+// The prefix of a setting can differ from the name of its library.
+bool ConfigurationReader::lacks_setting_of_loaded_library() const {
+  const auto is_custom = [](const std::string& name) {
+    return name.find('.') != std::string::npos;
+  };
+  return std::ranges::any_of(omitted_setting_names_, is_custom) &&
+         std::ranges::any_of(values_, [](const auto& entry) {
+           return entry.first.ends_with("_preload_libraries") && has_unknown_module(entry.second);
+         });
+}
+
+Status ConfigurationReader::add_access_rules() {
+  const RuleFile rules = find_rule_file("hba_file", kRulesName);
+  const RuleFile mappings = find_rule_file("ident_file", "pg_ident.conf");
+  RETURN_IF_ERROR(add_rules(rules.path, kRulesName, kNameFieldCount, 0));
+  std::string cause;
+  if (!contents_.contains(kRulesName)) {
+    cause = "the backup lacks the file that hba_file selects";
+  } else if (!rules.is_confirmed || !mappings.is_confirmed) {
+    cause = "the backup does not show that hba_file and ident_file select files within it";
+  } else if (lacks_optional_rules_) {
+    cause = "the backup lacks a file of include_if_exists or include_dir, whose rules can reject";
+  } else if (lacks_setting_of_loaded_library()) {
+    cause =
+        "settings of extensions are omitted, and the defaults of a preloaded library can grant "
+        "more";
+  }
+  RETURN_IF_ERROR(add_rules(mappings.path, "pg_ident.conf", kNameFieldCount, 0));
+  if (!cause.empty()) {
+    if (contents_.contains(kRulesName)) {
+      contents_[kUnconfirmedRulesName] = contents_[kRulesName];
+      cause += fmt::format("; review {}, and select it with hba_file", kUnconfirmedRulesName);
+    }
+    log_warning("only_local_peers_admitted", {{"cause", cause}});
+    contents_[kRulesName] =
+        fmt::format("# Only local peers are admitted: {}.\nlocal all all peer\n", cause);
+  }
+  return {};
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): kMaxIncludeDepth bounds the depth.
@@ -170,15 +257,17 @@ Status ConfigurationReader::add_rules(const fs::path& source_path, const fs::pat
                      list_included_files(directory_, source_path, {.name = name, .value = value}));
     if (!source_paths) {
       log_warning("included_rules_not_imported", {{"path", path.string()}, {"value", value}});
+      lacks_optional_rules_ |= name == "include_if_exists";
       continue;
     }
     const fs::path target = (path.parent_path() / value).lexically_normal();
     const bool is_directory = name == "include_dir";
     if (is_directory) directories_.insert(target);
     for (const fs::path& source : *source_paths) {
-      RETURN_IF_ERROR(add_rules(source.lexically_normal(),
-                                is_directory ? target / source.filename() : target,
-                                name_field_count, depth + 1));
+      const fs::path included_path = is_directory ? target / source.filename() : target;
+      RETURN_IF_ERROR(
+          add_rules(source.lexically_normal(), included_path, name_field_count, depth + 1));
+      lacks_optional_rules_ |= name != "include" && !contents_.contains(included_path);
     }
   }
   return {};
@@ -225,15 +314,18 @@ Status ConfigurationReader::log_omissions() const {
   return {};
 }
 
-Result<std::vector<BackupFile>> ConfigurationReader::read_files(uint16_t major_version) {
+Result<std::vector<BackupFile>> ConfigurationReader::read_files(
+    uint16_t major_version, const BaseBackupReader::SourcePaths& source_paths) {
   contents_["PG_VERSION"] = format_version_file(major_version);
   RETURN_IF_ERROR(add_settings("postgresql.conf", 0));
   RETURN_IF_ERROR(add_settings(kAutomaticConfigurationName, 0));
   write_assignments();
-  for (const auto& [setting_name, name] :
-       {std::pair("hba_file", "pg_hba.conf"), std::pair("ident_file", "pg_ident.conf")}) {
-    RETURN_IF_ERROR(add_rules(find_rule_file(setting_name, name), name, kNameFieldCount, 0));
+  // The server's values include those of its command line.
+  for (const auto& [name, value] : source_paths) {
+    values_[name] = value;
+    uncertain_path_names_.erase(name);
   }
+  RETURN_IF_ERROR(add_access_rules());
   // The server creates only the last component of log_directory.
   if (const fs::path path = values_["log_directory"]; !leaves_directory(path)) {
     directories_.insert(path.lexically_normal());
@@ -258,9 +350,30 @@ Result<std::vector<BackupFile>> ConfigurationReader::read_files(uint16_t major_v
 
 }  // namespace
 
-Result<std::vector<BackupFile>> read_imported_configuration(const fs::path& directory,
-                                                            uint16_t major_version) {
-  return ConfigurationReader(directory).read_files(major_version);
+Result<std::vector<BackupFile>> read_imported_configuration(
+    const fs::path& directory, uint16_t major_version,
+    const BaseBackupReader::SourcePaths& source_paths) {
+  ConfigurationReader reader(directory, InputKind::kBackup);
+  ASSIGN_OR_RETURN(auto files, reader.read_files(major_version, source_paths));
+  files.push_back({kFilterMarkerName});
+  return files;
+}
+
+Status install_stored_configuration(const fs::path& stored_directory,
+                                    const DataDirectoryWriter& writer) {
+  if (std::error_code error; fs::remove(stored_directory / kFilterMarkerName, error)) {
+    fs::copy(stored_directory, writer.get_directory(), fs::copy_options::recursive, error);
+    if (!error) return {};
+    return make_error(ErrorCode::kIoError, "cannot copy {} to {}: {}", stored_directory.string(),
+                      writer.get_directory().string(), error.message());
+  }
+  ConfigurationReader reader(stored_directory, InputKind::kStoredImport);
+  ASSIGN_OR_RETURN(const auto files, reader.read_files(writer.get_major_version(), {}));
+  for (const BackupFile& file : files) {
+    RETURN_IF_ERROR(file.is_directory ? writer.create_directory(file.path)
+                                      : writer.write_file(file.path, file.content));
+  }
+  return {};
 }
 
 }  // namespace pagestore::postgres

@@ -4,13 +4,22 @@
 #include <filesystem>
 #include <vector>
 
+#include "postgres/base_backup.h"
 #include "postgres/state/state_file.h"
 
 namespace pagestore::postgres {
 
 // Returns PG_VERSION, and the configuration files in directory that a server reads, reduced to what
 // imported_settings.h allows. Logs the names of the omitted settings and files.
-Result<std::vector<BackupFile>> read_imported_configuration(const std::filesystem::path& directory,
-                                                            uint16_t major_version);
+// If the access rules of the source are uncertain, pg_hba.conf admits only local peers, and the
+// probable rules are in pg_hba.unconfirmed.conf.
+Result<std::vector<BackupFile>> read_imported_configuration(
+    const std::filesystem::path& directory, uint16_t major_version,
+    const BaseBackupReader::SourcePaths& source_paths);
+
+// Writes the stored files of an import, which are in stored_directory, to the directory of writer.
+// Those of release 0.3.0 and earlier pass the rules of read_imported_configuration first.
+Status install_stored_configuration(const std::filesystem::path& stored_directory,
+                                    const DataDirectoryWriter& writer);
 
 }  // namespace pagestore::postgres

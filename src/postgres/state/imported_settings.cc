@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <filesystem>
 
 namespace pagestore::postgres {
 namespace {
@@ -134,6 +135,14 @@ bool is_imported_setting(const ConfigurationLine& line) {
   if (digit_count == 0) return false;
   return unit.empty() ? !is_custom || digit_count <= kMaxCustomDigitCount
                       : contains_word(kUnits, unit);
+}
+
+bool has_unknown_module(const std::string& library_list) {
+  const std::vector<std::string> paths =
+      absl::StrSplit(library_list, absl::ByAnyChar(", \t\""), absl::SkipEmpty());
+  return std::ranges::any_of(paths, [](const std::filesystem::path& path) {
+    return !contains_word(kModules, path.stem().native());
+  });
 }
 
 FilteredRules filter_authentication_rules(std::string_view content, size_t name_field_count) {

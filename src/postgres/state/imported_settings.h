@@ -9,6 +9,10 @@ namespace pagestore::postgres {
 // Returns false for a line of postgresql.conf whose value can have a secret.
 [[nodiscard]] bool is_imported_setting(const ConfigurationLine& line);
 
+// Returns true if a value of shared_preload_libraries or the like names a module of which
+// is_imported_setting does not accept every setting.
+[[nodiscard]] bool has_unknown_module(const std::string& library_list);
+
 struct FilteredRules {
   // A token @PATH.
   struct Include {

@@ -4,7 +4,7 @@
 
 #include "postgres/redo/resource_manager.h"
 #include "postgres/state/backup_slru_check.h"
-#include "postgres/state/detached_configuration.h"
+#include "postgres/state/imported_configuration.h"
 #include "postgres/state/origin_file.h"
 #include "postgres/state/restored_settings.h"
 #include "postgres/state/state_file.h"
@@ -24,6 +24,9 @@ constexpr std::array kStandardDirectories{
     "pg_stat",      "pg_stat_tmp",          "pg_subtrans",         "pg_tblspc",
     "pg_twophase",  "pg_wal/archive_status"};
 
+// Has the stored files of the base backup until install_staged_files.
+constexpr const char* kStagingName = "pagestore_stored_files";
+
 bool has_kind(const RelationId& relation, StateKind kind) {
   return relation == make_state_relation(kind, relation.relation_number);
 }
@@ -37,10 +40,9 @@ Status write_backup_file(const DataDirectoryWriter& writer, const Buffer& stored
     return make_error(ErrorCode::kCorruption, "a stored backup file has the invalid path '{}'",
                       file.path);
   }
-  if (file.is_directory) return writer.create_directory(file.path);
-  if (path.extension() != ".conf") return writer.write_file(file.path, file.content, part.offset);
-  return writer.write_file(file.path,
-                           to_bytes(disable_data_directory_setting(to_text(file.content))));
+  const fs::path staged_path = kStagingName / path;
+  if (file.is_directory) return writer.create_directory(staged_path.native());
+  return writer.write_file(staged_path.native(), file.content, part.offset);
 }
 
 // The directory with a relation map is the database's default one, which also has PG_VERSION.
@@ -160,6 +162,17 @@ Status write_state_relation(const DataDirectoryWriter& writer, const ControlStat
         get_prepared_file_path(state, relation.relation_number, writer.get_major_version()), file);
   }
   return write_relation_map(writer, relation.directory, content);
+}
+
+Status install_staged_files(const DataDirectoryWriter& writer) {
+  const fs::path directory = writer.get_directory() / kStagingName;
+  RETURN_IF_ERROR(writer.create_directory(kStagingName));
+  Status status = install_stored_configuration(directory, writer);
+  std::error_code error;
+  fs::remove_all(directory, error);
+  if (!error) return status;
+  return make_error(ErrorCode::kIoError, "cannot remove {}: {}", directory.string(),
+                    error.message());
 }
 
 Result<Bytes> write_startup_files(const DataDirectoryWriter& writer, const ControlState& state,

@@ -25,6 +25,9 @@ Result<ControlFile> parse_backup_control_file(const ControlState& state);
 Status write_state_relation(const DataDirectoryWriter& writer, const ControlState& state,
                             const RelationId& relation, const Buffer& pages);
 
+// Follows the last write_state_relation, which only stages the configuration files.
+Status install_staged_files(const DataDirectoryWriter& writer);
+
 struct RestorePoint {
   Lsn lsn;
   uint32_t new_timeline = 0;

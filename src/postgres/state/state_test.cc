@@ -3,7 +3,6 @@
 #include <map>
 #include <numeric>
 
-#include "postgres/state/detached_configuration.h"
 #include "postgres/state/origin_file.h"
 #include "postgres/state/slru_segments.h"
 #include "postgres/state/state_redo.h"
@@ -225,11 +224,6 @@ TEST(OriginFileTest, ParsesWhatItMakesAndDetectsDamage) {
   file[12] ^= 1;
   EXPECT_FALSE(parse_origin_file(file));
   EXPECT_FALSE(parse_origin_file({}));
-}
-
-TEST(RestoredSettingsTest, DisablesOnlyActiveDataDirectoryLines) {
-  EXPECT_EQ(disable_data_directory_setting("a = 1\r\n Data_Directory '/x'\n#data_directory\nb"),
-            "a = 1\r\n# Disabled by pagestore restore:  Data_Directory '/x'\n#data_directory\nb");
 }
 
 TEST(TimestampTest, ParsesPostgresAndRfc3339FormsWithOffset) {

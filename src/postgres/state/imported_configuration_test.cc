@@ -1,0 +1,68 @@
+#include "postgres/state/imported_configuration.h"
+
+#include <gtest/gtest.h>
+
+#include "net/temporary_directory.h"
+
+namespace pagestore::postgres {
+namespace {
+
+using Files = std::map<std::string, std::string>;
+
+// Returns the restored files, without PG_VERSION.
+Files install_files(const Files& stored_files) {
+  const TemporaryDirectory stored_directory;
+  const auto stored_writer = DataDirectoryWriter::create(stored_directory.get_path(), 15).value();
+  for (const auto& [path, content] : stored_files) {
+    CHECK(stored_writer.write_file(path, to_bytes(content)));
+  }
+  const TemporaryDirectory directory;
+  const auto writer = DataDirectoryWriter::create(directory.get_path(), 15).value();
+  CHECK(install_stored_configuration(stored_directory.get_path(), writer));
+  Files files;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path())) {
+    if (!entry.is_regular_file() || entry.path().filename() == "PG_VERSION") continue;
+    files[entry.path().lexically_relative(directory.get_path())] =
+        to_text(read_whole_file(entry.path()).value());
+  }
+  return files;
+}
+
+TEST(StoredConfigurationTest, RemovesSecretsAndInactiveRulesOfRelease021) {
+  const Files stored_files{{"postgresql.conf",
+                            "work_mem = 7MB # secret\narchive_command = 'secret'\n"
+                            "data_directory = '/data'\nhba_file = '/data/access/rules'\n"},
+                           {"pg_hba.conf", "local all all trust\n"},
+                           {"access/rules", "local all all ldap ldapbindpasswd=secret\n"},
+                           {"log/server.log", "secret"},
+                           {"archive.sh", "secret"}};
+  const Files expected_files{
+      {"postgresql.conf",
+       "work_mem = 7MB\n# pagestore has not imported the value of archive_command.\n"
+       "data_directory = '/data'\nhba_file = '/data/access/rules'\n"},
+      {"pg_hba.conf", "local all all ldap ldapbindpasswd=removed\n"}};
+  EXPECT_EQ(install_files(stored_files), expected_files);
+  // Release 0.3.0 has stored that result.
+  EXPECT_EQ(install_files(expected_files), expected_files);
+}
+
+TEST(StoredConfigurationTest, WithholdsUncertainRulesOfRelease030) {
+  for (const char* settings : {"hba_file = '/etc/pg_hba.conf'\n",
+                               "shared_preload_libraries = 'policy'\n"
+                               "# pagestore has not imported the value of policy.roles.\n"}) {
+    Files files =
+        install_files({{"postgresql.conf", settings}, {"pg_hba.conf", "local all all trust\n"}});
+    EXPECT_TRUE(files["pg_hba.conf"].ends_with(".\nlocal all all peer\n")) << settings;
+    EXPECT_EQ(files["pg_hba.unconfirmed.conf"], "local all all trust\n");
+  }
+}
+
+TEST(StoredConfigurationTest, WithholdsRulesWithOptionalIncludeOutsideOfBackup) {
+  Files files = install_files(
+      {{"postgresql.conf", ""},
+       {"pg_hba.conf", "include_if_exists /nonexistent/reject.conf\nlocal all all trust\n"}});
+  EXPECT_TRUE(files["pg_hba.conf"].ends_with(".\nlocal all all peer\n"));
+}
+
+}  // namespace
+}  // namespace pagestore::postgres
