@@ -56,7 +56,7 @@ fuzzers: test-dependencies
 fuzz: fuzzers
 	$(MAKE) build TARGET=make_fuzz_seeds
 	PAGESTORE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) PAGESTORE_FUZZ_SECONDS=$(FUZZ_SECONDS) \
-		$(PYTHON) -m pytest --numprocesses $(JOB_COUNT) --maxprocesses 5 -rP tests/fuzz
+		$(PYTHON) -m pytest --numprocesses $(JOB_COUNT) --maxprocesses 7 -rP tests/fuzz
 
 # Rewrites tests/compatibility/fixtures/frames-VERSION.txt with the program that was built last.
 record-frames:

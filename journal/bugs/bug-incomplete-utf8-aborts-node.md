@@ -36,3 +36,8 @@ admin API, and as the name of a command, a node and a stored database.
 ## Cost
 
 None.
+
+## Fuzzers
+
+`http_fuzz` and `replication_fuzz` now send their input through a socket, and so reach the errors that quote it. They load `libspdlog` and `libfmt` in the program's order.
+With the former message restored, `http_fuzz` found the abort in 25,000 inputs, or 29 s. The short run of the tests missed it, so the request is also a stored input.

@@ -5,6 +5,12 @@ set(router_sources batch_builder.cc router.cc target_index.cc)
 list(TRANSFORM router_sources PREPEND ${PROJECT_SOURCE_DIR}/src/router/)
 target_sources(wal_fuzz PRIVATE ${router_sources}
                ${PROJECT_SOURCE_DIR}/src/log/append_validation.cc)
+target_link_libraries(http_fuzz PRIVATE pagestore_http)
+# pagestore_wal_server would add all three roles.
+file(GLOB wal_server_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/wal_server/*.cc)
+list(FILTER wal_server_sources EXCLUDE REGEX "_test\\.cc$")
+target_sources(replication_fuzz PRIVATE ${wal_server_sources})
+target_link_libraries(replication_fuzz PRIVATE pagestore_client)
 
 # message_list.h names every struct of a *_messages.h file that has a message type, so that a new
 # message is fuzzed without a change here.

@@ -2,6 +2,7 @@
 
 import os
 import re
+import struct
 import subprocess
 from pathlib import Path
 
@@ -21,6 +22,8 @@ FUZZERS = {
     "map_page_fuzz": (10_000, 256),
     "message_fuzz": (500_000, 512),
     "piece_fuzz": (200_000, 512),
+    "http_fuzz": (10_000, 1024),
+    "replication_fuzz": (10_000, 1024),
 }
 SEEDED_FUZZERS = {"wal_fuzz", "redo_fuzz"}
 INDEX_WORKLOADS = ["brin", "btree", "generic", "gin", "gist", "hash", "sequence", "spgist"]
@@ -36,6 +39,38 @@ RESOURCE_MANAGERS = {
     "SPGist",
     "Sequence",
     "XLOG",
+}
+
+
+def make_message(message_type, body):
+    """Returns a message of PostgreSQL's protocol."""
+    return message_type + struct.pack(">I", 4 + len(body)) + body
+
+
+TLS_REQUEST = make_message(b"", struct.pack(">I", 80877103))
+STARTUP = make_message(b"", b"\0\3\0\2replication\0true\0_pq_.a\0b\0\0")
+COMMANDS = [
+    b"IDENTIFY_SYSTEM",
+    b"SHOW wal_segment_size",
+    b"SHOW data_directory_mode",
+    b"TIMELINE_HISTORY 1",
+    b"START_REPLICATION PHYSICAL 0/1000000 TIMELINE 1",
+]
+STREAM_END = make_message(b"d", b"r" + bytes(32) + b"\1") + make_message(b"c", b"")
+CONNECTION_SEEDS = {
+    "http_fuzz": [
+        "GET /v1/a%2Fb?é=1&c+d=%C3&é=2 HTTP/1.1\r\n\r\n".encode(),
+        b"POST /a?b=c HTTP/1.1\r\nAuthorization: Bearer a\r\nContent-Length: 2\r\n\r\n{}",
+        b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\n{}\r\n0\r\nA: b\r\n\r\n",
+    ],
+    "replication_fuzz": [
+        *(b"\0" + STARTUP + make_message(b"Q", text + b"\0") + STREAM_END for text in COMMANDS),
+        b"\1"
+        + TLS_REQUEST
+        + STARTUP
+        + make_message(b"p", b"SCRAM-SHA-256\0\0\0\0\0n,,n=,r=a")
+        + make_message(b"p", b"c=biws,r=a,p=AAAA"),
+    ],
 }
 
 
@@ -67,6 +102,8 @@ def test_fuzzer_finds_no_failure(fuzzer_name, request, tmp_path):
     corpus_directory = FUZZ_DIRECTORY / "corpus" / fuzzer_name if FUZZ_SECONDS else tmp_path
     for directory in (artifact_directory, corpus_directory):
         directory.mkdir(parents=True, exist_ok=True)
+    for index, seed in enumerate(CONNECTION_SEEDS.get(fuzzer_name, [])):
+        (corpus_directory / f"seed-{index}").write_bytes(seed)
     command = [
         FUZZ_DIRECTORY / fuzzer_name,
         *(
