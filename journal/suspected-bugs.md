@@ -23,22 +23,6 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` stayed null, and `audit` ignores its unreadable pages. A copy of a local cluster that 0.2.0 saved last is not recognized as a copy, and may reach its original. | seen once | journal/independent-tests.md (Leads), journal/bugs/bug-audit-fails-without-backup-manifest.md |
 | Never tried: relations above 1 GB on a compute or in a backup that spans a `FILE_COPY`, `file_copy_method = clone`, a power loss of a source, `--from-archive` on S3 or with more failures than one finding holds, and a finding that starts in a branch. | by reading | journal/independent-tests.md, journal/compute-independent-test.md, journal/postgres-versions.md, journal/proven-wal-end.md, journal/recovery-from-archive.md, journal/branches.md |
 
-## Security
-
-| What happens | Evidence | Source |
-|---|---|---|
-| An import drops the text settings of unknown extensions, so a restore or compute runs with their defaults, which can be more permissive, and with `ssl = off` if it needs an omitted key. A warning at the import and a comment are the only signs. | by reading | journal/imported-configuration.md, src/postgres/state/restored-directory.md (Limits) |
-| A `read` token gets the password hashes in `pg_authid`, and the connection strings with passwords in `pg_subscription` and `pg_user_mapping`. | by reading | src/security/connections.md (Secrets) |
-| Whoever can change a backup during its import can swap a file for a link after its check, and a link in `pg_tblspc` can name any tablespace that the operator may read. A `read` token then gets that content. | by reading | journal/bugs/bug-import-stores-secrets.md, src/postgres/backup_paths.cc |
-| A tenant can exceed its size limit without bound: `SET`, `ALTER SYSTEM` or `-c config_file` ends the read-only default, and followers and library writers are only slowed, to 84 GiB a day. A `FILE_COPY` of a database is noticed up to 5 minutes late. | by reading | journal/tenants.md, docs/operations.md (Usage and limits) |
-| Without a token, a peer that opens 256 connections from a client's address displaces that client from the HTTP port. With one, a writer that never completes a large chunk holds the worker's only permit for such chunks for up to 320 s in each turn. | by reading | journal/bugs/bug-idle-connections-fill-http-port.md, journal/bugs/bug-bulk-permit-starvation.md |
-| After `database delete`, rows that the parent wrote after a branch point stay in a shared layer for as long as a branch references it, which an idle one does for good. Free blocks, old versions in a bucket and the disk of a server that never returns are not erased either. | by reading | src/controller/branches.md (Shared data), docs/operations.md (Erasure) |
-| A leaked token (90 days) or node key (730 days) cannot be revoked, except by replacing the key or the CA for all. Every node sees its clients' tokens and has every right, and data at rest is not encrypted. | by reading | docs/limits.md (Security), src/security/connections.md |
-| As shipped, and with `--plaintext`, a node trusts every local user as a node. An `http://` URL of etcd or S3 is used with only a warning, also with credentials. | by reading | docs/installation.md, src/security/connections.md |
-| The metrics and health ports of the follower and of a compute have neither TLS nor a token, and the follower's labels name its databases. | by reading | src/security/connections.md, journal/gaps-and-contradictions.md (12, 18) |
-| A password in `--source` is visible in the process list until the command overwrites it. | by reading | src/security/connections.md (Secrets) |
-| TLS connections between clients and nodes send neither a server name nor `close_notify`. | by reading | journal/unreleased-work.md |
-
 ## Crashes and memory
 
 | What happens | Evidence | Source |

@@ -24,7 +24,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A briefly full disk disabled a mount](bug-full-disk-disables-mount.md)
 - [A page that the kernel had half evicted failed its checksum](bug-half-cached-page-fails-checksum.md)
 - [An index build beyond the quota fails other sessions](bug-index-beyond-quota-fails-other-sessions.md)
-- [After `--initdb`, every local user is a superuser](bug-initdb-trusts-local-users.md)
+- [After `--initdb`, every local user was a superuser](bug-initdb-trusts-local-users.md)
 - [A killed compute leaves relation files that count toward the size limit for good](bug-killed-compute-leaves-relation-files.md)
 - [A large record made the first page of its segment unreadable](bug-large-record-empties-first-wal-page.md)
 - [A mount's read-ahead caused `EIO` on a slow link](bug-mount-read-ahead-fills-slow-link.md)
@@ -185,12 +185,14 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`wal append` omitted the switch record before an abandoned segment](bug-append-stops-at-abandoned-segment.md)
 - [`wal append` takes records of an abandoned timeline from a standby's `pg_wal`](bug-append-takes-abandoned-records.md)
 - [`audit` failed on valid WAL after a backup without a manifest](bug-audit-fails-without-backup-manifest.md)
+- [The owner of a backup could make its import store foreign files](bug-backup-links-evade-check.md)
 - [A shard's catch-up never left a log follower whose disk was stalled](bug-catch-up-at-stalled-follower.md)
 - [Settings of the source's command line were not restored](bug-command-line-settings-not-restored.md)
 - [A flipped bit in a WAL page's timeline ends a database's log](bug-damaged-page-timeline.md)
 - [A log without a base backup adopts a damaged timeline with its first record](bug-damaged-timeline-of-first-record.md)
 - [`wal append` takes a damaged page timeline for a torn record](bug-damaged-timeline-taken-as-torn-tail.md)
 - [Directly after an import, a diverged copy's WAL was accepted](bug-diverged-copy-after-import.md)
+- [A `read` token gets the secrets of imports by 0.2.1 or earlier](bug-earlier-imports-keep-secrets.md)
 - [An import accepted a tablespace archive without entries](bug-empty-tablespace-archive-is-accepted.md)
 - [An import accepted a tablespace link to an empty directory](bug-empty-tablespace-directory.md)
 - [An import that failed in its creation step left its database](bug-failed-creation-leaves-import.md)
@@ -211,7 +213,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [An import relied on a slot that another follower advanced](bug-import-adopts-slot-of-other-follower.md)
 - [An import needed three times the size of a server log in memory](bug-import-holds-whole-log-file.md)
 - [An import that was killed before its first chunk served zeros](bug-import-killed-before-first-chunk.md)
-- [An import stores an inactive `pg_hba.conf`](bug-import-stores-inactive-hba.md)
+- [An import stored an inactive `pg_hba.conf`](bug-import-stores-inactive-hba.md)
 - [An import stored passwords and the targets of symbolic links](bug-import-stores-secrets.md)
 - [In a store outage, the shard of an imported database never fails back](bug-imported-database-never-fails-back.md)
 - [A restored server ran on the source's data directory](bug-included-file-names-source-directory.md)
@@ -221,6 +223,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A `wal_level=minimal` period in a database of 0.1.0 can leave no trace](bug-minimal-wal-in-old-images.md)
 - [Moving a database in lost commits if the log was unavailable during the source's shutdown](bug-move-in-loses-commits.md)
 - [A move-in lacks the commits of a source that has run again](bug-move-in-misses-restarted-source.md)
+- [A preloaded library ran with defaults in place of its omitted settings](bug-omitted-settings-grant-more.md)
 - [An import stored a logged password on a statement's continuation line](bug-password-on-continuation-line.md)
 - [`wal follow` ignored its startup timeout on a standby before the backup's end](bug-read-ahead-waits-for-lagging-standby.md)
 - [`wal append` reported corruption for a standby's healthy `pg_wal`](bug-recycled-bytes-in-standby-wal.md)
@@ -611,6 +614,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [The expiry metric omits the CA](bug-expiry-metric-omits-ca.md)
 - [A diverged source got a flush report](bug-flush-report-before-history-check.md)
 - [`wal follow` reports a diverged history while the source's WAL writer hibernates](bug-flush-wait-ignores-hibernation.md)
+- [The follower's metrics name its databases without a token](bug-follower-metrics-name-databases.md)
 - [The generated configuration did not start](bug-generated-configuration-does-not-start.md)
 - [Idle connections filled the HTTP port](bug-idle-connections-fill-http-port.md)
 - [One HTTP request without a token aborted any node](bug-incomplete-utf8-aborts-node.md)
@@ -621,14 +625,19 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A new local cluster took the ports of a killed one](bug-new-cluster-takes-killed-clusters-ports.md)
 - [`node wait` ignored a timeout below 30 s](bug-node-wait-exceeds-timeout.md)
 - [The package's removal leaves computes enabled](bug-package-removal-keeps-computes-enabled.md)
+- [A password in `--source` is briefly in the process list](bug-password-in-process-list.md)
 - [A planned stop of a shard server loses reads from `read_count`](bug-planned-stop-loses-read-count.md)
 - [A running node loaded a certificate that lacks its host](bug-reload-accepts-certificate-of-other-host.md)
 - [A replaced follower returned after a partition, and fenced its successor](bug-replaced-follower-returns.md)
 - [A size or a fork list could answer another connection's request](bug-reply-of-another-request.md)
 - [A log stayed stopped after its original disks had returned](bug-returned-disks-stay-lost.md)
 - [A client takes a rollback of etcd for the deletion of its database](bug-rollback-reported-as-deletion.md)
+- [A shared layer keeps pages of a deleted parent](bug-shared-layer-keeps-deleted-pages.md)
+- [As shipped, a node trusted every local user](bug-shipped-nodes-trust-local-users.md)
+- [A tenant can exceed its size limit](bug-size-limit-can-be-overridden.md)
 - [A shard that waits for its publications lags for seconds without slowing the writer](bug-slow-publications-prolong-lag.md)
 - [Redo accepted a state change with a page image](bug-state-change-with-image.md)
-- [After a rename, a database's token can neither restore nor mount it](bug-token-cannot-restore-renamed-database.md)
+- [TLS connections sent neither a server name nor `close_notify`](bug-tls-lacks-server-name.md)
+- [After a rename, a database's token could neither restore nor mount it](bug-token-cannot-restore-renamed-database.md)
 - [Commands exited 0 when their result could not be written](bug-unwritten-result-exits-zero.md)
-- [A usage error prints the password of a connection string](bug-usage-error-prints-password.md)
+- [A usage error printed the password of a connection string](bug-usage-error-prints-password.md)

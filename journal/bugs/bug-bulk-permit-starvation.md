@@ -24,3 +24,8 @@ have helped against new parts of 1 byte, and a minimum rate would have refused s
 
 Under competition, a chunk whose transfer takes more than 20 s is sent again. A writer that never completes a chunk can raise its time
 to 320 s for each turn, after four revocations.
+
+## Open
+
+`tests/security/test_bulk_permit.py` shows that an unfinished chunk refuses that of another database, and is expected to fail. It covers only the first turn. No fix has been attempted.
+Letting a writer without revocations take the permit after 20 s would starve a slow writer beside a fast one, which the doubling prevents; a writer that never completes looks like that slow one.

@@ -24,3 +24,8 @@ refuse the clients behind one proxy, and would not help against two addresses.
 
 With more than 256 connections, a slow client can be closed without a response before its 10 s end. A peer that opens 256 connections within
 another client's handshake, from the same address, still displaces that client.
+
+## Open
+
+`test_stalled_connections_do_not_displace_their_own_address` reproduces that displacement, and is expected to fail. No fix has been attempted: until a request is complete, connections from one
+address differ only in their age and their bytes, which the peer chooses.

@@ -7,6 +7,7 @@ import pytest
 
 from tests.admin.test_admin_api import open_socket
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
 
 MAX_CONNECTION_COUNT = 256
 TLS_HANDSHAKE_START = b"\x16\3\1"
@@ -46,3 +47,13 @@ def test_stalled_connections_do_not_displace_another_address(api):
         wait_until(lambda: not is_open(connections[0]), "the oldest connection is closed")
         slow_connection.sendall(b"GET /health/live HTTP/1.0\r\n\r\n")
         assert b" 200 " in slow_connection.recv(100)
+
+
+@open_bug("bug-idle-connections-fill-http-port")
+def test_stalled_connections_do_not_displace_their_own_address(api):
+    with contextlib.ExitStack() as stack, open_socket(api) as slow_connection:
+        slow_connection.sendall(b"GET /health/live HTTP/1.0\r\n")
+        slow_connection.setblocking(False)
+        connections = open_stalled_connections(stack, api, b"GET /")
+        wait_until(lambda: not is_open(connections[0]), "the oldest stalled connection is closed")
+        check_promise(is_open(slow_connection), "the client's unfinished request is closed")

@@ -1,10 +1,13 @@
 """A compute whose database passes its size limit."""
 
+import contextlib
+
 import psycopg2.errors
 import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.compute import Compute
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer, grant_to_server_user
 
 
@@ -72,3 +75,18 @@ def test_branch_has_a_size_limit_of_its_own(
             cluster.run("database", "set-limits", "child", "--size-mib=0")
             wait_for_read_only(session, "off")
     assert start_compute().run_sql("SHOW default_transaction_read_only") == [("on",)]
+
+
+@open_bug("bug-size-limit-can-be-overridden")
+def test_session_cannot_grow_a_database_above_its_size_limit(
+    cluster, create_database, start_compute
+):
+    create_database()
+    cluster.run("database", "set-limits", "db", "--size-mib=1")
+    compute = start_compute()
+    with compute.open_session() as session, contextlib.suppress(psycopg2.Error):
+        wait_for_read_only(session, "on")
+        session.run_sql("SET default_transaction_read_only = off")
+        session.run_sql("CREATE TABLE large AS SELECT generate_series(1, 10000) AS id")
+    tables = compute.run_sql("SELECT FROM pg_tables WHERE tablename = 'large'")
+    check_promise(not tables, "the database has grown above its size limit")

@@ -6,9 +6,16 @@ from pathlib import Path
 
 from tests.faults import actions
 from tests.faults.generated_database import GeneratedDatabase
-from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, create_loaded_database
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    append_pages,
+    assert_pages_match,
+    create_loaded_database,
+)
 from tests.faults.test_recovery_with_damage import flush_shard
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.postgres import format_lsn
 
 ERASURE_SECONDS = 300  # As in docs/operations.md.
 
@@ -51,3 +58,27 @@ def test_deleted_pages_leave_journals_and_caches_also_of_servers_that_were_down(
     actions.erase_shard_caches(cluster)
     other_database.append_pages(1)
     other_database.check_pages()
+
+
+@open_bug("bug-shared-layer-keeps-deleted-pages")
+def test_pages_after_a_branch_point_leave_the_store_with_their_database(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--controller-options=collection-interval=1")
+    wal = create_loaded_database(cluster, "db")
+    branch_lsn, shared_pages = wal.end_lsn, set(wal.pages.values())
+    append_pages(cluster, "db", wal)
+    patterns = [page[100:132] for page in set(wal.pages.values()) - shared_pages]
+    flush_shard(cluster, wal.end_lsn)
+    cluster.run("database", "branch", "child", "--from=db", f"--lsn={format_lsn(branch_lsn)}")
+    directory = cluster.directory / f"objects/databases/{cluster.show_database('db')['id']}"
+    cluster.run("database", "delete", "db", "--force")
+
+    def list_objects():
+        return [path for path in directory.rglob("*") if path.is_file()]
+
+    wait_until(
+        lambda: all("layer" in str(path.relative_to(directory)) for path in list_objects()),
+        "only layers of the deleted database remain",
+        ERASURE_SECONDS,
+    )
+    paths = [path for path in list_objects() if any(map(path.read_bytes().__contains__, patterns))]
+    check_promise(not paths, f"these layers have pages that no database can read: {paths}")
