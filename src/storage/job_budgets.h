@@ -34,6 +34,8 @@ struct JobBudgets {
   // preparation of retention for the second. See journal/long-run-collapse.md.
   DeviceReadBudget fsm_replay_budget{};
   DeviceReadBudget retention_budget{1000, 256};
+  // Held by a preparation of retention that adds images while the write buffer is nearly full.
+  Semaphore retention_image_permits{runtime, 2};
 
   // Of all Verifiers.
   DeviceReadBudget verification_budget{};

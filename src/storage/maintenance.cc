@@ -376,6 +376,7 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double 
   }
   if (!status) {
     report_failure("compaction", status.error());
+    if (state_.has_lost_layer()) state_.rewind_to_pointer();
     state_.check_damage();
     co_await sleep_for(context.runtime, kCompactionRetryDelay);
     // Objects of a replaced writer can be collected.

@@ -174,6 +174,7 @@ bool StoreState::inherit_versions(StoreState& parent) {
 bool StoreState::has_lost_layer() const {
   return std::ranges::any_of(get_layers()->layers, [](const StoredLayerEntry& entry) {
     return (entry.is_orphan && entry.layer->is_damaged()) ||
+           entry.layer->barriers->has_lost_segment() ||
            std::ranges::any_of(entry.layer->files, &LayerFile::is_lost);
   });
 }

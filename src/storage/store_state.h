@@ -105,7 +105,8 @@ class StoreState final : public ReadEventSink {
   Task<Status> refresh_pointer();
   // Releases the cached files that edits have replaced, if those are now published or discarded.
   void release_replaced_files();
-  // Returns true if a layer that the pointer does not name has no intact copy.
+  // Returns true if a layer that the pointer does not name has no intact copy, or if the
+  // spill file has lost barriers of any layer. rewind_to_pointer ends both states.
   [[nodiscard]] bool has_lost_layer() const;
   // Drops everything that is not published, and returns to the position of the pointer.
   void rewind_to_pointer();

@@ -10,7 +10,7 @@ from pagestore import PagestoreError, Relation
 
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.wal_generator import WalGenerator, make_key
 
 
@@ -22,7 +22,6 @@ def find_spill_file(node):
     return None
 
 
-@open_bug("bug-damaged-spill-file-aborts-server")
 def test_shard_server_survives_damaged_spilled_barriers(start_cluster, create_client):
     cluster = start_cluster(*SIZE_OPTIONS, "--memory-mib=128")
     cluster.run("database", "create", "db", "--shards=1")

@@ -80,14 +80,14 @@ Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
                              state_.reader.find_cached_lsn(*layers, key, lsns.front())});
     // A layer that starts during an import lacks the pages that were imported earlier.
     if (layer->get_start().lsn == Lsn{}) base_lsn = lsns.front();
-    if (const auto barrier = layers->find_barrier(key, base_lsn, lsns.back()))
-      base_lsn = barrier->lsn;
+    const auto barrier = layers->find_barrier(key, base_lsn, lsns.back());
+    if (barrier && *barrier) base_lsn = (*barrier)->lsn;
     std::erase_if(lsns, [&](Lsn lsn) { return lsn < base_lsn; });
     const MemoryLayer::PieceList pieces = layer->get_pieces(key, lsns.back());
     std::optional<Result<Chain>> base = co_await state_.context.snapshots.run_read(
         *layers, state_.context.runtime.get_time(),
         state_.reader.load_chain(*layers, key, base_lsn));
-    if (base && *base) {
+    if (barrier && base && *base) {
       prepared_jobs_.push_back(
           {key, std::move(lsns), base_lsn, std::move(**base), pieces, layers->memory_layers});
       co_return;

@@ -33,7 +33,8 @@ struct StepResult {
 Result<StepResult> plan_and_try_encoding(Merger& merger) {
   ASSIGN_OR_RETURN(std::vector<BaseRequest> requests, merger.plan_step());
   if (!requests.empty()) return StepResult{.requests = std::move(requests)};
-  return StepResult{.chunks = merger.encode_step({})};
+  ASSIGN_OR_RETURN(std::vector<FileChunk> chunks, merger.encode_step({}));
+  return StepResult{.chunks = std::move(chunks)};
 }
 
 std::string_view get_extension(const FileChunk& chunk) {

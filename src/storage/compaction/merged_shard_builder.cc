@@ -59,7 +59,7 @@ Status check_parent(const ParentLayers& parent, Lsn oldest_lsn, Lsn prepared_lsn
 
 // A barrier is a fact of the log, so it is also right for the range that has not received it, or
 // has dropped it with all that it hides.
-std::shared_ptr<const BarrierSet> unite_barriers(const Parents& parents, Lsn last_lsn) {
+Result<std::shared_ptr<const BarrierSet>> unite_barriers(const Parents& parents, Lsn last_lsn) {
   std::vector<const BarrierSet*> sets;
   for (const ParentLayers& parent : parents) {
     parent.layers.visit_barrier_sets([&](const BarrierSet& set) { sets.push_back(&set); });
@@ -76,6 +76,7 @@ std::shared_ptr<const BarrierSet> unite_barriers(const Parents& parents, Lsn las
     if (added.size() < kMaxComparedCount) added.insert(identity);
     builder.add_barrier(*barrier);
   }
+  RETURN_IF_ERROR(reader.get_status());
   return builder.finish_set();
 }
 
@@ -109,7 +110,7 @@ void inherit_verification_state(Manifest& manifest, const LayerSet& parent) {
 
 // A layer from before a split also has the sibling's pages, which that may have dropped since. So
 // each input is read only within the range of the parent that lists it.
-MergeJob make_job(const Parents& parents, const LogPosition& position) {
+Result<MergeJob> make_job(const Parents& parents, const LogPosition& position) {
   MergeJob job;
   job.last_lsn = position.lsn;
   job.get_base_layers = [&parents](StripeHash hash) -> const LayerSet& {
@@ -121,7 +122,7 @@ MergeJob make_job(const Parents& parents, const LogPosition& position) {
       start_lsn = std::min(start_lsn, entry.layer->info.start_lsn);
     }
   }
-  std::shared_ptr<const BarrierSet> barriers = unite_barriers(parents, position.lsn);
+  ASSIGN_OR_RETURN(auto barriers, unite_barriers(parents, position.lsn));
   const bool widens_ranges = is_test_hook_active("defect.storage.widen_merged_layers");
   for (const ParentLayers& parent : parents) {
     for (const StoredLayerEntry& entry : parent.layers.layers) {
@@ -198,14 +199,15 @@ Task<Result<ManifestPointer>> build_merged_shard(StorageContext& context, uint64
     return make_object_name(plan.database_id, {plan.shard_id, kBuilderTerm, sequence++}, extension);
   };
   pointer.object_name = allocate_name("manifest");
-  if (MergeJob job = make_job(parents, pointer.position); !job.stored_inputs.empty()) {
+  CO_ASSIGN_OR_RETURN(MergeJob job, make_job(parents, pointer.position));
+  if (!job.stored_inputs.empty()) {
     job.cutoff_lsn = manifest.oldest_lsn;
     job.allocate_name = allocate_name;
     VersionEdit edit{.replaced_layers = job.stored_inputs, .oldest_lsn = manifest.oldest_lsn};
     CO_ASSIGN_OR_RETURN(edit.output,
                         co_await run_job(context, store_id, plan, pointer, std::move(job)));
     if (edit.output) manifest.layers.push_back(edit.output->info);
-    update_expired_copies(manifest.expired_copies, edit);
+    CO_RETURN_IF_ERROR(update_expired_copies(manifest.expired_copies, edit));
   }
   const Buffer bytes = encode_versioned(kManifestFormat, manifest);
   CO_RETURN_IF_ERROR(co_await context.object_store.put(pointer.object_name, bytes));

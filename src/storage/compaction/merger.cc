@@ -33,8 +33,10 @@ bool can_cover(const Barrier& barrier, const FailedRange& range) {
 
 std::optional<Barrier> Merger::find_barrier(const PageKey& key, Lsn lsn) const {
   std::optional<Barrier> newest;
-  for (const auto& barriers : rules_.all_barriers) barriers->find_newest(key, {}, lsn, newest);
-  return newest;
+  for (const auto& barriers : rules_.all_barriers) {
+    if (barrier_status_) barrier_status_ = barriers->find_newest(key, {}, lsn, newest);
+  }
+  return barrier_status_ ? newest : std::nullopt;
 }
 
 Result<std::vector<BaseRequest>> Merger::plan_step() {
@@ -61,6 +63,7 @@ Result<std::vector<BaseRequest>> Merger::plan_step() {
     statistics_.input_bytes += item.piece.payload.size() + kPieceOverheadBytes;
   }
   RETURN_IF_ERROR(input_.get_status());
+  RETURN_IF_ERROR(barrier_status_);
   return std::exchange(requests_, {});
 }
 
@@ -196,7 +199,7 @@ std::shared_ptr<Value> Merger::compute_image(const Segment& segment, std::span<c
   return nullptr;
 }
 
-std::vector<FileChunk> Merger::encode_step(const std::vector<std::optional<Chain>>& bases) {
+Result<std::vector<FileChunk>> Merger::encode_step(const std::vector<std::optional<Chain>>& bases) {
   size_t begin_index = 0;
   const std::optional<Chain>* next_base = bases.data();
   for (const Segment& segment : segments_) {
@@ -224,8 +227,9 @@ std::vector<FileChunk> Merger::encode_step(const std::vector<std::optional<Chain
     }
   }
   discard_encoded_pieces();
-  if (has_read_input_ && !unencoded_barriers_) finish_layer();
-  if (has_read_input_) encode_barriers();
+  if (has_read_input_ && !unencoded_barriers_) RETURN_IF_ERROR(finish_layer());
+  if (has_read_input_) RETURN_IF_ERROR(encode_barriers());
+  RETURN_IF_ERROR(barrier_status_);
   std::vector<FileChunk> chunks = duplicate_encoder_.take_chunks();
   for (FileChunk& chunk : chunks) chunk.is_duplicate = true;
   std::ranges::move(encoder_.take_chunks(), std::back_inserter(chunks));
@@ -282,7 +286,7 @@ bool Merger::is_obsolete(const Barrier& barrier) const {
   return rules_.min_other_lsn > (barrier.is_copy() ? rules_.cutoff_lsn : barrier.lsn);
 }
 
-std::set<Lsn> Merger::find_quarantine_end_lsns() const {
+Result<std::set<Lsn>> Merger::find_quarantine_end_lsns() const {
   std::set<Lsn> lsns;
   if (!rules_.quarantine || !rules_.includes_oldest_layer) return lsns;
   std::multimap<uint32_t, const FailedKey*> failures_by_number;
@@ -306,6 +310,7 @@ std::set<Lsn> Merger::find_quarantine_end_lsns() const {
       if (barrier->lsn > range.last_lsn && can_cover(*barrier, range)) lsns.insert(barrier->lsn);
     }
   }
+  RETURN_IF_ERROR(reader.get_status());
   return lsns;
 }
 
@@ -316,8 +321,8 @@ BarrierSet::Reader Merger::read_input_barriers() const {
   return BarrierSet::Reader(sets);
 }
 
-void Merger::finish_layer() {
-  const std::set<Lsn> quarantine_end_lsns = find_quarantine_end_lsns();
+Status Merger::finish_layer() {
+  ASSIGN_OR_RETURN(const std::set<Lsn> quarantine_end_lsns, find_quarantine_end_lsns());
   BarrierSet::Builder builder;
   BarrierSet::Reader reader = read_input_barriers();
   while (const Barrier* const barrier = reader.read_barrier()) {
@@ -326,18 +331,21 @@ void Merger::finish_layer() {
     statistics_.min_lsn = std::min(statistics_.min_lsn, barrier->lsn);
     statistics_.max_lsn = std::max(statistics_.max_lsn, barrier->lsn);
   }
+  RETURN_IF_ERROR(reader.get_status());
   output_barriers_ = builder.finish_set();
   encoder_.finish(output_barriers_->get_barrier_count());
   duplicate_encoder_.finish(0);
   unencoded_barriers_ = BarrierSet::Reader({output_barriers_.get()});
+  return {};
 }
 
-void Merger::encode_barriers() {
+Status Merger::encode_barriers() {
   for (size_t count = 0; count <= step_bytes_ / kEncodedBarrierBytes && !is_finished_; ++count) {
     const Barrier* const barrier = unencoded_barriers_->read_barrier();
     is_finished_ = barrier == nullptr;
     if (barrier != nullptr) encoder_.add_barrier(*barrier);
   }
+  return unencoded_barriers_->get_status();
 }
 
 }  // namespace pagestore::storage

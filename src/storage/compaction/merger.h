@@ -64,7 +64,7 @@ class Merger {
   [[nodiscard]] MergeInput& get_input() { return input_; }
   Result<std::vector<BaseRequest>> plan_step();
   // bases has one element for each request. Without a base, the image is omitted.
-  [[nodiscard]] std::vector<FileChunk> encode_step(const std::vector<std::optional<Chain>>& bases);
+  Result<std::vector<FileChunk>> encode_step(const std::vector<std::optional<Chain>>& bases);
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] const MergeStatistics& get_statistics() const { return statistics_; }
   [[nodiscard]] std::shared_ptr<const BarrierSet> get_barriers() const { return output_barriers_; }
@@ -87,6 +87,7 @@ class Merger {
   [[nodiscard]] std::span<const Piece> get_open_pieces() const {
     return std::span(pieces_).subspan(get_open_index());
   }
+  // Returns nothing after an error, for which barrier_status_ fails the step.
   [[nodiscard]] std::optional<Barrier> find_barrier(const PageKey& key, Lsn lsn) const;
   void start_key(const KeyedPiece& item);
   void add_piece(const Piece& piece);
@@ -107,10 +108,10 @@ class Merger {
   [[nodiscard]] bool is_obsolete(const Barrier& barrier) const;
   // Returns the LSNs of the expired barriers that end the quarantine of a key. Without them, the
   // key's history would seem to start below its failure.
-  [[nodiscard]] std::set<Lsn> find_quarantine_end_lsns() const;
+  Result<std::set<Lsn>> find_quarantine_end_lsns() const;
   [[nodiscard]] BarrierSet::Reader read_input_barriers() const;
-  void finish_layer();
-  void encode_barriers();
+  Status finish_layer();
+  Status encode_barriers();
 
   size_t image_delta_count_;
   size_t step_bytes_;
@@ -122,6 +123,7 @@ class Merger {
   MergeStatistics statistics_;
   std::shared_ptr<const BarrierSet> output_barriers_ = std::make_shared<BarrierSet>();
   std::optional<BarrierSet::Reader> unencoded_barriers_;
+  mutable Status barrier_status_;
   bool has_read_input_ = false;
   bool is_finished_ = false;
 

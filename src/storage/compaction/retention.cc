@@ -58,6 +58,7 @@ class Preparation {
       CO_RETURN_IF_ERROR(co_await image_copied_keys(copies));
     }
     if (needs_flush_) CO_RETURN_IF_ERROR(co_await flush_memory_layers());
+    image_permit_.reset();
     CO_RETURN_IF_ERROR(co_await read_back_duplicates(state_, target_lsn_));
     CO_RETURN_IF_ERROR(check_role());
     VersionEdit edit{.prepared_lsn = target_lsn_};
@@ -79,6 +80,7 @@ class Preparation {
   }
 
   Task<Status> flush_memory_layers() {
+    const absl::Cleanup release_permit = [this] { image_permit_.reset(); };
     CO_RETURN_IF_ERROR(check_role());
     if (state_.get_layers()->memory_layers.empty()) co_return {};
     const auto last_layer = state_.get_layers()->memory_layers.back().layer;
@@ -143,14 +145,30 @@ class Preparation {
     }
   }
 
+  // All stores of a worker can prepare at once, and no writer's backpressure slows their images.
+  // Waiting for the write buffer itself would let a steady ingest starve retention.
+  Task<Status> wait_for_image_space() {
+    StorageContext& context = state_.context;
+    const Semaphore::Permit lock = co_await image_space_mutex_.acquire();
+    while (state_.versions.is_writer(writer_term_) &&
+           state_.get_layers()->memory_layers.size() > 2) {
+      co_await state_.changed.wait();
+    }
+    if (image_permit_ && permitted_image_bytes_ >= context.options.write_buffer_bytes / 8) {
+      CO_RETURN_IF_ERROR(co_await flush_memory_layers());
+    }
+    if (!image_permit_ && context.write_buffer.is_nearly_full()) {
+      image_permit_.emplace(co_await context.jobs.retention_image_permits.acquire());
+      permitted_image_bytes_ = 0;
+    }
+    co_return {};
+  }
+
   Task<Status> image_keys(std::span<const PageKey> keys) {
     Runtime& runtime = state_.context.runtime;
     // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
     const auto image_next_key = [&](size_t index) -> Task<Status> {
-      while (state_.versions.is_writer(writer_term_) &&
-             state_.get_layers()->memory_layers.size() > 2) {
-        co_await state_.changed.wait();
-      }
+      CO_RETURN_IF_ERROR(co_await wait_for_image_space());
       const Status status = co_await image_key(keys[index]);
       // The heap pages of a leaf are spread evenly over the shards, so this worker's replays stand
       // for those of the others. A slower round covers more log with one replay of each page.
@@ -193,9 +211,8 @@ class Preparation {
           std::ranges::none_of(layers->layers, &Layer::is_damaged, &StoredLayerEntry::layer) &&
           layers->quarantine && !layers->quarantine->lost_ranges.empty();
       if (!is_lost) co_return Failure(gathered.error());
-      if (const auto barrier = layers->find_barrier(key, {}, target_lsn_)) {
-        failed_copy_lsns_.insert(barrier->lsn);
-      }
+      CO_ASSIGN_OR_RETURN(const auto barrier, layers->find_barrier(key, {}, target_lsn_));
+      if (barrier) failed_copy_lsns_.insert(barrier->lsn);
       co_return {};
     }
     const Chain& chain = *gathered;
@@ -243,6 +260,7 @@ class Preparation {
       // would need the expired history of other shards, even for an empty value.
       state_.add_image(key, target_lsn_, std::move(*value));
       state_.context.metrics.retention_images.Increment();
+      permitted_image_bytes_ += kAllocatedValueBytes;
       needs_flush_ = true;
     }
     co_return {};
@@ -255,6 +273,9 @@ class Preparation {
   const uint32_t image_discard_count_ = state_.image_discard_count;
   bool needs_flush_ = false;
   std::set<Lsn> failed_copy_lsns_;
+  Semaphore image_space_mutex_{state_.context.runtime, 1};
+  std::optional<Semaphore::Permit> image_permit_;  // Held until its images are flushed.
+  size_t permitted_image_bytes_ = 0;               // Added since image_permit_ was acquired.
 };
 
 }  // namespace

@@ -81,7 +81,7 @@ std::optional<FsmResolver::ReplayedPage> find_continuation(const StoreState& sta
   };
   if (!layers.is_loaded || lsn > state.get_position().lsn || lsn < layers.oldest_lsn ||
       std::ranges::any_of(layers.layers, has_later_pieces) ||
-      layers.find_barrier(key, lsn, kMaxLsn)) {
+      layers.may_have_barrier(key, lsn, kMaxLsn)) {
     return std::nullopt;
   }
   FsmResolver::ReplayedPage page{key, lsn};

@@ -169,7 +169,7 @@ TEST_F(NewestCacheTest, TruncationHoldsAfterCompactionHasDroppedItsBarrier) {
   append({make_delta(make_key(0), 1)});
   flush(primary);
   advance_retention(get_last_lsn());
-  ASSERT_FALSE(get_state(primary).get_layers()->find_barrier(make_key(5), {}, kMaxLsn));
+  ASSERT_FALSE(get_state(primary).get_layers()->may_have_barrier(make_key(5), {}, kMaxLsn));
   for (int round = 0; round < 2; ++round) {
     for (BlockNumber block = 0; block < kPageCount; ++block) {
       EXPECT_EQ(read(primary, make_key(block), get_last_lsn())->page.has_value(), block < 5);

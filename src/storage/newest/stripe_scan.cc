@@ -22,11 +22,11 @@ struct StripeMerger {
       if (result != MergeInput::ReadResult::kPiece || item.key > last_key) {
         RETURN_IF_ERROR(input.get_status());
         if (result == MergeInput::ReadResult::kNeedsBlocks) return false;
-        finish_chain();
+        RETURN_IF_ERROR(finish_chain());
         return true;
       }
       byte_count += sizeof(Piece) + item.piece.payload.size();
-      if (item.key != key) finish_chain();
+      if (item.key != key) RETURN_IF_ERROR(finish_chain());
       if (item.key != key || is_base(item.piece.kind)) {
         pieces.clear();
         input.release_buffers();
@@ -37,15 +37,17 @@ struct StripeMerger {
     return false;
   }
 
-  void finish_chain() {
-    if (pieces.empty()) return;
+  Status finish_chain() {
+    if (pieces.empty()) return {};
     const RunHeader& header = builder->get_header();
     std::optional<Barrier> barrier;
     for (const auto& barriers : barrier_sets) {
-      barriers->find_newest(pieces.front().key, pieces.front().lsn, header.end_lsn, barrier);
+      RETURN_IF_ERROR(
+          barriers->find_newest(pieces.front().key, pieces.front().lsn, header.end_lsn, barrier));
     }
     CHECK(!barrier || header.is_base_run());
     if (!barrier) builder->add_chain(header.stripe_id.get_page_index(key), pieces);
+    return {};
   }
 
   MergeInput input;
@@ -61,8 +63,7 @@ struct StripeMerger {
 // A barrier that covers a page also covers the later pages of its fork.
 bool has_stripe_barrier(const LayerSet& layers, const StripeId& id, uint32_t stripe_size_pages,
                         Lsn after_lsn, Lsn lsn) {
-  return layers.find_barrier(id.get_last_key(stripe_size_pages).get_page_key(), after_lsn, lsn)
-      .has_value();
+  return layers.may_have_barrier(id.get_last_key(stripe_size_pages).get_page_key(), after_lsn, lsn);
 }
 
 Task<Status> scan_stripe(ReadContext& context, const LayerSet& layers, uint32_t stripe_size_pages,

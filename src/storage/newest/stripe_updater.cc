@@ -92,9 +92,9 @@ Task<> StripeUpdater::absorb_layer(FlushedLayer flushed) {
       last_id = id;
       if (stripe.covered_lsn < flushed.after_lsn || stripe.covered_lsn >= end_lsn) continue;
       std::optional<Barrier> barrier;
-      flushed.layer->get_barriers().find_newest(id.get_last_key(stripe_size_pages).get_page_key(),
-                                                stripe.covered_lsn, end_lsn, barrier);
-      if (!barrier) extensions->push_back(make_stripe_extension(stripe, end_lsn));
+      const Status status = flushed.layer->get_barriers().find_newest(
+          id.get_last_key(stripe_size_pages).get_page_key(), stripe.covered_lsn, end_lsn, barrier);
+      if (status && !barrier) extensions->push_back(make_stripe_extension(stripe, end_lsn));
     }
     auto fill_extensions = [divider, extensions]() -> Status {
       for (auto& extension : *extensions) RETURN_IF_ERROR(divider->fill_extension(extension));

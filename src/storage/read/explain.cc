@@ -29,11 +29,11 @@ std::string find_piece_source(const Piece& piece, const Chain& chain,
   return kMemorySource;
 }
 
-std::string find_barrier_source(const Barrier& barrier, const LayerSet& layers,
-                                const PageKey& key) {
+Result<std::string> find_barrier_source(const Barrier& barrier, const LayerSet& layers,
+                                        const PageKey& key) {
   for (const StoredLayerEntry& entry : layers.layers) {
     std::optional<Barrier> found;
-    entry.layer->barriers->find_newest(key, barrier.lsn - 1, barrier.lsn, found);
+    RETURN_IF_ERROR(entry.layer->barriers->find_newest(key, barrier.lsn - 1, barrier.lsn, found));
     if (found) return entry.layer->info.get_name();
   }
   return kMemorySource;
@@ -52,9 +52,9 @@ Task<Result<std::vector<VersionDescription>>> describe_versions(VersionReader& r
                       co_await reader.gather_chain(unchecked_layers, key, lsn, &buffer_layers));
   std::vector<VersionDescription> versions;
   if (chain.barrier) {
-    versions.push_back({.lsn = chain.barrier->lsn,
-                        .kind = chain.barrier->kind,
-                        .source = find_barrier_source(*chain.barrier, layers, key)});
+    CO_ASSIGN_OR_RETURN(std::string source, find_barrier_source(*chain.barrier, layers, key));
+    versions.push_back(
+        {.lsn = chain.barrier->lsn, .kind = chain.barrier->kind, .source = std::move(source)});
   } else if (chain.base_value) {
     versions.push_back({.lsn = chain.after_lsn,
                         .kind = PieceKind::kImage,

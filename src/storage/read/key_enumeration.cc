@@ -123,7 +123,9 @@ Task<Result<std::vector<ForkId>>> list_forks(ReadContext& context, const LayerSe
   std::vector<ForkId> fork_ids;
   size_t visited_count = 0;
   for (const auto& [fork_id, last_lsn] : forks) {
-    if (!layers.find_barrier(make_size_key(fork_id), last_lsn, lsn)) fork_ids.push_back(fork_id);
+    CO_ASSIGN_OR_RETURN(const auto barrier,
+                        layers.find_barrier(make_size_key(fork_id), last_lsn, lsn));
+    if (!barrier) fork_ids.push_back(fork_id);
     if (++visited_count % kKeysBetweenYields == 0) co_await yield_to_io(context.runtime);
   }
   co_return fork_ids;

@@ -72,7 +72,7 @@ std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key,
     const bool is_next = std::ranges::none_of(layers.layers, [&](const StoredLayerEntry& stored) {
       return stored.layer->info.max_lsn > lsn;
     });
-    return is_next && !layers.find_barrier(key, lsn, piece->lsn) ? piece : std::nullopt;
+    return is_next && !layers.may_have_barrier(key, lsn, piece->lsn) ? piece : std::nullopt;
   }
   return std::nullopt;
 }
@@ -197,7 +197,7 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
     for (const StoredLayerEntry& entry : layers.layers) {
       if (entry.overlaps(cached->last_lsn, lsn)) return nullptr;
     }
-    if (layers.find_barrier(key, cached->last_lsn, lsn)) return nullptr;
+    if (layers.may_have_barrier(key, cached->last_lsn, lsn)) return nullptr;
     for (const MemoryLayerEntry& entry : layers.memory_layers) {
       if (entry.layer->has_newer_piece(key, key_hash, cached->last_lsn)) return nullptr;
     }
@@ -229,7 +229,7 @@ std::optional<Chain> VersionReader::extend_cached_value(const LayerSet& layers, 
     if (entry.overlaps(cached->last_lsn, lsn)) return {};
   }
   chain.set_base_value(cached->value, cached->last_lsn);
-  collect_from_memory(layers, key, key_hash, lsn, chain);
+  if (!collect_from_memory(layers, key, key_hash, lsn, chain)) return {};
   if (chain.base_value != cached->value) return {};
   finish_chain(chain);
   if (chain.pieces.empty()) cached->last_lsn = lsn;
@@ -329,7 +329,7 @@ ValuePtr VersionReader::try_read_value(BlockRuns& runs, size_t key_index) {
   if (ValuePtr value = find_current_value(layers, key, lsn)) return value;
   CachedValue cached;
   Chain chain = start_chain(layers, key, lsn, cached);
-  collect_from_memory(layers, key, query.key_hash, lsn, chain);
+  if (!collect_from_memory(layers, key, query.key_hash, lsn, chain)) return nullptr;
   if (!runs.collect_versions(key_index, chain) || (chain.barrier && chain.barrier->is_copy())) {
     return nullptr;
   }
@@ -345,14 +345,15 @@ ValuePtr VersionReader::try_read_value(BlockRuns& runs, size_t key_index) {
   return value;
 }
 
-void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& key,
-                                        uint64_t key_hash, Lsn lsn, Chain& chain) const {
-  const std::optional<Barrier> barrier = layers.find_barrier(key, chain.after_lsn, lsn);
+Status VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& key,
+                                          uint64_t key_hash, Lsn lsn, Chain& chain) const {
+  ASSIGN_OR_RETURN(const auto barrier, layers.find_barrier(key, chain.after_lsn, lsn));
   if (barrier && !is_defect_enabled(ignores_barriers_)) chain.set_barrier(*barrier);
   for (size_t index = layers.memory_layers.size(); index-- > 0;) {
     const MemoryLayerEntry& entry = layers.memory_layers[index];
     entry.layer->collect_versions(key, key_hash, entry.covered_lsn, lsn, chain);
   }
+  return {};
 }
 
 Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, Lsn lsn,
@@ -362,7 +363,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
   ChainBudget::Account account(context_.chain_budget);
   KeyQuery query = make_query(key, lsn);
   if (is_metered) query.account = &account;
-  collect_from_memory(layers, key, query.key_hash, lsn, chain);
+  CO_RETURN_IF_ERROR(collect_from_memory(layers, key, query.key_hash, lsn, chain));
   uint32_t newer_cost_bytes = 0;  // The highest of the layers that have been read.
   size_t read_layer_count = 0;
   ChainSource* const source = chain.accepts_source ? chain_source_ : nullptr;
@@ -520,7 +521,7 @@ Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& ke
 }
 
 Task<Result<CopyLink>> VersionReader::find_copy_link(const LayerSet& layers, PageKey key, Lsn lsn) {
-  const std::optional<Barrier> barrier = layers.find_barrier(key, {}, lsn);
+  CO_ASSIGN_OR_RETURN(const auto barrier, layers.find_barrier(key, {}, lsn));
   if (!barrier || !barrier->is_copy() || layers.is_materialized(*barrier, lsn) ||
       find_cached_lsn(layers, key, lsn) >= barrier->lsn) {
     co_return CopyLink{};
@@ -651,7 +652,7 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
   if (context_.replay_mutexes.is_locked({cache_id_, key}) && layers.get_copies(kMaxLsn).empty())
       [[unlikely]] {
     chain = start_chain(layers, key, lsn, read.cached);
-    collect_from_memory(layers, key, compute_key_hash(key), lsn, chain);
+    CO_RETURN_IF_ERROR(collect_from_memory(layers, key, compute_key_hash(key), lsn, chain));
     chain.is_partial |= chain.after_lsn == Lsn{};
   }
   if (!chain.is_partial) {

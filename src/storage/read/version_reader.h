@@ -125,8 +125,8 @@ class VersionReader final : public CopySourceReader {
   // version, it becomes the key's older version.
   void cache_replayed_value(const PageKey& key, CachedValue entry, size_t piece_count);
   void insert_cached_value(const PageCacheKey& cache_key, CachedValue entry);
-  void collect_from_memory(const LayerSet& layers, const PageKey& key, uint64_t key_hash, Lsn lsn,
-                           Chain& chain) const;
+  Status collect_from_memory(const LayerSet& layers, const PageKey& key, uint64_t key_hash, Lsn lsn,
+                             Chain& chain) const;
   // Adds every version above chain.after_lsn, and finishes the chain. With is_metered, it
   // instead sets chain.is_partial if the ChainBudget refuses, and the caller must start again.
   Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,

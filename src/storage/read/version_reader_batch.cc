@@ -53,8 +53,8 @@ Task<ChainBatch> VersionReader::load_chains(LayerSetPtr layers,
     CachedValue cached;
     Chain chain = start_chain(*layers, key, lsn, cached);
     if (!uses_page_cache) chain = {.max_piece_count = chain.max_piece_count};
-    collect_from_memory(*layers, key, query.key_hash, lsn, chain);
-    if (chain.is_partial) continue;
+    if (!collect_from_memory(*layers, key, query.key_hash, lsn, chain) || chain.is_partial)
+      continue;
     query.after_lsn = chain.after_lsn;
     batch.chains[index] = std::move(chain);
   }

@@ -142,6 +142,7 @@ Task<Status> LayerRebuilder::replay_inherited_log(BranchHost& host, LayerInfo in
     BarrierSet::Reader reader({stored_barriers}, start_lsn);
     while (const Barrier* const barrier = reader.read_barrier())
       memory_layer_->add_barrier(*barrier);
+    CO_RETURN_IF_ERROR(reader.get_status());
   }
   log.sections.push_back({.start_index = kInheritedLogIndex, .end_index = info.end_index});
   for (LogSection& section : log.sections) {
@@ -402,6 +403,7 @@ Task<Result<std::shared_ptr<const BarrierSet>>> LayerRebuilder::replay_barriers(
   for (const LayerPtr& layer : replayed_layers_) {
     BarrierSet::Reader reader({layer->barriers.get()});
     while (const Barrier* const barrier = reader.read_barrier()) builder.add_barrier(*barrier);
+    CO_RETURN_IF_ERROR(reader.get_status());
   }
   co_return builder.finish_set();
 }

@@ -25,8 +25,8 @@ Task<Result<bool>> is_false_alarm(StoreState& state, LayerSetPtr layers, FailedK
   if (lsn > state.get_position().lsn) co_return false;
   CO_ASSIGN_OR_RETURN(Chain chain, co_await state.reader.load_chain(*layers, key, lsn));
   Chain next_chain;
-  if (lsn == failure.last_lsn && lsn < state.get_position().lsn &&
-      !layers->find_barrier(key, lsn, lsn + 1)) {
+  CO_ASSIGN_OR_RETURN(const auto barrier, layers->find_barrier(key, lsn, lsn + 1));
+  if (lsn == failure.last_lsn && lsn < state.get_position().lsn && !barrier) {
     CO_ASSIGN_OR_RETURN(next_chain, co_await state.reader.gather_chain(*layers, key, lsn + 1));
   }
   co_return co_await run_offloaded(

@@ -16,11 +16,12 @@ Task<Result<Chain>> load_stored_chain(StoreState& state, const LayerSet& layers,
 }
 
 // Returns true if chain starts with an image at lsn that can describe the previous version.
-bool needs_previous_version(const LayerSet& layers, const PageKey& key, Lsn lsn,
-                            const Chain& chain) {
+Result<bool> needs_previous_version(const LayerSet& layers, const PageKey& key, Lsn lsn,
+                                    const Chain& chain) {
   const std::optional<Piece>& base = chain.base_piece;
-  return base && base->kind == PieceKind::kBlockBase && base->lsn == lsn &&
-         !layers.find_barrier(key, lsn - 1, lsn);
+  if (!base || base->kind != PieceKind::kBlockBase || base->lsn != lsn) return false;
+  ASSIGN_OR_RETURN(const auto barrier, layers.find_barrier(key, lsn - 1, lsn));
+  return !barrier;
 }
 
 using VersionChecks = std::vector<std::optional<VersionCheck>>;
@@ -99,7 +100,9 @@ Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet&
   }
   VersionCheck check{.key = key, .payload_owners = layers.memory_layers};
   CO_ASSIGN_OR_RETURN(check.chain, co_await load_stored_chain(state, layers, key, lsn));
-  if (needs_previous_version(layers, key, lsn, check.chain)) {
+  CO_ASSIGN_OR_RETURN(const bool needs_previous,
+                      needs_previous_version(layers, key, lsn, check.chain));
+  if (needs_previous) {
     check.next_chain = std::move(check.chain);
     CO_ASSIGN_OR_RETURN(check.chain, co_await load_stored_chain(state, layers, key, lsn - 1));
   }

@@ -60,18 +60,20 @@ BarrierSet::Reader::Reader(const std::vector<const BarrierSet*>& sets, Lsn last_
 
 const Barrier* BarrierSet::Reader::read_barrier() {
   std::vector<Barrier>& barriers = unpacked_barriers_;
-  while (!remaining_segments_.empty() &&
+  while (status_ && !remaining_segments_.empty() &&
          (next_index_ == barriers.size() ||
           barriers[next_index_].lsn > remaining_segments_.back()->min_lsn)) {
     barriers.erase(barriers.begin(), barriers.begin() + std::exchange(next_index_, 0));
-    remaining_segments_.back()->barriers->visit_barriers(
+    status_ = remaining_segments_.back()->barriers->visit_barriers(
         [&](const Barrier& barrier) { barriers.push_back(barrier); });
     remaining_segments_.pop_back();
     if (!std::ranges::is_sorted(barriers, {}, &Barrier::lsn)) {
       std::ranges::sort(barriers, {}, &Barrier::lsn);
     }
   }
-  if (next_index_ == barriers.size() || barriers[next_index_].lsn > last_lsn_) return nullptr;
+  if (!status_ || next_index_ == barriers.size() || barriers[next_index_].lsn > last_lsn_) {
+    return nullptr;
+  }
   return &barriers[next_index_++];
 }
 
@@ -85,10 +87,14 @@ bool BarrierSet::has_barrier(Lsn after_lsn, Lsn lsn) const {
   std::ranges::for_each(get_checked_barriers(), visit);
   for (const Segment& segment : segments_) {
     if (!is_found && after_lsn < segment.max_lsn && segment.min_lsn <= lsn) {
-      segment.barriers->visit_barriers(visit);
+      if (!segment.barriers->visit_barriers(visit)) return true;
     }
   }
   return is_found;
+}
+
+bool BarrierSet::has_lost_segment() const {
+  return std::ranges::any_of(segments_, &PackedBarriers::is_lost, &Segment::barriers);
 }
 
 void BarrierSet::add(const Barrier& barrier) {
@@ -163,9 +169,9 @@ uint32_t BarrierSet::find_covering_index(uint32_t index, BlockNumber block) cons
   return index;
 }
 
-void BarrierSet::find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
-                             std::optional<Barrier>& newest) const {
-  if (max_lsn_ <= after_lsn || lsn < min_lsn_) return;
+Status BarrierSet::find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
+                               std::optional<Barrier>& newest) const {
+  if (max_lsn_ <= after_lsn || lsn < min_lsn_) return {};
   const auto update_newest = [&](const Barrier& barrier) {
     if (barrier.lsn > after_lsn &&
         (!newest || std::tie(barrier.lsn, barrier.kind) > std::tie(newest->lsn, newest->kind))) {
@@ -179,10 +185,11 @@ void BarrierSet::find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
     for (const PieceKind kind :
          {PieceKind::kTruncateFork, PieceKind::kDropRelation, PieceKind::kDropDirectory}) {
       if (kind == PieceKind::kTruncateFork && key.is_size_key()) continue;
-      if (const auto barrier = packed->find_last(kind, key, lsn)) update_newest(*barrier);
+      ASSIGN_OR_RETURN(const auto barrier, packed->find_last(kind, key, lsn));
+      if (barrier) update_newest(*barrier);
     }
   }
-  if (barriers_.empty()) return;
+  if (barriers_.empty()) return {};
   const auto find_last = [&](const auto& indexes_by_id, const auto& id) {
     const auto entry = indexes_by_id.find(id);
     return entry == indexes_by_id.end() ? kNoIndex : find_last_index(entry->second, lsn);
@@ -195,6 +202,7 @@ void BarrierSet::find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
                                find_last(by_directory_, key.relation.directory)}) {
     if (index != kNoIndex) update_newest(get_checked_barrier(index));
   }
+  return {};
 }
 
 }  // namespace pagestore::storage

@@ -14,7 +14,7 @@ namespace pagestore::storage {
 class PackedBarriers;
 
 // The barriers of one layer, indexed by relation and directory. All but the newest are
-// packed, in segments of consecutive LSNs.
+// packed, in segments of consecutive LSNs. Reads fail only if the spill file has lost a segment.
 class BarrierSet {
  public:
   class Builder;
@@ -25,12 +25,15 @@ class BarrierSet {
 
   // Replaces newest by the last barrier in (after_lsn, lsn] that covers key, if that one is newer.
   // Takes logarithmic time, however many truncations of its fork do not cover key.
-  void find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
-                   std::optional<Barrier>& newest) const;
+  Status find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
+                     std::optional<Barrier>& newest) const;
 
   [[nodiscard]] bool is_empty() const { return barrier_count_ == 0; }
   [[nodiscard]] size_t get_barrier_count() const { return barrier_count_; }
+  // Also returns true if a segment is unreadable.
   [[nodiscard]] bool has_barrier(Lsn after_lsn, Lsn lsn) const;
+  // Returns true if a read has failed, so that the set has to be loaded from its layer again.
+  [[nodiscard]] bool has_lost_segment() const;
   [[nodiscard]] const std::vector<Barrier>& get_copies() const { return copies_; }
 
  private:
@@ -95,14 +98,17 @@ class BarrierSet::Reader {
  public:
   explicit Reader(const std::vector<const BarrierSet*>& sets, Lsn last_lsn = kMaxLsn);
 
-  // Returns nullptr after last_lsn. The result is valid until the next call.
+  // Returns nullptr after last_lsn or an error. The result is valid until the next call.
   [[nodiscard]] const Barrier* read_barrier();
+  // The caller must check this once read_barrier has returned nullptr.
+  Status get_status() const { return status_; }
 
  private:
   Lsn last_lsn_;
   std::vector<const Segment*> remaining_segments_;  // In descending order of min_lsn.
   std::vector<Barrier> unpacked_barriers_;
   size_t next_index_ = 0;
+  Status status_;
 };
 
 }  // namespace pagestore::storage

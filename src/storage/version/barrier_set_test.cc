@@ -55,7 +55,7 @@ TEST(BarrierSetTest, FindNewestMatchesLinearSearch) {
       const Lsn lsn{random() % (kBarrierCount + 2)};
       const Lsn after_lsn{count % 2 == 0 ? 0 : random() % (lsn.value + 1)};
       std::optional<Barrier> newest;
-      set.find_newest(key, after_lsn, lsn, newest);
+      ASSERT_TRUE(set.find_newest(key, after_lsn, lsn, newest));
       ASSERT_EQ(newest ? newest->lsn : Lsn{}, search_linearly(set, key, after_lsn, lsn))
           << to_string(key) << " lsn=" << lsn.value;
     }
@@ -90,7 +90,7 @@ TEST(BarrierSetTest, StoredSetMatchesGrowingSet) {
         const Lsn after_lsn{count % 2 == 0 ? 0 : draw_below(lsn.value + 1)};
         const auto find_newest = [&](const BarrierSet& set) {
           std::optional<Barrier> newest;
-          set.find_newest(key, after_lsn, lsn, newest);
+          EXPECT_TRUE(set.find_newest(key, after_lsn, lsn, newest));
           return std::pair(newest.value_or(Barrier()).lsn.value, newest.value_or(Barrier()).kind);
         };
         ASSERT_EQ(find_newest(stored), find_newest(growing)) << to_string(key);
@@ -138,7 +138,7 @@ void compare_segments_with_linear_search(uint32_t barriers_per_lsn) {
     }
     for (const BarrierSet* set : {&std::as_const(growing), &stored}) {
       std::optional<Barrier> newest;
-      set->find_newest(key, after_lsn, lsn, newest);
+      CHECK(set->find_newest(key, after_lsn, lsn, newest));
       const Barrier actual = newest.value_or(Barrier());
       CHECK(std::pair(actual.lsn, actual.kind) == expected, "key={} lsn={}", key, lsn);
       CHECK(set->has_barrier(after_lsn, lsn) == has_barrier, "lsn={}", lsn);
@@ -169,7 +169,7 @@ TEST(BarrierSetTest, CopyTakesPrecedenceOverDropAtSameLsn) {
     BarrierSet set;
     for (const Barrier& barrier : barriers) set.add(barrier);
     std::optional<Barrier> newest;
-    set.find_newest({kRelation}, {}, Lsn{9}, newest);
+    EXPECT_TRUE(set.find_newest({kRelation}, {}, Lsn{9}, newest));
     EXPECT_TRUE(newest && newest->is_copy());
   }
 }

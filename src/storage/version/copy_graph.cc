@@ -12,7 +12,8 @@ struct CopyNode {
 
 bool is_live(const LayerSet& layers, const Barrier& copy, Lsn lsn) {
   const auto barrier = layers.find_barrier(make_size_key(copy.key.get_fork_id()), copy.lsn, lsn);
-  return !barrier || barrier->kind < PieceKind::kDropDirectory;
+  // A failed lookup only enlarges the superset that find_live_copies returns.
+  return !barrier || !*barrier || (*barrier)->kind < PieceKind::kDropDirectory;
 }
 
 }  // namespace

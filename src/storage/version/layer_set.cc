@@ -10,7 +10,10 @@ namespace {
 Task<Result<LayerPtr>> open_layer(CacheContext& context, LayerInfo info, LayerSetPtr previous) {
   const std::shared_ptr<Layer> layer = make_unopened_layer(context, std::move(info));
   for (const StoredLayerEntry& entry : previous->layers) {
-    if (entry.layer->info.get_name() == layer->info.get_name()) co_return entry.layer;
+    if (entry.layer->info.get_name() == layer->info.get_name() &&
+        !entry.layer->barriers->has_lost_segment()) {
+      co_return entry.layer;
+    }
   }
   if (!layer->info.barrier_file) {
     layer->barriers = std::make_shared<BarrierSet>();
@@ -80,11 +83,14 @@ std::shared_ptr<Layer> make_unopened_layer(CacheContext& context, LayerInfo info
   return layer;
 }
 
-std::optional<Barrier> LayerSet::find_barrier(const PageKey& key, Lsn after_lsn, Lsn lsn) const {
+Result<std::optional<Barrier>> LayerSet::find_barrier(const PageKey& key, Lsn after_lsn,
+                                                      Lsn lsn) const {
   std::optional<Barrier> newest;
+  Status status;
   visit_barrier_sets([&](const BarrierSet& barriers) {
-    if (!barriers.is_empty()) barriers.find_newest(key, after_lsn, lsn, newest);
+    if (!barriers.is_empty() && status) status = barriers.find_newest(key, after_lsn, lsn, newest);
   });
+  RETURN_IF_ERROR(status);
   return newest;
 }
 

@@ -96,8 +96,12 @@ struct LayerSet {
     for (const MemoryLayerEntry& entry : memory_layers) visit(entry.layer->get_barriers());
   }
   // Returns the last barrier in (after_lsn, lsn] that covers key.
-  [[nodiscard]] std::optional<Barrier> find_barrier(const PageKey& key, Lsn after_lsn,
-                                                    Lsn lsn) const;
+  Result<std::optional<Barrier>> find_barrier(const PageKey& key, Lsn after_lsn, Lsn lsn) const;
+  // Returns true if find_barrier finds one or fails.
+  [[nodiscard]] bool may_have_barrier(const PageKey& key, Lsn after_lsn, Lsn lsn) const {
+    const Result<std::optional<Barrier>> barrier = find_barrier(key, after_lsn, lsn);
+    return !barrier || barrier->has_value();
+  }
   // Returns the copy barriers up to lsn, in ascending order of LSN.
   [[nodiscard]] std::vector<Barrier> get_copies(Lsn lsn) const;
   // Returns true if no read at lsn, which is at least oldest_lsn, needs the source of copy.

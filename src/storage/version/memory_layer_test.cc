@@ -128,7 +128,7 @@ TEST(MemoryLayerDeathTest, FlippedBitOfABarrierIsNeitherReadNorFlushed) {
   set.add({PieceKind::kTruncateFork, key, Lsn{8}});
   BarrierSetTestPeer::get_first_barrier(set).key.block ^= 8;
   std::optional<Barrier> newest;
-  EXPECT_DEATH(set.find_newest(key, {}, kMaxLsn, newest), "fails its checksum");
+  EXPECT_DEATH(std::ignore = set.find_newest(key, {}, kMaxLsn, newest), "fails its checksum");
   EXPECT_DEATH(std::ignore = BarrierSet::Reader({&set}).read_barrier(), "fails its checksum");
 }
 

@@ -108,30 +108,35 @@ PackedBarriers::PackedBarriers(std::vector<Barrier> barriers, bool should_spill)
 
 // Stops when visit returns false.
 template <typename Visitor>
-void PackedBarriers::visit_block(size_t block_index, Visitor visit) const {
+Status PackedBarriers::visit_block(size_t block_index, Visitor visit) const {
   const Block& block = blocks_[block_index];
   const size_t end_offset =
       block_index + 1 < blocks_.size() ? blocks_[block_index + 1].offset : differences_->get_size();
   Bytes buffer;
   const Result<ByteSpan> bytes =
       differences_->read_bytes(block.offset, end_offset - block.offset, buffer);
-  // A missing barrier would revive dropped pages. A restart reads the barrier files again.
-  CHECK(bytes.has_value(), "spilled barriers are unreadable: {}", bytes.error().message);
-  CHECK(compute_crc32c(*bytes, block.first_barrier.compute_checksum()) == block.crc,
-        "{} barriers fail their CRC: byte_count={}",
-        differences_->is_spilled() ? "spilled" : "packed", bytes->size());
+  if (!bytes || is_lost() ||
+      compute_crc32c(*bytes, block.first_barrier.compute_checksum()) != block.crc) {
+    CHECK(differences_->is_spilled(), "packed barriers fail their CRC: byte_count={}",
+          bytes->size());
+    differences_->mark_lost();
+    return make_error(ErrorCode::kUnavailable, "spilled barriers are unreadable: {}",
+                      bytes ? "their extent of the spill file is damaged" : bytes.error().message);
+  }
   ByteReader reader(*bytes);
   Fields fields = get_fields(block.first_barrier);
   while (visit(make_barrier(fields)) && !reader.is_at_end()) apply_difference(reader, fields);
+  return {};
 }
 
-void PackedBarriers::visit_barriers(absl::FunctionRef<void(const Barrier&)> visit) const {
+Status PackedBarriers::visit_barriers(absl::FunctionRef<void(const Barrier&)> visit) const {
   for (size_t index = 0; index < blocks_.size(); ++index) {
-    visit_block(index, [&](const Barrier& barrier) {
+    RETURN_IF_ERROR(visit_block(index, [&](const Barrier& barrier) {
       visit(barrier);
       return true;
-    });
+    }));
   }
+  return {};
 }
 
 size_t PackedBarriers::skip_higher_blocks(size_t end_index, BlockNumber block) const {
@@ -143,8 +148,8 @@ size_t PackedBarriers::skip_higher_blocks(size_t end_index, BlockNumber block) c
   return node - leaf_count + 1;
 }
 
-std::optional<Barrier> PackedBarriers::find_last(PieceKind kind, const PageKey& key,
-                                                 Lsn lsn) const {
+Result<std::optional<Barrier>> PackedBarriers::find_last(PieceKind kind, const PageKey& key,
+                                                         Lsn lsn) const {
   const Scope scope = get_scope({kind, key});
   const auto* const range = std::ranges::find(scope_ranges_, kind, &ScopeRange::kind);
   if (range == scope_ranges_.end() || scope.second < range->first || range->last < scope.second) {
@@ -157,14 +162,14 @@ std::optional<Barrier> PackedBarriers::find_last(PieceKind kind, const PageKey& 
                      blocks_.begin();
   std::optional<Barrier> last;
   while (end_index > 0) {
-    visit_block(--end_index, [&](const Barrier& barrier) {
+    RETURN_IF_ERROR(visit_block(--end_index, [&](const Barrier& barrier) {
       if (get_sort_key(barrier) > last_sort_key) return false;
       if (get_scope(barrier) == scope &&
           (kind != PieceKind::kTruncateFork || barrier.key.block <= key.block)) {
         last = barrier;
       }
       return true;
-    });
+    }));
     if (last || get_scope(blocks_[end_index].first_barrier) != scope) break;
     end_index = skip_higher_blocks(end_index, key.block);
   }

@@ -17,8 +17,10 @@ class PackedBarriers {
 
   // Returns the last barrier up to lsn that covers key and has this kind. A kCopyDirectory counts
   // as a kDropDirectory. Takes logarithmic time.
-  [[nodiscard]] std::optional<Barrier> find_last(PieceKind kind, const PageKey& key, Lsn lsn) const;
-  void visit_barriers(absl::FunctionRef<void(const Barrier&)> visit) const;
+  Result<std::optional<Barrier>> find_last(PieceKind kind, const PageKey& key, Lsn lsn) const;
+  Status visit_barriers(absl::FunctionRef<void(const Barrier&)> visit) const;
+  // Returns true once one of these two has failed. Every block is unreadable from then on.
+  [[nodiscard]] bool is_lost() const { return differences_->is_lost(); }
 
  private:
   struct Block {
@@ -34,7 +36,7 @@ class PackedBarriers {
   };
 
   template <typename Visitor>
-  void visit_block(size_t block_index, Visitor visit) const;
+  Status visit_block(size_t block_index, Visitor visit) const;
   // Returns the end of the last block before end_index with a key.block of at most `block`, or 0.
   [[nodiscard]] size_t skip_higher_blocks(size_t end_index, BlockNumber block) const;
 

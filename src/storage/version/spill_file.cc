@@ -29,6 +29,7 @@ struct SpillFile {
   std::atomic<size_t> max_resident_bytes = SIZE_MAX;
   std::atomic<size_t> resident_bytes = 0;
   std::atomic<bool> is_failing = false;
+  std::atomic<bool> has_lost_extent = false;
   std::mutex mutex;  // Protects the following.
   std::multimap<size_t, uint64_t> free_offsets_by_size;
   uint64_t end_offset = 0;
@@ -64,7 +65,9 @@ bool is_spilling_required() {
 }
 
 SpillableBytes::SpillableBytes(ByteSpan bytes, bool should_spill)
-    : size_(bytes.size()), file_offset_(should_spill ? write_extent(bytes) : std::nullopt) {
+    : size_(bytes.size()),
+      follows_loss_(get_spill_file().has_lost_extent),
+      file_offset_(should_spill ? write_extent(bytes) : std::nullopt) {
   if (file_offset_) return;
   resident_bytes_.assign(bytes.begin(), bytes.end());
   get_spill_file().resident_bytes += size_;
@@ -72,7 +75,14 @@ SpillableBytes::SpillableBytes(ByteSpan bytes, bool should_spill)
 
 SpillableBytes::~SpillableBytes() {
   get_spill_file().resident_bytes -= resident_bytes_.size();
-  if (file_offset_) get_spill_file().release_extent(*file_offset_, size_);
+  if (file_offset_ && !is_lost_) get_spill_file().release_extent(*file_offset_, size_);
+}
+
+void SpillableBytes::mark_lost() const {
+  if (is_lost_.exchange(true)) return;
+  get_spill_file().has_lost_extent = true;
+  if (follows_loss_) get_spill_file().max_resident_bytes = SIZE_MAX;
+  log_error("spilled_barriers_lost", {{"byte_count", size_}, {"stops_spilling", follows_loss_}});
 }
 
 Result<ByteSpan> SpillableBytes::read_bytes(size_t offset, size_t byte_count, Bytes& buffer) const {

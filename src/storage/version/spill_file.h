@@ -3,6 +3,7 @@
 // looked up synchronously. See journal/bugs/bug-barriers-exceed-memory-budget.md.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,11 +30,17 @@ class SpillableBytes {
 
   [[nodiscard]] size_t get_size() const { return size_; }
   [[nodiscard]] bool is_spilled() const { return file_offset_.has_value(); }
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
+  // Call if a read has failed or returned wrong bytes. The extent is not used again. If it was
+  // written after an earlier loss, is_spilling_required returns false from now on.
+  void mark_lost() const;
   // Returns a part of the array, which is in buffer if is_spilled. The caller verifies it.
   Result<ByteSpan> read_bytes(size_t offset, size_t byte_count, Bytes& buffer) const;
 
  private:
   size_t size_;
+  bool follows_loss_;
+  mutable std::atomic<bool> is_lost_ = false;
   std::optional<uint64_t> file_offset_;
   std::vector<uint8_t> resident_bytes_;
 };

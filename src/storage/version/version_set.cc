@@ -83,13 +83,13 @@ QuarantinePtr add_released_failure(const QuarantinePtr& previous, const FailedKe
 
 }  // namespace
 
-void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit& edit) {
+Status update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit& edit) {
   const auto has_copies = [](const StoredLayerEntry& entry) {
     return !entry.layer->barriers->get_copies().empty();
   };
   if (edit.oldest_lsn == Lsn{} ||
       (copies.empty() && std::ranges::none_of(edit.replaced_layers, has_copies))) {
-    return;
+    return {};
   }
   absl::btree_map<std::pair<DirectoryId, Lsn>, DirectoryCopy> copies_by_destination;
   const auto add_copy = [&](const DirectoryCopy& copy) {
@@ -109,6 +109,7 @@ void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit
         if (std::exchange((--copy)->second.is_dropped, true)) break;
       }
     }
+    RETURN_IF_ERROR(reader.get_status());
   }
   // The next compaction adds these again, and can lack the barrier of their drop.
   absl::flat_hash_set<uint64_t> remaining_lsns;
@@ -127,6 +128,7 @@ void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit
     required_sources.insert(copy.source);
     copies.push_back(copy);
   }
+  return {};
 }
 
 ShardVersionSet::ShardVersionSet(ManifestPointer pointer, Listener listener)
@@ -209,7 +211,7 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
     std::ranges::sort(layers.materialized_copies, {}, &MaterializedCopy::copy_lsn);
     if (edit.oldest_lsn != Lsn{} && !edit.replaced_layers.empty() &&
         edit.replaced_layers.front().layer == layers_->layers.front().layer) {
-      update_expired_copies(layers.expired_copies, edit);
+      RETURN_IF_ERROR(update_expired_copies(layers.expired_copies, edit));
     }
     if (!edit.key_rebuilds.empty() || !edit.lost_ranges.empty()) {
       Quarantine quarantine = copy_quarantine(layers.quarantine);

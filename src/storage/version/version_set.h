@@ -30,7 +30,7 @@ struct VersionEdit {
 };
 
 // Adds to copies those whose barriers edit, a compaction of the oldest layer, can have dropped.
-void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit& edit);
+Status update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit& edit);
 
 // A consistent snapshot to publish. The publisher names the manifest and sets its CRC.
 struct Publication {
