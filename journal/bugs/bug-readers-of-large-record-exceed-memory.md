@@ -1,6 +1,6 @@
 # The readers of one large record take a log server above its budget
 
-Found by an independent test of [the raw WAL of large records](bug-standby-cannot-pass-large-record.md), by a model. A cost of that fix. **Open.**
+Found by an independent test of [the raw WAL of large records](bug-standby-cannot-pass-large-record.md), by a model. A cost of that fix. Fixed.
 
 ## How it showed
 
@@ -10,9 +10,16 @@ With `memory-mib=512` and logical messages of 120 MB of random bytes, the peak w
 
 Inferred, and not traced: each reader gets the whole entry with its trailer, and `find_log_index` fetches whole entries for its search (`src/wal_server/log_reader.cc`).
 
-## Proposed fix
+## Fix
 
-Serve the trailer by range, or send one large entry at a time for each worker.
+A read whose reply has an entry above 4 MiB waits while such replies of the worker take an eighth of its budget. It holds its permit until its connection has
+sent the reply. That is also the limit above which a connection that accepts nothing for 1 s is closed. Serving the trailer by range would have needed a new
+message, and released readers would not use it.
+
+## Cost and limits
+
+Readers of large entries take turns, so one on a slow link delays the others. Only the archive knows the size of its entries, so it has the same limit on their fetches,
+and the [limit on unread replies](bug-unread-replies-exceed-memory-budget.md) bounds the rest. The case with real replicas was not repeated.
 
 ## Related finds of that test
 
@@ -21,4 +28,5 @@ Serve the trailer by range, or send one large entry at a time for each worker.
 
 ## Test
 
-None yet.
+`test_readers_of_a_large_record_fit_the_budget` in `tests/faults/test_memory_of_log_readers.py`. Its 12 readers peaked at 2.14 times the budget without the fix.
+`ArchiveTest.ReadsOfLargeEntriesTakeTurns` covers the archive.

@@ -235,4 +235,9 @@ Result<LogTail> apply_committed_append(LogTail tail, const AppendContent& conten
   return tail;
 }
 
+size_t count_decoded_wal_bytes(const LogEntry& entry) {
+  const auto* wal = entry.find_content<WalChunk>();
+  return wal != nullptr ? postgres::get_decoded_size(wal->bytes) : 0;
+}
+
 }  // namespace pagestore

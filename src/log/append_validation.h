@@ -15,4 +15,7 @@ Result<LogTail> apply_committed_append(LogTail tail, const AppendContent& conten
 // The part of validate_append that needs only the first bytes of a chunk.
 Status check_chunk_start(const LogTail& tail, const WalChunk& chunk);
 
+// Returns the bytes of WAL records that routing the entry decodes.
+[[nodiscard]] size_t count_decoded_wal_bytes(const LogEntry& entry);
+
 }  // namespace pagestore

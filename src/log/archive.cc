@@ -301,6 +301,11 @@ Task<Result<std::vector<Buffer>>> Archive::read_object(OpenObjectPtr object, uin
        end < index.entries.size() && byte_count < max_bytes;) {
     byte_count += object->get_payload_size(end++);
   }
+  std::optional<ByteSemaphore::Permit> permit;
+  if (const size_t last_bytes = object->get_payload_size(end - 1);
+      last_bytes >= kMinLargePayloadBytes) {
+    permit.emplace(co_await large_read_bytes_.acquire_bytes(last_bytes));
+  }
   CO_ASSIGN_OR_RETURN(
       const Buffer bytes,
       co_await store_.get_range(object->range.name, object->payload_offset + start_offset,

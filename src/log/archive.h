@@ -6,6 +6,7 @@
 #include "log/log_options.h"
 #include "object_store/object_store.h"
 #include "protocol/log_entry.h"
+#include "runtime/byte_semaphore.h"
 
 namespace pagestore {
 
@@ -80,6 +81,7 @@ class Archive {
   Scheduler& scheduler_;
   ObjectStore& store_;
   const LogOptions& options_;
+  ByteSemaphore large_read_bytes_{scheduler_, options_.max_large_reply_bytes};
   // Each was the only object with an entry that has been read, so it is of the present history.
   std::deque<OpenObjectPtr> recent_objects_;
 };

@@ -50,6 +50,26 @@ TEST_P(ArchiveTest, FlipOfAnySingleByteIsDetected) {
   }
 }
 
+TEST_P(ArchiveTest, ReadsOfLargeEntriesTakeTurns) {
+  constexpr size_t kReaderCount = 16;
+  const LogOptions options{.max_large_reply_bytes = kMiB, .archive_compression = GetParam()};
+  Archive archive(node_.get_runtime(), node_.get_object_store(), options);
+  const Buffer payload = Buffer::copy_from(to_bytes(std::string(kMinLargePayloadBytes, 'a')));
+  ASSERT_TRUE(simulator_.run_task(archive.write_object(kDatabaseId, {.index = 1}, {payload})));
+  ASSERT_TRUE(simulator_.run_task(archive.read_payloads(kDatabaseId, 1, 1)));
+  uint64_t& call_count = simulator_.get_object_store_state().call_count = 0;
+  TaskGroup tasks;
+  std::vector<Future<Result<std::vector<Buffer>>>> reads;
+  while (reads.size() < kReaderCount) {
+    reads.push_back(
+        start_task(node_.get_runtime(), tasks, archive.read_payloads(kDatabaseId, 1, 1)));
+  }
+  for (size_t index = 0; index < kReaderCount; ++index) {
+    ASSERT_EQ(simulator_.run_task(std::move(reads[index])).value().front(), payload);
+    ASSERT_LE(call_count, index + 2);
+  }
+}
+
 // After a revert of the log's disks, the store still has the objects of the abandoned history.
 TEST_P(ArchiveTest, EntryOnWhichOverlappingObjectsDisagreeIsRefused) {
   Archive archive(node_.get_runtime(), node_.get_object_store(), options_);

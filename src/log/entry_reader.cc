@@ -155,15 +155,20 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
   co_return make_error(ErrorCode::kUnavailable, "{}", payload.error().message);
 }
 
-Semaphore& select_catch_up_permits(const Replica& replica, uint64_t first_index) {
-  LogEnvironment& environment = replica.get_environment();
+bool is_in_recent_segment(const Replica& replica, uint64_t first_index) {
+  const LogEnvironment& environment = replica.get_environment();
   const LogOptions& options = environment.options;
   const EntrySlot slot = replica.get_slot(first_index);
   const uint64_t recent_segment_count = options.retained_journal_bytes / 4 / options.segment_bytes;
-  const bool is_recent = !slot.is_copy && !slot.location.empty() &&
-                         slot.location.front().segment_sequence + recent_segment_count >=
-                             environment.journal.get_last_sequence();
-  return is_recent ? environment.recent_catch_up_permits : environment.catch_up_permits;
+  return !slot.is_copy && !slot.location.empty() &&
+         slot.location.front().segment_sequence + recent_segment_count >=
+             environment.journal.get_last_sequence();
+}
+
+Semaphore& select_catch_up_permits(const Replica& replica, uint64_t first_index) {
+  LogEnvironment& environment = replica.get_environment();
+  return is_in_recent_segment(replica, first_index) ? environment.recent_catch_up_permits
+                                                    : environment.catch_up_permits;
 }
 
 Task<Result<std::vector<Buffer>>> read_committed_payloads(ReplicaPtr replica, uint64_t first_index,
@@ -322,6 +327,21 @@ Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica
         index + 1 < entries.size() ? entries[index + 1]->start_cursor : end_cursor);
   }
   co_return entries;
+}
+
+LogReadEstimate estimate_committed_read(const Replica& replica, uint64_t first_index,
+                                        size_t max_bytes) {
+  constexpr size_t kAssumedEntryBytes = kMiB;  // Only the archive knows the sizes of its entries.
+  max_bytes = std::min(max_bytes, kMaxReadBytes);
+  if (first_index <= replica.get_base_index())
+    return {LogReadClass::kArchived, max_bytes + kAssumedEntryBytes};
+  if (first_index > replica.get_commit_index()) return {};
+  const uint64_t last_index =
+      replica.find_batch_end(first_index, replica.get_commit_index(), max_bytes);
+  const bool is_recent = is_in_recent_segment(replica, first_index) ||
+                         !replica.get_slot(first_index).cached_payload.expired();
+  return {is_recent ? LogReadClass::kRecent : LogReadClass::kOld,
+          replica.count_bytes(first_index - 1, last_index)};
 }
 
 Task<Result<Buffer>> read_payload_for_peer(ReplicaPtr replica, LogPosition position) {

@@ -25,6 +25,10 @@ Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica
                                                               uint64_t first_index,
                                                               size_t max_bytes);
 
+// Implements LogSource::estimate_read.
+[[nodiscard]] LogReadEstimate estimate_committed_read(const Replica& replica, uint64_t first_index,
+                                                      size_t max_bytes);
+
 // Implements FetchPayloadRequest.
 Task<Result<Buffer>> read_payload_for_peer(ReplicaPtr replica, LogPosition position);
 

@@ -9,6 +9,7 @@
 #include "log/journal.h"
 #include "log/log_source.h"
 #include "metadata/worker_context.h"
+#include "runtime/byte_semaphore.h"
 
 namespace pagestore {
 
@@ -94,6 +95,9 @@ struct LogEnvironment {
   absl::AnyInvocable<void(DatabaseId)> on_log_left;
   // Implements ArchiveVerifier::request_trim.
   absl::AnyInvocable<void(DatabaseId, LogPosition, bool has_io_error)> on_lost_entry;
+  // Declared before the members that can own a replica.
+  ByteSemaphore announced_bytes{runtime, options.max_announced_bytes};
+  ByteSemaphore large_reply_bytes{runtime, options.max_large_reply_bytes};
   FindingLog findings{runtime};
   Journal journal;
   Archive archive;

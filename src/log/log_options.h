@@ -26,6 +26,9 @@ struct DiskLimitOptions {
   Duration relief_duration = 2s;
 };
 
+// Only reads of entries of this size wait for LogOptions::max_large_reply_bytes.
+constexpr size_t kMinLargePayloadBytes = 4 * kMiB;
+
 // Sizes and timeouts of one log worker. The defaults suit production.
 struct LogOptions {
   // Size of one journal segment; a multiple of 4 KiB.
@@ -47,6 +50,11 @@ struct LogOptions {
   size_t max_unsynced_bytes = 128 * kMiB;
   // Appends to one log wait while it has more uncommitted bytes than this.
   size_t max_uncommitted_bytes = 64 * kMiB;
+  // Uncommitted entries, over all logs, that stay in memory to be routed ahead of their commit.
+  size_t max_announced_bytes = 256 * kMiB;
+  // Reads of large entries by clients wait while such replies of this size are built or unsent.
+  // Fetches of large entries from the archive have the same limit.
+  size_t max_large_reply_bytes = 512 * kMiB;
   // Appends are refused while the worker holds more waiting appends than this.
   size_t max_waiting_append_bytes = 512 * kMiB;
   // A chunk in parts that would be larger with its raw WAL is stored without it.

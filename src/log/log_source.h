@@ -8,6 +8,14 @@
 
 namespace pagestore {
 
+// Reads of one class must not wait for those of a later one.
+enum class LogReadClass : uint8_t { kRecent, kOld, kArchived };
+
+struct LogReadEstimate {
+  LogReadClass read_class = LogReadClass::kRecent;
+  size_t byte_count = 0;
+};
+
 class LogSource {
  public:
   virtual ~LogSource() = default;
@@ -30,6 +38,12 @@ class LogSource {
   // Returns the last index that has left the journal. find_status must not be nullptr.
   [[nodiscard]] virtual uint64_t get_trimmed_index(DatabaseId /*database_id*/) { return 0; }
 
+  // Describes a call of read_entries with these arguments.
+  [[nodiscard]] virtual LogReadEstimate estimate_read(DatabaseId /*database_id*/,
+                                                      uint64_t /*first_index*/, size_t max_bytes) {
+    return {.byte_count = max_bytes};
+  }
+
   // Returns consecutive committed entries from first_index, from memory, the journal or the
   // archive: about max_bytes, and at least one unless first_index is above the commit position.
   // Returns kLsnTooOld if first_index has been released.
@@ -45,6 +59,9 @@ class LogObserver {
   // The leader, or the follower that streams to primaries, has started to write entry, which may
   // never be committed. Work done here overlaps with the wait for the disks.
   virtual void on_append(DatabaseId database_id, const LogEntryPtr& entry) = 0;
+  // Replaces on_append while the worker holds LogOptions::max_announced_bytes. The observer must
+  // not keep entry or anything of its size.
+  virtual void on_unretained_append(DatabaseId /*database_id*/, const LogEntry& /*entry*/) {}
 
   // The commit position of a replica has advanced, and find_status reflects it. entries are the
   // consecutive newly committed entries that end at it; older ones that are not in memory may be

@@ -10,6 +10,7 @@
 #include "log/journal_cleaner.h"
 #include "log/journal_eraser.h"
 #include "log/journal_lag_meter.h"
+#include "log/large_reply_limit.h"
 #include "log/log_scrub.h"
 #include "log/replica_table.h"
 #include "log/space_refusal_tracker.h"
@@ -47,16 +48,17 @@ class LogWorkerImpl final : public LogWorker {
                   environment_.findings, options.scrub,
                   std::bind_front(&LogWorkerImpl::scrub, this)) {
     register_handlers<UpdateRoutesRequest, PingRequest, GetWriterStatusRequest, ChangeMapRequest,
-                      GetLogStatusRequest, ReadLogRequest, ReleaseLogRequest, FenceRequest,
-                      ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
-                      FetchPayloadRequest, GetLogTrafficRequest>();
+                      GetLogStatusRequest, ReleaseLogRequest, FenceRequest, ReplicateRequest,
+                      RequestHandshakeRequest, FetchLogRequest, FetchPayloadRequest,
+                      GetLogTrafficRequest>();
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
-    register_handlers<ReadLeaseRequest, ReadFindingRequest, ListRecordCursorsRequest>();
+    register_handlers<ReadLeaseRequest, ReadFindingRequest>();
+    register_reader_handlers<ReadLogRequest, AwaitLogRequest, ListRecordCursorsRequest>();
     register_handlers<AppendFindingRequest, SetFirstLogIndexRequest>();
     register_handlers<PrepareBranchRequest, GetRouteCopyRequest, ListSkippedDatabasesRequest>();
     register_writer_handlers<OpenWriterRequest, AnnounceWriterRequest, AppendRequest,
                              AppendPartRequest, CompressibleAppendRequest>();
-    register_handlers<AwaitLogRequest, GetComputeFilesRequest, SaveComputeFilesRequest>();
+    register_handlers<GetComputeFilesRequest, SaveComputeFilesRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
     environment_.on_log_left = [this](DatabaseId database_id) {
       archive_verifier_.remove_log(database_id);
@@ -100,6 +102,12 @@ class LogWorkerImpl final : public LogWorker {
                                 commit_index);
   }
 
+  LogReadEstimate estimate_read(DatabaseId database_id, uint64_t first_index,
+                                size_t max_bytes) override {
+    const ReplicaPtr replica = table_.find_member_replica(database_id);
+    return replica ? estimate_committed_read(*replica, first_index, max_bytes) : LogReadEstimate{};
+  }
+
   Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId database_id, uint64_t first_index,
                                                       size_t max_bytes) override {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(database_id));
@@ -113,6 +121,16 @@ class LogWorkerImpl final : public LogWorker {
          environment_.tasks,
          [this](Requests request, const RpcChannelPtr& /*channel*/) {
            return dispatch(std::move(request));
+         }),
+     ...);
+  }
+
+  template <typename... Requests>
+  void register_reader_handlers() {
+    (environment_.context.endpoint.handle_request<Requests>(
+         environment_.tasks,
+         [this](Requests request, const RpcChannelPtr& channel, TimePoint deadline) {
+           return dispatch(std::move(request), LogReader{channel, deadline});
          }),
      ...);
   }
@@ -142,14 +160,14 @@ class LogWorkerImpl final : public LogWorker {
      ...);
   }
 
-  template <typename Request>
-  Task<Result<typename Request::Response>> dispatch(Request request) {
+  template <typename Request, typename... Arguments>
+  Task<Result<typename Request::Response>> dispatch(Request request, Arguments... arguments) {
     if (!is_loaded_ &&
         !co_await load_signal_.wait_until(environment_.runtime.get_time() + kMaxLoadWait)) {
       co_return make_error(ErrorCode::kUnavailable, "log server node={} is starting",
                            environment_.context.node.name);
     }
-    co_return co_await handle(std::move(request));
+    co_return co_await handle(std::move(request), std::move(arguments)...);
   }
 
   Task<> run() {
@@ -314,11 +332,12 @@ class LogWorkerImpl final : public LogWorker {
     co_return co_await leader->get_status();
   }
 
-  Task<Result<AwaitLogRequest::Response>> handle(AwaitLogRequest request) {
+  Task<Result<AwaitLogRequest::Response>> handle(AwaitLogRequest request, LogReader reader) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     CO_RETURN_IF_ERROR(co_await leader->wait_for_entry(request.first_index, kMaxLogWait));
     co_return co_await handle(
-        ReadLogRequest{request.database_id, request.first_index, request.max_bytes});
+        ReadLogRequest{request.database_id, request.first_index, request.max_bytes},
+        std::move(reader));
   }
 
   Task<Result<ComputeFiles>> handle(GetComputeFilesRequest request) {
@@ -369,15 +388,18 @@ class LogWorkerImpl final : public LogWorker {
     co_return co_await read_finding(replica, request.position);
   }
 
-  Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request) {
+  Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request, LogReader reader) {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
+    CO_ASSIGN_OR_RETURN(const auto reservation,
+                        co_await reserve_large_reply(replica, request, std::move(reader)));
     if (request.skips_peers) co_return co_await read_own_entries(replica, request);
     co_return co_await hedged_reader_.read_entries(replica, request);
   }
 
-  Task<Result<RecordCursors>> handle(ListRecordCursorsRequest request) {
-    CO_ASSIGN_OR_RETURN(auto entries,
-                        co_await handle(ReadLogRequest{request.database_id, request.index, 1}));
+  Task<Result<RecordCursors>> handle(ListRecordCursorsRequest request, LogReader reader) {
+    CO_ASSIGN_OR_RETURN(
+        auto entries,
+        co_await handle(ReadLogRequest{request.database_id, request.index, 1}, std::move(reader)));
     if (entries.empty()) {
       co_return make_error(ErrorCode::kUnavailable, "index={} is not committed", request.index);
     }

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "log/append_validation.h"
 #include "log/legacy_hint_logging.h"
 
 namespace pagestore {
@@ -17,6 +18,7 @@ Counter& corrupt_cached_payloads = get_counter(
 constexpr size_t kMaxOutlineEpochCount = 16;
 // Bounds the work of one call of on_commit.
 constexpr size_t kMaxNotifiedEntryCount = 4096;
+constexpr size_t kAnnouncementOverheadBytes = 512;
 // Shorter read errors are transient. An entry is also read again this long after its last error.
 constexpr Duration kReadErrorTimeout = 20s;
 
@@ -255,7 +257,15 @@ void Replica::announce_entry(const Buffer& payload) {
   LogEntryPtr entry = decode_entry(payload).value_or(nullptr);
   if (!entry || !has_entry(entry->position)) return;
   entry = apply_legacy_hint_logging(entry, get_state(entry->position.index).tail.cursor);
-  if (entry->position.index > commit_index_) announced_entries_[entry->position.index] = entry;
+  if (entry->position.index > commit_index_) {
+    // The batches of the live cursor have about the size of the records.
+    const size_t byte_count = std::max(payload.size(), count_decoded_wal_bytes(*entry));
+    announced_entries_.erase(entry->position.index);
+    auto permit = environment_.announced_bytes.try_acquire_spare_bytes(byte_count +
+                                                                       kAnnouncementOverheadBytes);
+    if (!permit) return environment_.observer->on_unretained_append(database_id_, *entry);
+    announced_entries_.try_emplace(entry->position.index, entry, std::move(*permit));
+  }
   environment_.observer->on_append(database_id_, entry);
 }
 
@@ -333,7 +343,7 @@ void Replica::advance_commit_index(uint64_t index) {
   for (; index > previous_index && entries.size() < max_entry_count; --index) {
     if (const auto announced = announced_entries_.find(index);
         announced != announced_entries_.end()) {
-      entries.push_back(announced->second);
+      entries.push_back(announced->second.first);
       continue;
     }
     const Buffer payload = get_cached_payload(index);

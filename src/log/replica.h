@@ -173,7 +173,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   LogDelegation delegation_;
   // Uncommitted entries by index, so that their commit need not decompress them again.
-  std::map<uint64_t, LogEntryPtr> announced_entries_;
+  std::map<uint64_t, std::pair<LogEntryPtr, ByteSemaphore::Permit>> announced_entries_;
 
   // A cache of find_status, and the state that it was made from.
   std::unique_ptr<LogStatus> status_;

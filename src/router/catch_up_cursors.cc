@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "log/append_validation.h"
 #include "router/live_cursor.h"
 
 namespace pagestore {
@@ -136,6 +137,8 @@ Task<Status> CatchUpCursors::advance_cursor(Cursor& cursor) {
     detach_congested_channel(cursor);
     co_return {};
   }
+  if (!cursor.next_step) co_await start_read_in_turn(cursor);
+  if (!cursor.next_step) co_return {};
   absorb_equal_cursors(cursor);
   cursor.is_routing = true;
   const Status status = co_await route_step(cursor);
@@ -201,26 +204,52 @@ void CatchUpCursors::detach_congested_channel(Cursor& cursor) {
 
 void CatchUpCursors::make_exclusive(Cursor& cursor, uint64_t end_index) {
   cursor.exclusive_end_index = end_index;
-  cursor.next_entries.reset();
+  cursor.next_step.reset();
   for (; cursor.subscribers.size() > 1; cursor.subscribers.pop_back()) {
     start_cursor({cursor.subscribers.back()}).exclusive_end_index = end_index;
   }
 }
 
-Future<Result<std::vector<LogEntryPtr>>> CatchUpCursors::start_read(Cursor& cursor,
-                                                                    const LogPosition& from) {
-  // Large steps amortize the hand-offs between threads; small ones keep frames short near the end.
+// Large steps amortize the hand-offs between threads; small ones keep frames short near the end.
+size_t CatchUpCursors::choose_step_bytes(const LogPosition& from) const {
   const LogStatus* status = context_.source.find_status(context_.database_id);
   const uint64_t lag_bytes = status != nullptr ? status->commit_position.lsn - from.lsn : 0;
   const size_t min_bytes = context_.options.catch_up_step_bytes;
-  const size_t step_bytes = std::clamp(lag_bytes / 16, min_bytes, 16 * min_bytes);
-  return start_task(context_.scheduler, cursor.read_task,
-                    context_.source.read_entries(context_.database_id, from.index + 1, step_bytes));
+  return std::clamp(lag_bytes / 16, min_bytes, 16 * min_bytes);
 }
 
-Task<Result<std::vector<LogEntryPtr>>> CatchUpCursors::read_step_entries(Cursor& cursor) {
-  if (!cursor.next_entries) cursor.next_entries = start_read(cursor, cursor.position);
-  CO_ASSIGN_OR_RETURN(auto entries, co_await *std::exchange(cursor.next_entries, std::nullopt));
+LogReadEstimate CatchUpCursors::estimate_step(const LogPosition& from) const {
+  return context_.source.estimate_read(context_.database_id, from.index + 1,
+                                       choose_step_bytes(from));
+}
+
+void CatchUpCursors::start_read(Cursor& cursor, const LogPosition& from,
+                                ByteSemaphore::Permit permit) {
+  auto read =
+      context_.source.read_entries(context_.database_id, from.index + 1, choose_step_bytes(from));
+  cursor.next_step.emplace(
+      Step{start_task(context_.scheduler, cursor.read_task, std::move(read)), std::move(permit)});
+}
+
+Task<> CatchUpCursors::start_read_in_turn(Cursor& cursor) {
+  const auto [read_class, byte_count] = estimate_step(cursor.position);
+  ByteSemaphore::Permit permit =
+      co_await context_.limits.get_step_bytes(read_class).acquire_bytes(byte_count);
+  // The earlier holders may have filled a channel. An entry that has left the journal meanwhile
+  // could hold this permit throughout an outage of the object store.
+  cursor.remove_ended_subscribers();
+  if (!cursor.subscribers.empty() &&
+      std::ranges::none_of(cursor.subscribers,
+                           std::bind_front(&CatchUpCursors::is_congested, this)) &&
+      (read_class == LogReadClass::kArchived ||
+       estimate_step(cursor.position).read_class != LogReadClass::kArchived)) {
+    start_read(cursor, cursor.position, std::move(permit));
+  }
+}
+
+Task<Result<std::vector<LogEntryPtr>>> CatchUpCursors::read_step_entries(const Cursor& cursor,
+                                                                         const Step& step) {
+  CO_ASSIGN_OR_RETURN(auto entries, co_await step.entries);
   if (entries.empty() || entries.front()->start_cursor.end_lsn != cursor.position.lsn) {
     co_return make_error(ErrorCode::kUnavailable, "position={} is not in this log",
                          cursor.position);
@@ -231,13 +260,19 @@ Task<Result<std::vector<LogEntryPtr>>> CatchUpCursors::read_step_entries(Cursor&
 
 // Returns without progress if the step has to be repeated with other subscribers, or later.
 Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
-  CO_ASSIGN_OR_RETURN(auto entries, co_await read_step_entries(cursor));
+  const Step step = std::move(*cursor.next_step);
+  cursor.next_step.reset();
+  CO_ASSIGN_OR_RETURN(auto entries, co_await read_step_entries(cursor, step));
   const LogEntryPtr& last_entry = entries.back();
   const LogPosition& to = last_entry->position;
   const size_t last_entry_bytes = count_decoded_wal_bytes(*last_entry);
   if (last_entry_bytes > LiveCursor::kMaxEntryBytes) make_exclusive(cursor, to.index);
   std::optional<Semaphore::Permit> permit;
-  if (last_entry_bytes >= kMinLargeEntryBytes) permit.emplace(co_await wait_for_large_step(cursor));
+  if (last_entry_bytes >= kMinLargeEntryBytes) {
+    std::optional<Semaphore::Permit> granted = co_await wait_for_large_step(cursor);
+    if (!granted) co_return {};
+    permit.emplace(std::move(*granted));
+  }
   cursor.remove_ended_subscribers();
   if (cursor.subscribers.empty()) co_return {};
 
@@ -250,7 +285,12 @@ Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
   if (status != nullptr && !is_last_step &&
       (to.lsn == Lsn{} ||
        status->commit_position.lsn - to.lsn > context_.options.catch_up_step_bytes)) {
-    cursor.next_entries = start_read(cursor, to);
+    const auto [read_class, byte_count] = estimate_step(to);
+    // The cursor keeps this permit while it waits for a congested channel.
+    if (auto spare =
+            context_.limits.get_step_bytes(read_class).try_acquire_spare_bytes(byte_count)) {
+      start_read(cursor, to, std::move(*spare));
+    }
   }
   const SubscriberGroup group(cursor.subscribers);
   std::vector<std::pair<LogEntryPtr, Future<Result<std::vector<RoutedBatch>>>>> parts;
@@ -279,17 +319,22 @@ Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
 }
 
 // The frames of the earlier holders may have filled the channel of an exclusive cursor, which is
-// drained without the mutex.
-Task<Semaphore::Permit> CatchUpCursors::wait_for_large_step(Cursor& cursor) {
+// drained without the mutex. Returns nothing if that takes long, since other cursors can be waiting
+// for the memory of the step.
+Task<std::optional<Semaphore::Permit>> CatchUpCursors::wait_for_large_step(Cursor& cursor) {
+  std::optional<TimePoint> deadline;
   while (true) {
     {
-      Semaphore::Permit permit = co_await context_.large_step_mutex.acquire();
+      Semaphore::Permit permit = co_await context_.limits.large_step_mutex.acquire();
       cursor.remove_ended_subscribers();
       if (cursor.subscribers.size() != 1 || !is_congested(cursor.subscribers.front())) {
         co_return permit;
       }
     }
-    co_await wait_until_drained(cursor);
+    const TimePoint now = context_.scheduler.get_time();
+    if (!deadline) deadline = now + kMaxAwaitedCongestion;
+    if (now >= *deadline) co_return std::nullopt;
+    co_await sleep_for(context_.scheduler, kPollInterval);
   }
 }
 

@@ -8,15 +8,33 @@
 #include "router/router.h"
 #include "router/stream_options.h"
 #include "router/subscriber.h"
+#include "runtime/byte_semaphore.h"
 
 namespace pagestore {
+
+// Bounds the memory of the catch-up cursors of all logs of a worker.
+struct CatchUpLimits {
+  CatchUpLimits(Scheduler& scheduler, const StreamOptions& options)
+      : large_step_mutex(scheduler, 1),
+        step_bytes{{{scheduler, options.max_catch_up_bytes},
+                    {scheduler, options.max_catch_up_bytes},
+                    {scheduler, options.max_catch_up_bytes}}} {}
+
+  [[nodiscard]] ByteSemaphore& get_step_bytes(LogReadClass read_class) {
+    return step_bytes[static_cast<size_t>(read_class)];
+  }
+
+  Semaphore large_step_mutex;
+  // Held from the read of a step until its frames are queued.
+  std::array<ByteSemaphore, 3> step_bytes;
+};
 
 // What the cursors of one log replica share.
 struct StreamContext {
   Scheduler& scheduler;
   LogSource& source;
   const StreamOptions& options;
-  Semaphore& large_step_mutex;  // Shared by the logs of a worker.
+  CatchUpLimits& limits;
   DatabaseId database_id = DatabaseId::kNone;
   uint32_t stripe_size_pages = 0;
 };
@@ -55,6 +73,11 @@ class CatchUpCursors {
   void add_subscriber(SubscriberPtr subscriber);
 
  private:
+  struct Step {
+    Future<Result<std::vector<LogEntryPtr>>> entries;
+    ByteSemaphore::Permit permit;
+  };
+
   struct Cursor {
     LogPosition position;
     std::vector<SubscriberPtr> subscribers;
@@ -66,7 +89,7 @@ class CatchUpCursors {
     std::shared_ptr<Router> router;
     std::vector<HashRange> router_ranges;
     // Read while the previous entries are routed.
-    std::optional<Future<Result<std::vector<LogEntryPtr>>>> next_entries;
+    std::optional<Step> next_step;
     TaskGroup read_task;
 
     [[nodiscard]] bool is_exclusive() const { return position.index < exclusive_end_index; }
@@ -91,10 +114,14 @@ class CatchUpCursors {
   void detach_congested_channel(Cursor& cursor);
   // Gives each subscriber but one a cursor of its own up to end_index.
   void make_exclusive(Cursor& cursor, uint64_t end_index);
-  Future<Result<std::vector<LogEntryPtr>>> start_read(Cursor& cursor, const LogPosition& from);
-  Task<Result<std::vector<LogEntryPtr>>> read_step_entries(Cursor& cursor);
+  [[nodiscard]] size_t choose_step_bytes(const LogPosition& from) const;
+  [[nodiscard]] LogReadEstimate estimate_step(const LogPosition& from) const;
+  void start_read(Cursor& cursor, const LogPosition& from, ByteSemaphore::Permit permit);
+  // Sets cursor.next_step, unless the subscribers cannot take a step once there is memory for it.
+  Task<> start_read_in_turn(Cursor& cursor);
+  Task<Result<std::vector<LogEntryPtr>>> read_step_entries(const Cursor& cursor, const Step& step);
   Task<Status> route_step(Cursor& cursor);
-  Task<Semaphore::Permit> wait_for_large_step(Cursor& cursor);
+  Task<std::optional<Semaphore::Permit>> wait_for_large_step(Cursor& cursor);
   // Starts to route entries with the cursor's router, which it creates if there is none.
   Future<Result<std::vector<RoutedBatch>>> start_routing(Cursor& cursor,
                                                          const SubscriberGroup& group,

@@ -200,13 +200,17 @@ void DatabaseStreams::send_early_frames() {
   }
 }
 
-void DatabaseStreams::on_append(const LogEntryPtr& entry) {
-  appended_end_.lsn = entry->position.lsn;
-  if (const auto* append = std::get_if<AppendEntry>(&entry->body)) {
+void DatabaseStreams::on_unretained_append(const LogEntry& entry) {
+  appended_end_.lsn = entry.position.lsn;
+  if (const auto* append = std::get_if<AppendEntry>(&entry.body)) {
     appended_end_.byte_count += count_content_bytes(append->content);
   }
-  uncommitted_entries_.erase(uncommitted_entries_.lower_bound(entry->position.index),
+  uncommitted_entries_.erase(uncommitted_entries_.lower_bound(entry.position.index),
                              uncommitted_entries_.end());
+}
+
+void DatabaseStreams::on_append(const LogEntryPtr& entry) {
+  on_unretained_append(*entry);
   uncommitted_entries_.emplace(entry->position.index, entry);
   prepare_uncommitted_entries();
 }

@@ -31,6 +31,7 @@ class DatabaseStreams : private CatchUpObserver {
 
   // As in LogObserver.
   void on_append(const LogEntryPtr& entry);
+  void on_unretained_append(const LogEntry& entry);
   void on_commit(const std::vector<LogEntryPtr>& entries);
   [[nodiscard]] bool should_throttle();
 

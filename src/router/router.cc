@@ -55,11 +55,6 @@ class Router::DigestReader {
   uint32_t record_index_ = 0;
 };
 
-size_t count_decoded_wal_bytes(const LogEntry& entry) {
-  const auto* wal = entry.find_content<WalChunk>();
-  return wal != nullptr ? postgres::get_decoded_size(wal->bytes) : 0;
-}
-
 Router::Router(uint32_t stripe_size_pages)
     : batches_(stripe_size_pages),
       candidate_slots_(kCandidateSlotCount),

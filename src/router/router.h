@@ -59,7 +59,4 @@ class Router {
   const bool drops_fsm_candidates_;
 };
 
-// Returns the bytes of WAL records that routing the entry decodes.
-[[nodiscard]] size_t count_decoded_wal_bytes(const LogEntry& entry);
-
 }  // namespace pagestore

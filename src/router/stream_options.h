@@ -14,6 +14,8 @@ struct StreamOptions {
   // Log bytes that a catch-up cursor routes, on the thread pool, in one step; up to 16 times
   // as many while it is far behind.
   size_t catch_up_step_bytes = 512 * kKiB;
+  // The stored size of the steps that the cursors of a worker hold, for each LogReadClass.
+  size_t max_catch_up_bytes = 256 * kMiB;
   // The leader refers a subscriber to a follower if it lags by more than this. The default is
   // below LogOptions::cache_bytes, so a catch-up does not read the leader's disk.
   uint64_t max_leader_catch_up_bytes = 32 * kMiB;

@@ -99,7 +99,7 @@ DatabaseStreams& StreamServer::attach_channel(DatabaseId database_id, const Shar
   std::unique_ptr<DatabaseStreams>& streams = databases_[database_id];
   if (!streams) {
     streams = std::make_unique<DatabaseStreams>(StreamContext{
-        scheduler_, source_, options_, large_step_mutex_, database_id, map.stripe_size_pages});
+        scheduler_, source_, options_, catch_up_limits_, database_id, map.stripe_size_pages});
   }
   return *streams;
 }
@@ -129,6 +129,10 @@ Task<> StreamServer::remove_channel_on_close(RpcChannelPtr channel) {
 
 void StreamServer::on_append(DatabaseId database_id, const LogEntryPtr& entry) {
   if (DatabaseStreams* streams = find_streams(database_id)) streams->on_append(entry);
+}
+
+void StreamServer::on_unretained_append(DatabaseId database_id, const LogEntry& entry) {
+  if (DatabaseStreams* streams = find_streams(database_id)) streams->on_unretained_append(entry);
 }
 
 void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) {

@@ -19,6 +19,7 @@ class StreamServer : public LogObserver {
                StreamOptions options = {});
 
   void on_append(DatabaseId database_id, const LogEntryPtr& entry) override;
+  void on_unretained_append(DatabaseId database_id, const LogEntry& entry) override;
   void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) override;
   uint64_t prepare_trim(DatabaseId database_id, uint64_t index) override {
     return watches_.prepare_trim(database_id, index);
@@ -45,7 +46,7 @@ class StreamServer : public LogObserver {
   RpcHandlers handlers_;
   LogSource& source_;
   const StreamOptions options_;
-  Semaphore large_step_mutex_{scheduler_, 1};
+  CatchUpLimits catch_up_limits_{scheduler_, options_};
   absl::btree_map<DatabaseId, std::unique_ptr<DatabaseStreams>> databases_;
   absl::btree_map<uint64_t, absl::btree_set<DatabaseId>> database_ids_by_channel_;
   absl::btree_set<DatabaseId> active_database_ids_;  // Those that may have a live cursor.

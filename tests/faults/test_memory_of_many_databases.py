@@ -8,7 +8,7 @@ from pagestore import parse_lsn
 
 from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio, wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.wal_generator import WalGenerator, make_key
 
 
@@ -27,7 +27,6 @@ def monitor_memory_ratio(pid, duration_seconds):
     check_memory_ratio(pid)
 
 
-@open_bug("bug-copy-expiry-exceeds-memory-budget")
 def test_expiry_of_a_database_copy_fits_the_budget(start_cluster, create_client):
     cluster = start_cluster(*SIZE_OPTIONS, "--memory-mib=128", has_hooks=True)
     cluster.run("database", "create", "db", "--shards=8", "--stripe-size=32")
@@ -59,7 +58,6 @@ def test_expiry_of_a_database_copy_fits_the_budget(start_cluster, create_client)
     check_memory_ratio(pid)
 
 
-@open_bug("bug-uncommitted-entries-exceed-memory-budget")
 def test_uncommitted_entries_of_many_logs_fit_the_budget(start_cluster, create_client):
     cluster = start_cluster(*SIZE_OPTIONS, "--log-server-options=memory-mib=176")
     names = [f"db-{index}" for index in range(240)]
