@@ -28,7 +28,7 @@ mid-write needs one request for each stripe instead of each shard.
 
 The first fix missed `GetFsmUpdates` without `includes_overwritten`, whose results are small but whose searches are not. An independent test, by a model, reached
 2.4 times the budget with four connections. Such a request now searches 3 keys at a time instead of 32, which slows cold FSM reads with very small stripes.
-The bound is for each connection, so many connections can still exceed the budget.
+That bound was for each connection; there is now [one for each database](bug-connections-exceed-memory-budget.md).
 
 ## Tests
 

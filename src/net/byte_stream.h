@@ -27,4 +27,7 @@ class RpcChannel;
 // Returns nullptr if channel is closed or simulated.
 [[nodiscard]] ByteStream* find_byte_stream(const RpcChannel& channel);
 
+// Returns false for a client, and once channel is closed.
+[[nodiscard]] bool is_node_channel(const RpcChannel& channel);
+
 }  // namespace pagestore

@@ -7,6 +7,8 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kLargeReceiveBufferBytes = 384 * kKiB;  // Of plaintext and ciphertext.
+constexpr size_t kIdleConnectionBytes = 64 * kKiB;       // With TLS.
+constexpr size_t kMinPartialFrameLimit = 34 * kMiB;      // Admits the largest append.
 
 std::atomic<size_t> client_buffer_limit = SIZE_MAX;
 
@@ -19,14 +21,17 @@ Result<std::unique_ptr<ClientQuota>> ClientQuota::acquire(std::shared_ptr<Worker
   std::unique_ptr<ClientQuota> quota(new ClientQuota(usage, identity));
   // Operators can still connect when clients have filled the worker.
   if (identity.scopes.contains(Scope::kClusterAdmin)) return quota;
-  if (usage->by_database_id[identity.database_id].connection_count > kMaxDatabaseConnectionCount) {
+  const size_t max_count =
+      std::min(kMaxClientConnectionCount, client_buffer_limit / kIdleConnectionBytes * 4);
+  const size_t max_database_count = std::min(kMaxDatabaseConnectionCount, max_count / 2);
+  if (usage->by_database_id[identity.database_id].connection_count > max_database_count) {
     return make_error(ErrorCode::kOverloaded,
                       "the database has too many connections to this worker: limit={}",
-                      kMaxDatabaseConnectionCount);
+                      max_database_count);
   }
-  if (usage->total.connection_count > kMaxClientConnectionCount) {
+  if (usage->total.connection_count > max_count) {
     return make_error(ErrorCode::kOverloaded, "the worker has too many connections: limit={}",
-                      kMaxClientConnectionCount);
+                      max_count);
   }
   return quota;
 }
@@ -83,16 +88,20 @@ Status ClientQuota::reserve_large_frame(uint16_t frame_type, size_t byte_count) 
 }
 
 Status ClientQuota::reserve_bytes(size_t byte_count) {
-  size_t& database_bytes = usage_->by_database_id[database_id_].partial_frame_bytes;
+  const size_t limit =
+      std::clamp(client_buffer_limit.load(), kMinPartialFrameLimit, kMaxClientPartialFrameBytes);
+  const size_t max_database_bytes = std::min(limit, kMaxDatabasePartialFrameBytes);
+  const size_t max_total_bytes = std::min(2 * limit, kMaxClientPartialFrameBytes);
+  size_t& database_bytes = database_usage_.partial_frame_bytes;
   size_t& total_bytes = usage_->total.partial_frame_bytes;
   const size_t new_database_bytes = database_bytes - reserved_bytes_ + byte_count;
   const size_t new_total_bytes = total_bytes - reserved_bytes_ + byte_count;
-  if ((database_id_ != 0 && new_database_bytes > kMaxDatabasePartialFrameBytes) ||
-      new_total_bytes > kMaxClientPartialFrameBytes) {
+  if ((database_id_ != 0 && new_database_bytes > max_database_bytes) ||
+      new_total_bytes > max_total_bytes) {
     return make_error(ErrorCode::kOverloaded,
                       "too many large frames are arriving: byte_count={} database_limit={} "
                       "worker_limit={}",
-                      byte_count, kMaxDatabasePartialFrameBytes, kMaxClientPartialFrameBytes);
+                      byte_count, max_database_bytes, max_total_bytes);
   }
   database_bytes = new_database_bytes;
   total_bytes = new_total_bytes;

@@ -10,6 +10,7 @@
 
 namespace pagestore {
 
+// set_client_buffer_limit lowers the limits on connections and on partial frames.
 constexpr size_t kMaxClientConnectionCount = 16384;
 constexpr size_t kMaxDatabaseConnectionCount = 1024;
 // The largest frame, except for an append. It equals a connection's receive buffer.
@@ -18,15 +19,19 @@ constexpr size_t kMaxSmallFrameBytes = 256 * kKiB;
 constexpr std::array<uint16_t, 3> kAppendFrameTypes{101, 106, 121};
 // The elements of any one list in a client's request.
 constexpr size_t kMaxRequestElementCount = 65536;
+// A connection's first receive buffer holds a frame of this size.
+constexpr size_t kMaxUnchargedFrameBytes = 32 * kKiB;
 // The sum of the larger frames that have been announced but have not arrived completely.
 constexpr size_t kMaxClientPartialFrameBytes = kGiB;
 constexpr size_t kMaxDatabasePartialFrameBytes = 384 * kMiB;
 
-// The reads whose replies can be large: ReadLogRequest, and GetPagesRequest to ListForksRequest.
-constexpr std::array<uint16_t, 6> kReadFrameTypes{104, 300, 301, 302, 303, 304};
+// The reads whose replies can be large: ReadLogRequest, GetPagesRequest to ListForksRequest, and
+// AwaitLogRequest.
+constexpr std::array<uint16_t, 7> kReadFrameTypes{104, 300, 301, 302, 303, 304, 420};
 
 // Sets the limit of each worker of this process on its clients' unsent replies, and the same limit
-// on their large receive buffers. There is none by default.
+// on their large receive buffers and on one database's partial frames. The connections themselves
+// may take four times as much. There is no limit by default.
 void set_client_buffer_limit(size_t max_bytes);
 
 // What one client connection holds. Releases it on destruction.
@@ -50,9 +55,9 @@ class ClientQuota {
 
   // Call before the allocation for an incomplete frame, and with 0 while there is none.
   Status set_partial_frame(uint16_t frame_type, size_t frame_bytes) {
-    if (frame_bytes <= kMaxSmallFrameBytes && reserved_bytes_ == 0) [[likely]]
-      return {};
-    return frame_bytes <= kMaxSmallFrameBytes ? reserve_bytes(0)
+    if (frame_bytes <= kMaxUnchargedFrameBytes) [[likely]]
+      return reserved_bytes_ == 0 ? Status() : reserve_bytes(0);
+    return frame_bytes <= kMaxSmallFrameBytes ? reserve_bytes(frame_bytes)
                                               : reserve_large_frame(frame_type, frame_bytes);
   }
 

@@ -23,6 +23,12 @@ ByteStream* find_byte_stream(const RpcChannel& channel) {
       dynamic_cast<const ConnectionChannel&>(channel).get_connection());
 }
 
+bool is_node_channel(const RpcChannel& channel) {
+  return !channel.is_closed() &&
+         dynamic_cast<const ConnectionChannel&>(channel).get_peer_identity().scopes.contains(
+             Scope::kNode);
+}
+
 void send_encoded_request(RpcChannel& channel, uint16_t type, VersionedBuffer payload,
                           Duration timeout,
                           absl::AnyInvocable<void(Result<VersionedBuffer>)> on_reply) {

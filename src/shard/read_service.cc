@@ -516,6 +516,13 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     CO_ASSIGN_OR_RETURN(reservation, co_await reply_limiter_.reserve_bytes(
                                          channel, request.keys.size() * kPageSize, deadline));
   }
+  std::optional<Semaphore::Permit> listing_permit;
+  if constexpr (std::ranges::range<typename Request::Item>) {
+    CO_ASSIGN_OR_RETURN(
+        auto permit,
+        co_await replica.get_database().get_listing_limiter().acquire_permit(channel, deadline));
+    if (permit) listing_permit.emplace(std::move(*permit));
+  }
   // Other clients need this permit, so it is never held during a wait for the connection.
   std::optional<Semaphore::Permit> fsm_permit;
   bool needs_permit = needs_fsm_permit(source, request);
@@ -580,13 +587,17 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
 }
 
 Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksRequest request,
-                                                                 RpcChannelPtr /*channel*/) {
+                                                                 RpcChannelPtr channel,
+                                                                 TimePoint deadline) {
   using Response = ListForksRequest::Response;
   CO_ASSIGN_OR_RETURN(ReadDecision decision,
                       co_await admit(request.target, {}, /*needs_lease=*/false, kNoDeadline));
   if (auto* refusal = std::get_if<Refusal>(&decision)) co_return Response(std::move(*refusal));
   const ReadSnapshot& snapshot = std::get<ReadSnapshot>(decision);
   ShardReplica& replica = *snapshot.replica;
+  CO_ASSIGN_OR_RETURN(
+      const auto permit,
+      co_await replica.get_database().get_listing_limiter().acquire_permit(channel, deadline));
   Result<std::vector<ForkId>> fork_ids = co_await snapshot.store->list_forks(request.target.lsn);
   if (!fork_ids) {
     defer_pending_finding(replica, std::nullopt, fork_ids.error());

@@ -42,7 +42,7 @@ class ReadService {
   template <typename T>
   Task<Result<T>> run_while_attached(const ReadTarget& target, Task<Result<T>> read);
   Task<Result<ListForksRequest::Response>> list_forks(ListForksRequest request,
-                                                      RpcChannelPtr channel);
+                                                      RpcChannelPtr channel, TimePoint deadline);
 
   const WorkerContext& context_;
   ShardReplicaTable& replicas_;

@@ -39,9 +39,13 @@ class SecuredCluster:
 
 
 @pytest.fixture
-def secured(start_cluster):
+def raised_descriptor_limit():
     _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+
+
+@pytest.fixture
+def secured(start_cluster, raised_descriptor_limit):
     options = ["--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=256"]
     with contextlib.ExitStack() as stack:
         yield SecuredCluster(start_cluster(*options), stack)
