@@ -38,6 +38,7 @@ Result<size_t> apply_entries(std::span<const LogEntry> entries, const LogReplayO
     if (entry.position.lsn >= options.until_lsn) break;
   }
   replayer.limit_page_count();
+  RETURN_IF_ERROR(replayer.get_file_status());
   return byte_count;
 }
 

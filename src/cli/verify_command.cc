@@ -15,6 +15,7 @@ using reference::ReferenceReplayer;
 
 constexpr auto kScope = postgres::ForkScope::kRelationsAndState;
 constexpr size_t kMaxListedDifferences = 100;
+constexpr size_t kAllocatedPageBytes = 10 * kKiB;  // The allocator's size class.
 
 // Counts all differences, and keeps the descriptions of the lowest keys. add is thread-safe.
 class DifferenceList {
@@ -83,6 +84,7 @@ Status compare_pages(const ReferenceReplayer& replayer, DifferenceList& differen
                      std::span<const PageKey> keys, std::span<const PageData> pages) {
   for (size_t index = 0; index < keys.size(); ++index) {
     Result<Page> expected = replayer.get_page(keys[index]);
+    if (!expected && expected.error().code == ErrorCode::kIoError) return Failure(expected.error());
     const Buffer& actual = pages[index].bytes;
     if (expected) adopt_zero_timestamps(keys[index], actual, *expected);
     if (!expected) {
@@ -170,7 +172,9 @@ class VerifyCommand : public DatabaseCommand {
     }
   }
 
-  [[nodiscard]] size_t get_max_page_count() const { return memory_mib_ * kMiB / kPageSize; }
+  [[nodiscard]] size_t get_max_page_count() const {
+    return memory_mib_ * kMiB / kAllocatedPageBytes;
+  }
 
   // Verifies as many relations as fit in memory, and returns the next one.
   Task<Result<std::optional<RelationId>>> run_pass(ClientContext& context, Database& database,
@@ -182,6 +186,7 @@ class VerifyCommand : public DatabaseCommand {
     }
     CO_RETURN_IF_ERROR(co_await replay_log(context.runtime, database, replay_, replayer));
     const std::optional<RelationId> end_relation = replayer.limit_page_count();
+    CO_RETURN_IF_ERROR(replayer.get_file_status());
     record_counts_ = replayer.get_record_counts();
     redo_counts_ = replayer.get_redo_counts();
     verified_image_count_ += replayer.get_verified_image_count();
@@ -208,7 +213,7 @@ class VerifyCommand : public DatabaseCommand {
         if (!pages[index].is_present) continue;
         replayer.import_page(keys[index], load<Page>(pages[index].bytes.data()));
       }
-      return Status();
+      return replayer.get_file_status();
     };
     ProgressReporter progress("Loading", ProgressReporter::Unit::kPages);
     for (const ForkListing& fork : forks) replayer.import_fork_size(fork.fork_id, fork.block_count);

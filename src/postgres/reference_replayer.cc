@@ -7,6 +7,7 @@
 #include "postgres/block_change.h"
 #include "postgres/free_space_map.h"
 #include "postgres/redo/consistency_mask.h"
+#include "postgres/reference_page_file.h"
 #include "postgres/state/state_redo.h"
 #include "postgres/visibility_map.h"
 #include "postgres/wal_decoder.h"
@@ -26,23 +27,20 @@ struct StoredPage {
 };
 
 struct StoredFork {
-  // Creates the page, and extends the fork to include it if extends_fork.
-  StoredPage& get_or_create_page(BlockNumber block, bool extends_fork = true) {
-    if (extends_fork) block_count = std::max(block_count, block + 1);
-    std::unique_ptr<StoredPage>& page = pages[block];
-    if (page == nullptr) page = std::make_unique<StoredPage>();
-    return *page;
-  }
+  [[nodiscard]] size_t count_pages() const { return pages.size() + spilled_pages.size(); }
 
   void shorten(BlockNumber max_block_count) {
     block_count = std::min(block_count, max_block_count);
-    absl::erase_if(pages, [&](const auto& entry) { return entry.first >= max_block_count; });
+    const auto is_removed = [&](const auto& entry) { return entry.first >= max_block_count; };
+    absl::erase_if(pages, is_removed);
+    absl::erase_if(spilled_pages, is_removed);
   }
 
   BlockNumber block_count = 0;
   // A fork that is only referenced by failed changes does not exist.
   bool exists = false;
   absl::flat_hash_map<BlockNumber, std::unique_ptr<StoredPage>> pages;
+  absl::flat_hash_map<BlockNumber, PageFile::SlotPtr> spilled_pages;  // Those that pages lacks.
 };
 
 // Indexed by resource manager and the high half of info.
@@ -101,10 +99,27 @@ struct ReferenceReplayer::State {
     return !options.is_page_selected || options.is_page_selected(key);
   }
 
+  // Creates or loads the page, and extends the fork to include it if extends_fork.
+  StoredPage& load_page(StoredFork& fork, BlockNumber block, bool extends_fork = true) {
+    if (extends_fork) fork.block_count = std::max(fork.block_count, block + 1);
+    std::unique_ptr<StoredPage>& page = fork.pages[block];
+    if (page != nullptr) return *page;
+    page = std::make_unique<StoredPage>();
+    ++loaded_page_count;
+    if (const auto spilled = fork.spilled_pages.extract(block); spilled && file_status) {
+      file_status = page_file.read_page(*spilled.mapped(), page->bytes);
+    }
+    return *page;
+  }
+
+  [[nodiscard]] bool is_limit_due() const {
+    return loaded_page_count > options.max_page_count / 16;
+  }
+
   // Creates the fork and extends it to include the page. Pages that are not selected share one.
   Page& get_or_create_page(const PageKey& key) {
     StoredFork& fork = create_fork(key.get_fork_id());
-    if (is_page_selected(key)) return fork.get_or_create_page(key.block).bytes;
+    if (is_page_selected(key)) return load_page(fork, key.block).bytes;
     fork.block_count = std::max(fork.block_count, key.block + 1);
     return unselected_page;
   }
@@ -118,9 +133,13 @@ struct ReferenceReplayer::State {
   void truncate_relation(const postgres::Truncation& truncation);
   void drop_directory(const DirectoryId& directory);
   void copy_directory(const postgres::DirectoryCopy& copy);
+  Status spill_excess_pages();
 
   Options options;
   postgres::WalDecoder decoder;
+  PageFile page_file;
+  Status file_status;
+  size_t loaded_page_count = 0;  // Since the last call of limit_page_count.
   absl::flat_hash_map<ForkId, StoredFork> forks;
   Page unselected_page{};
   std::optional<RelationId> end_relation;  // Exclusive.
@@ -143,7 +162,7 @@ Status ReferenceReplayer::State::apply_block(const BlockChange& change,
     if (effect.extends_fork) fork.block_count = std::max(fork.block_count, key.block + 1);
     return {};
   }
-  StoredPage& page = fork.get_or_create_page(key.block, effect.extends_fork);
+  StoredPage& page = load_page(fork, key.block, effect.extends_fork);
   if (effect.is_base) page.failed_lsn = {};
   if (page.failed_lsn.value != 0) return {};
 
@@ -161,9 +180,8 @@ Status ReferenceReplayer::State::apply_block(const BlockChange& change,
     // The router relies on this, and the reference does not.
     CHECK(effects.fsm_candidate == key, "key={} end_lsn={}", key, change.end_lsn);
     StoredFork& fsm = create_fork({key.relation, Fork::kFsm});
-    postgres::set_fsm_leaf_slot(
-        fsm.get_or_create_page(postgres::get_fsm_leaf_block(key.block)).bytes, key.block,
-        *result->fsm_value);
+    postgres::set_fsm_leaf_slot(load_page(fsm, postgres::get_fsm_leaf_block(key.block)).bytes,
+                                key.block, *result->fsm_value);
   }
   return {};
 }
@@ -231,7 +249,9 @@ void ReferenceReplayer::State::copy_directory(const postgres::DirectoryCopy& cop
   std::vector<std::pair<ForkId, StoredFork>> copies;
   for (const auto& [fork_id, fork] : forks) {
     if (fork_id.relation.directory != copy.source) continue;
-    StoredFork fork_copy{.block_count = fork.block_count, .exists = fork.exists};
+    StoredFork fork_copy{.block_count = fork.block_count,
+                         .exists = fork.exists,
+                         .spilled_pages = fork.spilled_pages};
     for (const auto& [block, page] : fork.pages) {
       fork_copy.pages[block] = std::make_unique<StoredPage>(*page);
     }
@@ -239,6 +259,23 @@ void ReferenceReplayer::State::copy_directory(const postgres::DirectoryCopy& cop
                         std::move(fork_copy));
   }
   for (auto& [fork_id, fork] : copies) forks[fork_id] = std::move(fork);
+}
+
+Status ReferenceReplayer::State::spill_excess_pages() {
+  size_t page_count = 0;
+  for (const auto& [fork_id, fork] : forks) page_count += fork.pages.size();
+  for (auto& [fork_id, fork] : forks) {
+    for (auto entry = fork.pages.begin();
+         entry != fork.pages.end() && page_count > options.max_page_count;) {
+      const auto current = entry++;
+      if (current->second->failed_lsn != Lsn{}) continue;  // The file has no room for that LSN.
+      ASSIGN_OR_RETURN(auto slot, page_file.write_page(current->second->bytes));
+      fork.spilled_pages.emplace(current->first, std::move(slot));
+      fork.pages.erase(current);
+      --page_count;
+    }
+  }
+  return {};
 }
 
 Status ReferenceReplayer::State::apply_record(const WalCursor& cursor,
@@ -295,7 +332,8 @@ void ReferenceReplayer::import_fork_size(const ForkId& fork_id, BlockNumber bloc
 void ReferenceReplayer::import_page(const PageKey& key, const Page& page) {
   CHECK(!key.is_size_key());
   if (!state_->is_selected(key.relation)) return;
-  state_->create_fork(key.get_fork_id()).get_or_create_page(key.block) = {.bytes = page};
+  state_->load_page(state_->create_fork(key.get_fork_id()), key.block) = {.bytes = page};
+  if (state_->is_limit_due()) limit_page_count();
 }
 
 Result<WalCursor> ReferenceReplayer::apply_chunk(const WalCursor& cursor, ByteSpan chunk,
@@ -308,16 +346,19 @@ Result<WalCursor> ReferenceReplayer::apply_chunk(const WalCursor& cursor, ByteSp
     if (decoded == nullptr || decoded->record.end_lsn > until_lsn) return applied_cursor;
     applied_cursor = decoder.get_cursor();
     if (decoded->record.end_lsn > state_->applied_lsn) {
-      RETURN_IF_ERROR(state_->apply_record(applied_cursor, *decoded));
-      if (decoded->effects.directory_copy) limit_page_count();
+      const Status status = state_->apply_record(applied_cursor, *decoded);
+      RETURN_IF_ERROR(state_->file_status);
+      RETURN_IF_ERROR(status);
+      if (decoded->effects.directory_copy || state_->is_limit_due()) limit_page_count();
     }
   }
 }
 
 std::optional<RelationId> ReferenceReplayer::limit_page_count() {
   const Options& options = state_->options;
+  state_->loaded_page_count = 0;
   size_t page_count = 0;
-  for (const auto& [fork_id, fork] : state_->forks) page_count += fork.pages.size();
+  for (const auto& [fork_id, fork] : state_->forks) page_count += fork.count_pages();
   if (page_count <= options.max_page_count) return state_->end_relation;
 
   std::map<std::pair<uint32_t, DirectoryId>, size_t> page_counts;
@@ -325,7 +366,7 @@ std::optional<RelationId> ReferenceReplayer::limit_page_count() {
     if (!is_in_range(fork_id.relation)) continue;
     const auto& [directory, number] = fork_id.relation;
     page_counts[{number, options.directory_copies ? directory : DirectoryId{}}] +=
-        fork.pages.size();
+        fork.count_pages();
   }
   while (page_count > options.max_page_count && page_counts.size() > 1) {
     const auto highest = page_counts.extract(std::prev(page_counts.end()));
@@ -334,8 +375,11 @@ std::optional<RelationId> ReferenceReplayer::limit_page_count() {
   }
   absl::erase_if(state_->forks,
                  [&](const auto& entry) { return !state_->is_selected(entry.first.relation); });
+  if (state_->file_status) state_->file_status = state_->spill_excess_pages();
   return state_->end_relation;
 }
+
+Status ReferenceReplayer::get_file_status() const { return state_->file_status; }
 
 bool ReferenceReplayer::is_in_range(const RelationId& relation) const {
   return state_->is_in_range(relation);
@@ -364,6 +408,12 @@ std::optional<BlockNumber> ReferenceReplayer::get_fork_size(const ForkId& fork_i
 Result<Page> ReferenceReplayer::get_page(const PageKey& key) const {
   const auto fork = state_->forks.find(key.get_fork_id());
   if (fork == state_->forks.end()) return Page{};
+  if (const auto spilled = fork->second.spilled_pages.find(key.block);
+      spilled != fork->second.spilled_pages.end()) {
+    Page bytes;
+    RETURN_IF_ERROR(state_->page_file.read_page(*spilled->second, bytes));
+    return bytes;
+  }
   const auto page = fork->second.pages.find(key.block);
   if (page == fork->second.pages.end()) return Page{};
   if (page->second->failed_lsn.value != 0) {

@@ -17,7 +17,7 @@
 
 namespace pagestore::reference {
 
-// Holds every page in memory and applies each record eagerly, as stock recovery does. Shares the
+// Holds every page and applies each record eagerly, as stock recovery does. Shares the
 // decoder and the redo functions with the cluster, and nothing else. The const methods may be
 // called concurrently.
 class ReferenceReplayer {
@@ -57,7 +57,10 @@ class ReferenceReplayer {
   // If more than max_page_count pages are stored, lowers the end of the range of relations, but
   // keeps at least one relation and those from which it is copied. Returns the first relation above
   // the range, if there is one. Relations with different numbers never depend on each other.
+  // Moves the remaining excess to a temporary file. The methods above also call this.
   std::optional<RelationId> limit_page_count();
+  // Returns kIoError if that file has failed. The pages are unspecified then.
+  Status get_file_status() const;
   [[nodiscard]] bool is_in_range(const RelationId& relation) const;
   [[nodiscard]] const DirectoryCopies& get_directory_copies() const;
 
@@ -67,7 +70,8 @@ class ReferenceReplayer {
   // Returns the length in blocks, or nullopt if the fork does not exist.
   [[nodiscard]] std::optional<BlockNumber> get_fork_size(const ForkId& fork_id) const;
   // Returns zeros for an absent page. Returns kCorruption if a change needed the page while it was
-  // missing, and no base change, truncation or drop has followed.
+  // missing, and no base change, truncation or drop has followed. Returns kIoError if the
+  // temporary file is unreadable.
   [[nodiscard]] Result<Page> get_page(const PageKey& key) const;
 
   // Returns, by record type ("Heap/INSERT"), the number of records that changed a page.

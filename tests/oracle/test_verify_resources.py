@@ -1,6 +1,8 @@
 """The log and the memory that `verify` and `audit` need."""
 
 import signal
+import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -9,6 +11,15 @@ import pytest
 from tests.oracle.recording import Recording
 from tests.support.cluster import wait_until
 from tests.support.postgres import format_lsn
+
+# Prints the peak KiB of a command. A child of pytest itself would start with the peak of pytest.
+# The buffers of the command grow with the number of its cores.
+PEAK_MEMORY_PROGRAM = """
+import os, resource, subprocess, sys
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+subprocess.run(sys.argv[1:], check=True, stdout=sys.stderr)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
+"""
 
 
 def count_sockets(process):
@@ -65,3 +76,22 @@ def test_verify_divides_copies_of_one_relation_into_passes(start_server, create_
 
     report = database.verify(lsn, f"--memory-mib={memory_mib}")
     assert report["page_count"] * 8192 / report["pass_count"] <= memory_mib * 2**20
+
+
+def test_verify_spills_a_relation_that_exceeds_its_memory(start_server, create_database, cluster):
+    server = start_server()
+    database = create_database(Recording.start(server), shard_count=2, stripe_size=64)
+    server.run_sql(
+        "CREATE TABLE orders WITH (fillfactor = 10) AS "
+        "SELECT generate_series(1, 50000) id, repeat('x', 700) note"  # 400 MB
+    )
+    server.run_sql("DELETE FROM orders WHERE id % 3 = 0 OR id > 45000")
+    server.run_sql("VACUUM orders")
+    server.mark_lsn()
+    database.append()
+
+    command = [cluster.program, "verify", database.name, "--memory-mib=48"]
+    output = subprocess.check_output(
+        [sys.executable, "-c", PEAK_MEMORY_PROGRAM, *command], env=cluster.environment
+    )
+    assert int(output) < 400 * 1024
