@@ -8,7 +8,7 @@ from pagestore import parse_lsn
 
 from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio, wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.wal_generator import WalGenerator, make_key
 
 
@@ -91,3 +91,20 @@ def test_uncommitted_entries_of_many_logs_fit_the_budget(start_cluster, create_c
             cluster.resume_node(*follower_names)
         assert all(future.result() == wal.end_lsn for future in futures)
     check_memory_ratio(pid)
+
+
+@open_bug("bug-large-appends-of-many-databases-exceed-budget")
+def test_large_appends_of_many_databases_fit_the_budget(start_cluster, create_client):
+    cluster = start_cluster(*SIZE_OPTIONS, "--memory-mib=128", has_hooks=True)
+    client, wal, writers = create_client(cluster, 120), WalGenerator(), []
+    first_chunk, second_chunk = wal.make_chunk(1), wal.make_chunk(1800)
+    for index in range(16):
+        cluster.run("database", "create", f"db-{index}", "--shards=1")
+        database = client.open_database(f"db-{index}")
+        writers.append(database.open_writer())
+        database.get_page(make_key(0), writers[-1].append(first_chunk))
+
+    with cluster.hold_at_hook("hold.storage.flush"):  # Stands for a slow disk.
+        for writer in writers:
+            writer.append(second_chunk)
+        monitor_memory_ratio(cluster.get_node("shard-1").pid, 60)
