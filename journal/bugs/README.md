@@ -329,6 +329,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After an upgrade, a sealed shard serves a page that 0.2.1 had failed just before a kill](bug-upgrade-serves-page-failed-before-kill.md)
 - [`VACUUM` does not always end the quarantine of an FSM leaf](bug-vacuum-keeps-fsm-quarantine.md)
 - [`verify` exceeded its memory limit with many databases](bug-verify-exceeds-memory.md)
+- [`verify` needed memory for the whole of its largest relation](bug-verify-exceeds-memory-for-large-relation.md)
 - [`verify` and `audit` failed when the log's start was released](bug-verify-loses-log-start.md)
 - [A warm replica served a page that its primary had quarantined](bug-warm-replica-misses-quarantine.md)
 - [A quarantine stays pending beside an unrepairable layer](bug-quarantine-stays-pending-beside-damage.md)
@@ -439,9 +440,12 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [Drop barriers took 860 MiB of a server with 256 MiB](bug-barriers-exceed-memory-budget.md)
 - [One writer could keep a worker's bulk permit for ever](bug-bulk-permit-starvation.md)
 - [A shard server's failover takes all log servers above their memory budgets](bug-catch-up-exceeds-memory-budget.md)
+- [The connections of one token took a shared server far above its budget](bug-connections-exceed-memory-budget.md)
 - [A catch-up slowed the writer more with each pause of its pressure](bug-catch-up-pressure-compounds.md)
 - [A read of a long chain of database copies ended every shard server](bug-copy-chain-overflows-stack.md)
 - [The expiry of a database copy takes a shard server above its memory budget](bug-copy-expiry-exceeds-memory-budget.md)
+- [A failed allocation on the client's thread aborts the program](bug-failed-allocation-aborts-client.md)
+- [Large appends of many databases exceed a small memory budget](bug-large-appends-of-many-databases-exceed-budget.md)
 - [Excess appends took servers of 128 MiB beyond their budget](bug-excess-appends-exceed-memory-budget.md)
 - [Appends above a shard server's capacity fail reads](bug-excess-appends-fail-reads.md)
 - [One read request takes gigabytes](bug-history-request-exhausts-memory.md)
