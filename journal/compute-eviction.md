@@ -59,4 +59,4 @@ A heap tuple whose data differs at the written page's own `pd_lsn` is evidence o
 
 - Proof that the page is one version. Without data checksums its halves can be of two, and a false finding quarantines a healthy page. A forced writeback, after which the entry is unchanged, would do.
 - The right to report. Findings need the scope `admin`, which a compute lacks.
-- A repair from a supplied page. A shard rebuilds only from the log, which repeats the bug, and a page that the compute cannot read gets no later image to end the quarantine. See [the open bug](bugs/bug-compute-reports-no-replay-mismatch.md).
+- A repair from a supplied page. A shard rebuilds only from the log, which repeats the bug, and a page that the compute cannot read gets no later image to end the quarantine. A clean stop now appends that image; see [the open bug](bugs/bug-compute-reports-no-replay-mismatch.md).

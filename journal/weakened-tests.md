@@ -103,6 +103,7 @@ For each change, a model that had not written it compared the test with its form
 | `test_manual.py` | Finds the known issues in the README | As strict |
 | `simulated_seeds` | Omits seed 268 | That seed is an [expected failure](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) |
 | `test_standby_and_replica_follow_timeline_2` | Expects the compute's own timeline instead of 2, and is renamed | Awaits a second reader. The first compute of an import now switches |
+| `compute_file_checksums` of stored overlays | Omits the exact overrides that a mount now appends to `postgresql.conf`, which one test requires | Awaits a second reader |
 | `test_new_follower_of_a_branch_refuses_the_slot_of_the_parent` | Passes `--database-id`, without which an earlier check refuses the branch | Awaits a second reader |
 | `test_rules_that_hba_file_replaces_stay_inactive` | The source also sets `data_directory` | Same assertions. Without that setting it required [the guess that was the bug](bugs/bug-import-stores-inactive-hba.md); a new test requires that such rules are withheld |
 | `test_example_file_loads`, `test_unit_starts_the_program_with_a_valid_configuration` | Pass `--credentials` | Same assertions. The shipped files now name a directory that only an installation has |

@@ -90,6 +90,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`--from-archive` returned to a layer that a scrub had replaced](bug-archive-recovery-undoes-repair.md)
 - [`--from-archive` refused three log servers of which one was draining](bug-archive-recovery-waits-for-drained-server.md)
 - [A copied local cluster read and wrote the log of its running original](bug-copied-cluster-reaches-original.md)
+- [Some damaged imports of 0.2.0 or earlier count as valid](bug-damaged-early-import-is-valid.md)
 - [One flipped bit in the cluster's backup blocked every recovery](bug-damaged-cluster-backup-blocks-recovery.md)
 - [A former controller's deletion took effect in the next recovery](bug-delayed-deletion-follows-recovery.md)
 - [An etcd that had lost only publications went unnoticed](bug-etcd-rollback-of-publications.md)

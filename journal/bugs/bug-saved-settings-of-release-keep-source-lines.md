@@ -1,6 +1,6 @@
 # Settings that 0.3.0 has saved keep the source's lines
 
-Found by a review of [the fix for a source's settings](bug-reset-all-restores-source-archive.md), by a model. Fixed for computes.
+Found by a review of [the fix for a source's settings](bug-reset-all-restores-source-archive.md), by a model. Fixed. A run with a compute of 0.3.0 has confirmed the fix.
 
 ## How it shows
 
@@ -19,9 +19,12 @@ A file that this release saves has a comment as its mark, and is left alone.
 
 Comparing the values with the import's was rejected. The filter of secrets removes lines from an import, and an explicit value can equal the source's.
 
-## Test
+An overlay's files are the user's, who can have edited any line. Its overrides were only in `postgresql.auto.conf`, so `ALTER SYSTEM RESET ALL` brought back the source's archive and subscriptions. A mount now appends
+to `postgresql.conf` the overrides of those settings that the other file still has, which changes no effective value. The other lines stay, as in a directory that 0.3.0 has restored; only a standby of that clone reads the recovery settings.
 
-`src/compute/automatic_settings_test.cc`.
+## Tests
+
+`src/compute/automatic_settings_test.cc`, and `test_stored_overlay_mounts_with_its_writes` in `tests/compatibility/test_stored_state.py`.
 
 ## Cost
 

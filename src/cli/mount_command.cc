@@ -14,6 +14,7 @@
 #include "cli/stop_signal.h"
 #include "fuse/mount_point.h"
 #include "mount/mounted_overlay.h"
+#include "postgres/state/restored_settings.h"
 
 namespace pagestore {
 namespace {
@@ -231,6 +232,11 @@ class MountCommand : public DatabaseCommand {
       RETURN_IF_ERROR(owner_.take_ownership(directory.get_path()));
     }
     const fuse::FileOwnerScope scope(owner_);
+    // An overlay must also mount on a full disk, and without configuration files.
+    if (const Status status = postgres::add_missing_overrides(directory.get_data_path());
+        !status && status.error().code != ErrorCode::kNotFound) {
+      log_warning("overrides_not_added", {{"error", status.error()}});
+    }
     return mount::Overlay::open(directory, description, std::move(source));
   }
 

@@ -34,6 +34,7 @@ class FileTree {
 
   [[nodiscard]] Node& get_node(fuse::NodeId id) { return nodes_.at(id); }
   [[nodiscard]] Node* find_node(std::string_view path);
+  [[nodiscard]] const auto& get_nodes() const { return nodes_; }
 
   // The caller gives it a name.
   Node& create_node(mode_t mode, std::shared_ptr<FileContent> content = nullptr);

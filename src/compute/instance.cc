@@ -35,6 +35,10 @@ Instance::Instance(const ComputeContext& context, const CacheDirectory& cache_di
 Task<Status> Instance::run_server(std::vector<std::string> command) {
   const Status status = co_await start_and_supervise(std::move(command));
   get_metrics().is_ready.Set(0);
+  if (status && is_ready_) {
+    if (const Status report = co_await role_->report_mismatches(*directory_); !report)
+      log_error("mismatches_not_reported", {{"error", report.error()}});
+  }
   if (process_) process_->terminate_server();
   directory_ = nullptr;
   while (process_ && !process_->poll_outcome())

@@ -1,6 +1,7 @@
 #include "base/log.h"
 #include "client/follower_mark.h"
 #include "compute/listener_check.h"
+#include "compute/mismatch_report.h"
 #include "compute/role.h"
 #include "compute/start_check.h"
 #include "compute/wal_appender.h"
@@ -107,6 +108,11 @@ class PrimaryRole final : public Role {
   [[nodiscard]] const Descriptor* find_server_lock() const override {
     CHECK(server_lock_.is_open());
     return &server_lock_;
+  }
+
+  Task<Status> report_mismatches(MountedDirectory& directory) override {
+    return append_mismatched_pages(context_, directory.get_cache_context(), directory.get_tree(),
+                                   *writer_);
   }
 
   Task<> report_server_exit() override {

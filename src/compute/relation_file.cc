@@ -52,6 +52,17 @@ CacheEntry* RelationFile::find_entry(BlockNumber block, const PageSource& source
   return entry != entries_.end() && entry->second.source == source ? &entry->second : nullptr;
 }
 
+std::vector<std::pair<PageKey, PageSource>> RelationFile::list_unexplained_pages() const {
+  std::vector<std::pair<PageKey, PageSource>> pages;
+  if (is_unlogged_) return pages;
+  for (const auto& [block, entry] : entries_) {
+    const auto* residual = std::get_if<ResidualPtr>(&entry.source);
+    if (residual != nullptr && (*residual)->get_cause() == ResidualCause::kUnexplained)
+      pages.emplace_back(get_key(block), entry.source);
+  }
+  return pages;
+}
+
 void RelationFile::set_source(CacheEntry& entry, PageSource source) {
   entry.unlink();
   if (is_not_logged(entry.source)) --not_logged_count_;

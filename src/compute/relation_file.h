@@ -34,6 +34,8 @@ class RelationFile final : public MutableContent,
   [[nodiscard]] Lsn get_truncation_bound() const { return truncation_bound_; }
   // Returns the entry of block if it still has source.
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
+  // Returns the logged pages whose last comparison has had ResidualCause::kUnexplained.
+  [[nodiscard]] std::vector<std::pair<PageKey, PageSource>> list_unexplained_pages() const;
   // Also removes entry from its queue.
   void set_source(CacheEntry& entry, PageSource source);
   void remove_entry(CacheEntry& entry);

@@ -27,6 +27,8 @@ class Role {
   [[nodiscard]] virtual bool exceeds_size_limit() const { return false; }
   // Is called every few milliseconds. A failure replaces the server.
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
+  // Is called if the server has exited without a failure, while directory is still mounted.
+  virtual Task<Status> report_mismatches(MountedDirectory& /*directory*/) { co_return {}; }
   // Tells a successor that the server has exited. Is called only if this process exits too.
   virtual Task<> report_server_exit() { co_return; }
 };

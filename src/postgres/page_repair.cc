@@ -148,7 +148,7 @@ MutableByteSpan find_sequence_state(Page& page) {
 
 }  // namespace
 
-void append_page_repair(WalWriter& writer, const PageRepair& repair) {
+void append_page_repair(WalWriter& writer, const PageRepair& repair, bool is_evidence) {
   auto page = load<Page>(repair.page.data());
   PageView view(page);
   const bool has_hole =
@@ -156,7 +156,9 @@ void append_page_repair(WalWriter& writer, const PageRepair& repair) {
                           [](uint8_t byte) { return byte == 0; });
   Bytes storage;
   const BlockReference block{.key = repair.key, .image = make_block_image(page, has_hole, storage)};
-  writer.append_record({.resource_manager = kXlogId, .info = kXlogImage, .blocks = {&block, 1}});
+  writer.append_record({.resource_manager = kXlogId,
+                        .info = is_evidence ? kXlogImageForHint : kXlogImage,
+                        .blocks = {&block, 1}});
 }
 
 void append_directory_drop(WalWriter& writer, const DirectoryId& directory) {

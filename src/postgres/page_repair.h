@@ -17,8 +17,9 @@ struct PageRepair {
   Buffer page;
 };
 
-// Appends a full-page image.
-void append_page_repair(WalWriter& writer, const PageRepair& repair);
+// Appends a full-page image. With is_evidence, it also states that the page is unchanged, so that
+// the store verifies its previous version against the image.
+void append_page_repair(WalWriter& writer, const PageRepair& repair, bool is_evidence = false);
 
 // Appends the record with which DROP DATABASE removes a directory.
 void append_directory_drop(WalWriter& writer, const DirectoryId& directory);

@@ -82,9 +82,23 @@ def mount_overlay(cluster: Cluster, directory: Path, lsn: str, *flags: str) -> I
         subprocess.run(["fusermount3", "-u", "-z", "-q", mount_point], check=False)
 
 
+ADDED_OVERRIDES = b"""
+# Added by pagestore restore.
+archive_mode = off
+synchronous_standby_names = ''
+max_logical_replication_workers = 0
+"""
+
+
 def compute_file_checksums(directory: Path) -> dict[str, str]:
+    """Omits the overrides that a mount adds to postgresql.conf of an earlier release's overlay."""
+
+    def read_content(path: Path) -> bytes:
+        is_extended = path == directory / "postgresql.conf"
+        return path.read_bytes().removesuffix(ADDED_OVERRIDES if is_extended else b"")
+
     return {
-        str(path.relative_to(directory)): hashlib.sha256(path.read_bytes()).hexdigest()[:16]
+        str(path.relative_to(directory)): hashlib.sha256(read_content(path)).hexdigest()[:16]
         for path in directory.rglob("*")
         if path.is_file()
     }

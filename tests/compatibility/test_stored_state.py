@@ -10,7 +10,12 @@ from pathlib import Path
 import pytest
 
 from tests.compatibility.stored_cluster import DATABASE_NAME, compute_page_checksums
-from tests.compatibility.stored_state import compute_file_checksums, is_quarantined, mount_overlay
+from tests.compatibility.stored_state import (
+    ADDED_OVERRIDES,
+    compute_file_checksums,
+    is_quarantined,
+    mount_overlay,
+)
 from tests.support.cluster import Cluster
 
 ARCHIVES = sorted(Path(__file__).parent.glob("fixtures/state/*.tar.zst"))
@@ -57,3 +62,5 @@ def test_stored_overlay_mounts_with_its_writes(expected, tmp_path):
         with mount_overlay(cluster, tmp_path, expected["mount_lsn"]) as mount_point:
             assert compute_file_checksums(mount_point) == expected["mount_checksums"]
             assert b"written in the overlay" in (mount_point / "base/5/16385").read_bytes()
+            # ALTER SYSTEM RESET ALL removes those of postgresql.auto.conf.
+            assert (mount_point / "postgresql.conf").read_bytes().endswith(ADDED_OVERRIDES)

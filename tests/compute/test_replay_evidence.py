@@ -43,18 +43,39 @@ def test_next_change_after_a_checkpoint_exposes_wrong_pages_and_replaces_them(
     assert start_compute().run_sql("SELECT count(*) FROM account") == [(1500,)]
 
 
+def write_pages_that_replay_gets_wrong(cluster, compute):
+    with compute.open_session() as session:
+        insert = "INSERT INTO account SELECT repeat('x', 1000) FROM generate_series(1, {})"
+        session.run_sql("CREATE TABLE filler (note text)")
+        session.run_sql("CREATE TABLE account (note text)", insert.format(1))
+        cluster.activate_hook("defect.replay.write_wrong_byte")
+        # Later pages evict the earlier ones, which the compute compares with the store's.
+        session.run_sql(insert.format(5000), "CHECKPOINT")
+    metric_name = 'residuals_created_total{cause="unexplained"}'
+    wait_until(lambda: compute.read_metric(metric_name) > 0, "a comparison has failed")
+
+
+def test_clean_stop_reports_and_replaces_the_pages_that_the_compute_has_found_different(
+    cluster, create_database, start_compute
+):
+    create_database()
+    compute = start_compute(cache_mib=1, autovacuum="off")
+    write_pages_that_replay_gets_wrong(cluster, compute)
+    # This evicts the rest of the table, and its own wrong pages are never read.
+    compute.run_sql(
+        "INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 5000)",
+        "CHECKPOINT",
+    )
+    compute.stop()
+    wait_until(lambda: list_findings(cluster), "a wrong page is quarantined")
+    # A wrong hint bit is no difference, and can hide a row.
+    assert start_compute().run_sql("SELECT DISTINCT note FROM account") == [("x" * 1000,)]
+
+
 @open_bug("bug-compute-reports-no-replay-mismatch")
 def test_page_that_the_compute_has_found_different_is_quarantined(
     cluster, create_database, start_compute
 ):
     create_database()
-    compute = start_compute(cache_mib=1, autovacuum="off")
-    with compute.open_session() as session:
-        insert = "INSERT INTO account SELECT repeat('x', 1000) FROM generate_series(1, {})"
-        session.run_sql("CREATE TABLE account (note text)", insert.format(1))
-        cluster.activate_hook("defect.replay.write_wrong_byte")
-        # Later pages evict the earlier ones, which the compute compares with the store's.
-        session.run_sql(insert.format(5000), "CHECKPOINT")
-        metric_name = 'residuals_created_total{cause="unexplained"}'
-        wait_until(lambda: compute.read_metric(metric_name) > 0, "a comparison has failed")
-        wait_for_promise(lambda: list_findings(cluster), "a wrong page is quarantined", 10)
+    write_pages_that_replay_gets_wrong(cluster, start_compute(cache_mib=1, autovacuum="off"))
+    wait_for_promise(lambda: list_findings(cluster), "a wrong page is quarantined", 10)

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kMainName = "postgresql.conf";
 constexpr std::string_view kAutomaticName = "postgresql.auto.conf";
+constexpr std::string_view kOverridesHeading = "\n# Added by pagestore restore.\n";
 
 constexpr std::array kLimitNames{"max_connections", "max_worker_processes", "max_wal_senders",
                                  "max_prepared_transactions", "max_locks_per_transaction"};
@@ -66,7 +67,7 @@ std::string format_overrides(const DetachedSettings& settings, const RequiredSet
                              uint16_t major_version) {
   const SettingValues& values = settings.values;
   std::string text =
-      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n";
+      fmt::format("{}archive_mode = off\nsynchronous_standby_names = ''\n", kOverridesHeading);
   if (!required.replaces_source) text += fmt::format("{} = 0\n", kSubscriptionWorkerSetting);
   // The server cannot decrypt its key without the command.
   if (!get_value(settings.disabled_values, "ssl_passphrase_command", "").empty())
@@ -126,6 +127,28 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
   return append_settings(
       writer, kAutomaticName,
       overrides + format_missing_parameters(settings.values, required.parameters));
+}
+
+Status add_missing_overrides(const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const Bytes main_content, read_whole_file(directory / kMainName));
+  if (to_text(main_content).find(kOverridesHeading) != std::string_view::npos) return {};
+  ASSIGN_OR_RETURN(const Bytes automatic_content, read_whole_file(directory / kAutomaticName));
+  const auto lines = parse_configuration_lines(to_text(automatic_content));
+  std::string text(kOverridesHeading);
+  for (const auto& [name, value] :
+       {std::pair<std::string_view, std::string_view>{"archive_mode", "off"},
+        {"synchronous_standby_names", "''"},
+        {kSubscriptionWorkerSetting, "0"}}) {
+    if (std::ranges::count(lines, name, &ConfigurationLine::name) != 0)
+      text += fmt::format("{} = {}\n", name, value);
+  }
+  ASSIGN_OR_RETURN(const BlockingFile file,
+                   BlockingFile::open(directory / kMainName, O_WRONLY | O_NOFOLLOW));
+  if (Status status = file.write_at(main_content.size(), to_bytes(text)); !status) {
+    RETURN_IF_ERROR(file.set_size(main_content.size()));
+    return status;
+  }
+  return file.sync_data();
 }
 
 }  // namespace pagestore::postgres

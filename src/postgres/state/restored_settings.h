@@ -27,4 +27,9 @@ struct RequiredSettings {
 // a mount, a compute and a replica all get their settings from this function.
 Status write_restored_settings(const DataDirectoryWriter& writer, const RequiredSettings& required);
 
+// For a data directory of release 0.3.0 or earlier, whose overrides ALTER SYSTEM RESET ALL removes.
+// Appends to postgresql.conf those whose settings postgresql.auto.conf still has, which changes no
+// effective value. Has no effect on another directory.
+Status add_missing_overrides(const std::filesystem::path& directory);
+
 }  // namespace pagestore::postgres
