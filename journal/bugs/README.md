@@ -115,7 +115,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After `--from-archive`, a branch served a page that its parent had quarantined](bug-recovered-branch-misses-finding.md)
 - [With nodes of 0.3.0, a recovered database is not a copy](bug-recovered-database-is-no-copy-before-upgrade.md)
 - [`metadata recover` accepted a copy of the store that left a gap in a log](bug-recovery-accepts-log-gap.md)
-- [After a revert, a recovery adopts a publication of the abandoned history (open)](bug-recovery-adopts-abandoned-publication.md)
+- [After a revert, a recovery adopts a publication of the abandoned history](bug-recovery-adopts-abandoned-publication.md)
 - [A recovery adopted a pointer copy of replaced log entries](bug-recovery-adopts-copy-of-replaced-entries.md)
 - [`metadata recover` adopted a pointer whose layers had been overwritten](bug-recovery-adopts-overwritten-layers.md)
 - [After `--from-archive` as root, no later commit was archived](bug-recovery-as-root-stops-archiving.md)

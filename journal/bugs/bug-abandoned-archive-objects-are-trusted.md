@@ -16,8 +16,9 @@ All three relied on the names of objects.
 - A release reads the last entry of an object that overlaps another, and stops while the two disagree.
 - `--from-archive` compares the archive with the pointers of the backup, and fails that database if their epochs differ.
 
-**What remains.** If the present history has left neither an archive object nor a backup with a pointer within the archive's range, the store equals that of a cluster that was never reverted, and the recovery returns the abandoned history.
-Only an upload before a new leader's first acknowledgement could show the difference, and every election would then depend on the store. A release also trusts an abandoned object that no present one overlaps yet, which takes a retention window below the archive's delay.
+That left [a recovery without any object of the present history](bug-archive-recovery-returns-abandoned-history.md). A release also still trusted an abandoned object that no present one overlapped yet, which takes a retention
+window below the archive's delay. The controller now reads the last entry of each release from the log's leader, and releases nothing unless that entry is below the retention LSN.
+A new field of `SetFirstLogIndexRequest` would have saved the read, but would have needed the activation.
 
 ## Rejected
 
@@ -25,8 +26,8 @@ A leader could remove the objects beyond its log. But after a rollback of a majo
 
 ## Tests
 
-`ObjectOfAnotherHistoryDoesNotPassForThePresentOne` and `ReleaseDoesNotTakeTheLsnOfAnAbandonedObject` in `src/log`, and `tests/faults/test_recovery_after_revert.py`.
+`ObjectOfAnotherHistoryDoesNotPassForThePresentOne` and `ReleaseDoesNotTakeTheLsnOfAnAbandonedObject` in `src/log`, `RevertTest.AbandonedArchiveObjectReleasesNoRetainedEntry`, and `tests/faults/test_recovery_after_revert.py`.
 
 ## Cost
 
-The read-back decodes one entry of each object. A release reads one entry for each overlap.
+The read-back decodes one entry of each object. A release reads its last entry, and one for each overlap.

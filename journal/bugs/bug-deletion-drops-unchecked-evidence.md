@@ -19,11 +19,17 @@ A client repeats the request.
 
 That deletion needs the parent's primaries, and takes 11 s more after a finding.
 
+## Second fix
+
+The check was omitted if the log could not be archived, as on a full store. It needs no upload, so it now runs there too. A parent whose shards cannot replay its log on a full store stays until there is space, or until its branches are deleted.
+
 ## What remains
 
-The check is omitted if the log has no leader or cannot be archived, because a lost log and a full store must permit a deletion. Release 0.3.0 lacks the request, so it needs version 8.
-`--from-archive` still loses a finding if it and its evidence were only on the lost disks: no trace of either exists.
+A forced deletion omits the check if the log has no leader. I tried to refuse it then, which makes a parent with a lost log impossible to delete, and fails `ParentWithoutLeaderIsDeletedIfTheLayersOfItsBranchAreIntact`.
+The controller cannot tell a lost log from one whose servers will return: a log can stop for good while all its servers are up, and `node mark-lost` is meant for one disk of a log.
 
-## Test
+Release 0.3.0 lacks the request, so the check needs version 8. `--from-archive` still loses a finding if it and its evidence were only on the lost disks: no trace of either exists.
 
-`test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch`.
+## Tests
+
+`test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch` and `test_deletion_on_a_full_store_checks_the_evidence`. `test_forced_deletion_without_a_leader_checks_the_evidence` is expected to fail.

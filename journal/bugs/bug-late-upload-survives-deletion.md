@@ -1,6 +1,6 @@
 # A log server that was cut off uploads a deleted database's log, which is never erased
 
-Found by an independent test of the core, by a model. **Open.**
+Found by an independent test of the core, by a model.
 
 **Symptom.** Twelve databases with unarchived records were deleted while one log server was paused, or cut off from the other nodes, for 295 s. 130 s after its
 return, 4 to 12 of them had an archive object with the bytes of their pages. `scrub` passed.
@@ -8,8 +8,15 @@ return, 4 to 12 of them had an archive object with the bytes of their pages. `sc
 **Cause.** `purge_database` in `src/controller/database_lifecycle.cc` makes its last pass 60 s after the deletion, whichever servers have learned of it. The
 `TailArchiver` of the remaining replica uploads its tail at an age of 210 to 285 s, without etcd. Nothing lists `databases/` afterwards.
 
-**Proposed fix.** The controller periodically erases the prefixes of assigned IDs that have no record, except after a recovery with `--abandon`. Or a worker
-that learns of a deletion asks for another pass. Siblings, by reading: a shard server that retries an upload until after the last pass, and a late upload of
-released entries of a live database.
+**Fix.** The purge notes the servers that are not up 15 s after the deletion. The deleted record stays until each has been up or is marked lost, and another pass follows 60 s later. That covers shard servers, and a former member
+of the log. A server counts only for the databases that existed when the controller noticed its absence, so one that never returns keeps a bounded number of records.
 
-**Test.** None. With the default timers the case takes 7.5 minutes, and the last pass and the promised time of the erasure alone take 3.
+| Rejected | Why |
+|---|---|
+| Erase the prefixes of all assigned IDs without a record | A listing of the whole store, and it would erase the databases that a recovery by 0.3.0 has abandoned |
+| Wait only for the workers that the record names | A server that is paused for 5 minutes is replaced in its logs, and still has their tails |
+| The worker removes its own uploads | It cannot tell a deleted database from an abandoned one |
+
+**Test.** `AbsentServerTest` in `src/controller`.
+
+**Cost.** While a server is down and not marked lost, etcd and the store keep the record and the backup of each such deleted database. Its name is free, and its data is erased as before.

@@ -102,4 +102,14 @@ but the original store and that disk then knows of the upload, so no check of th
 synchronous witness could, such as the other replicas of a log, and uploads would then depend on it.
 
 The journals and the log now restore what such a copy lacks, in the [read-back](../read-back.md) before they drop it (`tests/faults/test_archive_read_back.py`). Objects whose source was
-deleted before the replacement are lost; `docs/faults.md` states that as an assumption.
+deleted before the replacement were lost.
+
+## Fourth attempt
+
+The witness need not precede the upload, only the loss of its source. Each replica now advances its own series after the read-back of a trim, so a copy that lacks trimmed entries is refused by all three log servers, and then by every node.
+The trim does not wait for that marker, because a follower that is cut off from the store, or a full store, must not stop its journal.
+
+**Test.** `TrimmedLogTest` in `src/controller`. **Cost.** A marker for each read-back before a trim, or group of concurrent ones.
+
+The copy is still accepted if no disk with such a marker returns, and etcd has no later one. The case `trims` of `test_journals_restore_the_uploads_that_an_accepted_copy_of_the_store_lacks` is expected to fail.
+No check can tell that: the copy, etcd and the remaining disks then have no trace of the uploads.

@@ -27,7 +27,8 @@ If the first step fails, as without a log majority or with a full store, the des
 An independent test of this fix, by a model, found two regressions:
 
 - The first step can last as long as a shard server is paused, and the check for a live writer preceded it. A deletion that had failed for its caller later took effect, under a new writer.
-  From version 8 on, the controller looks for a writer again after that step, and compares the commit LSN: a second test showed that the first alone misses a writer that has closed. Before the activation, the bug remains.
+  From version 8 on, the controller looks for a writer again after that step, and compares the commit LSN: a second test showed that the first alone misses a writer that has closed. That request stores nothing, so the command now also sends it before the activation, if all controllers have version 8.
+  The bug remains for the command of 0.3.0, whose request is the one that `--force` sends. Before the activation, it remains beside a controller of 0.3.0, and for a token that may not read the controllers' versions.
 - On a full store, the read-back waited until the branch had published its new layers, so the parent could not be deleted. It now waits only for edits that have replaced a stored layer.
   [The space can still stay in use](bug-full-store-keeps-deleted-parent.md).
 
@@ -37,4 +38,4 @@ The archive of a parent is erased after those reads, and not while a descendant'
 
 ## Tests
 
-`BranchDeletionTest`, `RandomBranchRepairTest` and `tests/faults/test_deletion_of_parents.py`.
+`BranchDeletionTest`, `RandomBranchRepairTest`, `tests/faults/test_deletion_of_parents.py` and `tests/compatibility/test_deletion_before_activation.py`.

@@ -21,6 +21,13 @@ with a later write order or the collector removes the copy.
 The objection was wrong for the case that matters: an election in the abandoned history is a controller transaction, which the cluster's backup follows within a second, and the nodes then refuse the reverted etcd.
 So a cluster that starts has abandoned no election, and its own election at the start gives the present history another epoch.
 
-**What remains.** A revert that includes the memory of the log's leader continues the same epoch. A position below the journal's base is not compared, and nothing is before version 8 is active.
+That left a position below the journal's base, and everything before version 8 is active.
 
-**Test.** `tests/faults/test_recovery_after_revert.py`.
+**Third fix.** The recovery also compares each copy with the [stored starts of epochs](bug-archive-recovery-returns-abandoned-history.md#fix), which need no activation. A position below the journal's base
+is compared with the archive: the objection in the table does not hold there, because the log has archived its own entry before the trim. It costs a listing for each database with a candidate, and a read of one entry in the rare second case.
+
+**What remains.** A revert that includes the memory of the log's leader continues the same epoch, with no election. A comparison of LSNs would not help: two histories with chunks of equal sizes have equal positions,
+as in the test. Only a checksum of the log's content in each pointer could tell them apart, which changes the journal, the archive and the pointers, and was not built.
+Before version 8 is active, a copy within the journals also passes if the store was down until the leader's epoch ended.
+
+**Tests.** `tests/faults/test_recovery_after_revert.py`, where `test_publication_of_the_same_epoch_is_not_adopted` is expected to fail, and `PointerRecoveryTest`.

@@ -21,12 +21,13 @@ remains of the first half of the generation, so the IDs cannot run out.
 other database. A term now also skips if it is not the first and a log server has restarted. Skipping in every term but the first was rejected: a takeover during
 a slow first start would change a new cluster's first IDs.
 
-**Test.** `tests/clients/test_reverted_cluster.py`.
+**Third fix.** A snapshot with the controller's memory repeats its term and its random numbers, and shows no restart. Every allocation now skips, by a hash of the term's ID and of the request's time in nanoseconds,
+if the cluster has restarted or the term is 10 minutes old. After a term's first database, a skip is at most 2^20, so about a million creations keep that distance. Random IDs from the start were rejected:
+the manual's examples and the tests number a new cluster's databases from 1.
 
-**Cost.** After a restart, new IDs have 9 to 12 digits. With N databases since the snapshot, IDs repeat with a probability of about N in 2.4 * 10^8. They also
-repeat if the snapshot includes the controller's memory, or if the controller and all running log servers are newly added both times; neither has a test. A database that is in the snapshot
-keeps its ID, and its clients do not learn of the revert.
+**Tests.** `tests/clients/test_reverted_cluster.py`, and `SnapshotTest`, for which two simulations with one seed are two copies of a snapshot.
 
-A test of a snapshot with memory would need virtual machines, or a checkpoint and restore of all processes.
+**Cost.** IDs have 9 to 12 digits, except in a new cluster. With N databases since the snapshot, IDs repeat with a probability of about N in 2.4 * 10^8 after a restart, and of about N in 500,000 without one.
 
-No server keeps a fact that could reveal such a revert, so the [fault model](../../docs/architecture.md#fault-model) excludes it.
+**What remains.** IDs repeat if both creations are within the first 10 minutes of a term, in a cluster whose controller and log servers have never restarted. A database that is in the snapshot
+keeps its ID, and its clients do not learn of the revert. No server keeps a fact that could reveal a revert with memory, so the [fault model](../../docs/architecture.md#fault-model) excludes it.

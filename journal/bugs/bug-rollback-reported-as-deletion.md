@@ -12,4 +12,11 @@ the branch. The client's `RouteCache` takes that answer as final, so its handle 
 | Add the reason `kUnassignedId` to that answer, which an open handle ignores | Chosen |
 
 A window remained if that controller created a database before it stopped, because the new ID can exceed the lost one. Until its term has stored the cluster's backup, a controller therefore counts only the IDs of earlier terms as assigned.
-A second controller that takes over from such a one, before either has read the backup, can still give the wrong answer. The tests are `TermTest.UnassignedIdIsNotReportedAsDeleted` and `UnassignedIdTest`.
+A second controller that took over from such a one, before either had read the backup, still gave the wrong answer.
+
+The bound is now the last ID of the last term that has stored a backup, or of the recovery. etcd already has both facts, in `backup-name` and `ended-terms/`, so a takeover costs two more reads and no format changes.
+A deleted record counts at once, unless it is the reservation of a branch's ID.
+
+The controller's answer to a worker's report of an unknown database had no such bound at all, and a log worker drops its journal on that answer. It now uses the same function. That case was found by reading, and has no test.
+
+The tests are `TermTest.UnassignedIdIsNotReportedAsDeleted` and `UnassignedIdTest`.

@@ -46,11 +46,11 @@ For the lag of a second no fix exists; the second reader agreed. Take two histor
 which entries were acknowledged in that interval and then lost with one disk and rolled back on the other, and one in which the servers crashed
 before those entries. All disks, etcd and the object store are equal in both, and the second must continue without an operator. Only a third
 durable copy before the acknowledgement tells them apart, which is a commit that waits for etcd or for all three replicas. The same holds if etcd is reverted
-with the disks.
+with the disks, and within an outage of etcd, where commits must continue with two replicas and without the store.
 
 ## Tests
 
-`src/log/rollback_test.cc`, and `tests/faults/test_rolled_back_log_disks.py`.
+`src/log/rollback_test.cc`, and `tests/faults/test_rolled_back_log_disks.py`, where `test_rollback_within_an_outage_of_etcd_does_not_shorten_the_log` is expected to fail.
 
 The detection hid the planted defect `vote_while_recovering`, which needs a rollback that nobody notices. So half of the random rollbacks, and
 that of `FormerMemberDoesNotRestoreOutdatedMembership`, now remove the copies from etcd. `IdleLogsCauseNoEventsAndAreNotReported` failed because one

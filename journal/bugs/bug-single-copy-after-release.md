@@ -22,6 +22,10 @@ No check can restore bytes without redundancy. These options were compared by re
 | Keep a deleted ancestor's log for its window | Breaks the time within which a deleted database is erased, for records that no branch has |
 | Serve a shard without its barrier file | Returns the pages of dropped and truncated relations |
 | Keep every unflushed tail in the journals | One shard that cannot flush would stop the appends of all databases on its log workers |
+| Correct one flipped bit by the block's CRC-32C | Other damage of a 64 KiB block has the syndrome of one bit once in about 8,000 cases, and the file's CRC, with the same polynomial, then agrees. That would invent bytes |
+
+No fix covers the class. With k copies or parity objects, damage of all k loses the same pages: two databases that differ only in those pages then have equal stores and disks. Redundancy only raises k,
+as the object store does itself. The loss is detected, and the reads fail.
 
 ## Test
 

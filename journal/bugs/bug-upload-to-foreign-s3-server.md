@@ -101,3 +101,11 @@ Two documented behaviors of S3 also broke the receipts, as proxies showed:
 A model checked the argument about continuation tokens by reading the code, without a run. An unconfirmed empty page only starts the listing again from the last confirmed name,
 and `~` sorts after every valid name, so a foreign last page is always detected. The remainder covers the first page as well as the middle ones. It needs all of: a page that is cut
 before its first key, a balancer that mixes two stores, a truncated page under the same prefix in the foreign one, and a token that both accept. An empty foreign store returns no token.
+
+## Why the remainder has no fix
+
+S3 may cut a page before its first key, and a continuation token is opaque. Such a page has no key, so it is the same from any server: an empty list and a token. Take a store with delete markers between
+two keys A and C, and one with an object B there, behind a balancer that gives that page to a foreign store with the former content. The client gets equal responses from both, also for any repetition that the balancer treats alike.
+A receipt cannot confirm the page, since the server may cut it before the receipt too. So a client either believes the second listing, or fails the first, and with it every versioned bucket with many delete markers.
+
+`test_foreign_page_with_an_accepted_token_is_not_believed` in `tests/faults/test_s3_receipts.py` is expected to fail. With MinIO, whose token is an encoded key, `scrub` reports an intact object as lost.

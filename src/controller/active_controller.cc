@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "controller/reachability.h"
 #include "metadata/name_confirmation.h"
+#include "metadata/store_identity.h"
 
 namespace pagestore {
 namespace {
@@ -39,6 +40,19 @@ void report_failovers(const DatabaseRecord& previous, const DatabaseRecord& curr
                                   {"shard_id", shard.shard_id},
                                   {"primary", shard.replicas.front().node_name}});
   }
+}
+
+// Returns the last ID of the last term that has compared etcd with the cluster's backup, as a
+// recovery does too. Later terms can have allocated IDs above those that a rollback has lost.
+Task<Result<DatabaseId>> load_last_confirmed_id(MetadataStore& store, uint64_t term) {
+  if (term == 1) co_return DatabaseId::kNone;
+  CO_ASSIGN_OR_RETURN(const auto backup,
+                      co_await load_record<BackupNameRecord>(store, kBackupNameKey));
+  const HistoryPosition position = parse_cluster_backup_name(backup.record.object_name)
+                                       .value_or(HistoryPosition{get_generation_base(term)});
+  CO_ASSIGN_OR_RETURN(const auto ended_term,
+                      co_await load_record<TermRecord>(store, make_ended_term_key(position.term)));
+  co_return DatabaseId{ended_term.record.last_database_id};
 }
 
 }  // namespace
@@ -99,6 +113,8 @@ Task<Status> ActiveController::load_catalog() {
   CO_ASSIGN_OR_RETURN(auto servers, decode_records<ServerRecord>(snapshot, kServerPrefix));
   CO_ASSIGN_OR_RETURN(auto databases, decode_records<DatabaseRecord>(snapshot, kDatabasePrefix));
   CO_RETURN_IF_ERROR(co_await term_.get_clock().load_time(context_.metadata_store, databases));
+  CO_ASSIGN_OR_RETURN(last_confirmed_id_,
+                      co_await load_last_confirmed_id(context_.metadata_store, term_.get_number()));
   for (auto& server : servers) catalog_.put_server(std::move(server));
   for (size_t index = 0; index < databases.size(); ++index) {
     catalog_.add_usage(databases[index].record, 1);
@@ -193,6 +209,15 @@ void ActiveController::on_server_change(const ServerRecord* previous, const Serv
 void ActiveController::on_health_change(const std::string& node_name, ServerHealth health) {
   kHealthChanges.get_counter({{"health", to_string(health)}}).Increment();
   repairs_.schedule_server(node_name);
+  lifecycle_.on_health_change(node_name, health);
+}
+
+bool ActiveController::is_known_as_deleted(DatabaseId database_id) const {
+  if (backups_.has_saved_cluster()) return term_.has_allocated(database_id);
+  const auto entry = catalog_.get_databases().find(database_id);
+  if (entry == catalog_.get_databases().end()) return database_id <= last_confirmed_id_;
+  // The reservation of a branch's ID has no log, and a rollback can have lost its completion.
+  return !entry->second.record.log.members.empty();
 }
 
 const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& worker,
@@ -200,8 +225,7 @@ const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& w
   const DatabaseRecord* database = catalog_.find_database(database_id);
   if (database != nullptr) {
     record_activity(*database);
-  } else if (term_.has_allocated(database_id)) {
-    // A superseded controller does not know newer databases, and must not report them as deleted.
+  } else if (is_known_as_deleted(database_id)) {
     publisher_.publish_route_to(worker, database_id);
   }
   return database;
@@ -245,11 +269,7 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
   const DatabaseRecord* database = catalog_.find_database(request.name, request.database_id);
   if (database == nullptr) {
     Error error = make_missing_database_error(request.name).value();
-    // This node can serve, and allocate IDs above a lost one, before it has detected a rollback.
-    const bool is_assigned = backups_.has_saved_cluster()
-                                 ? term_.has_allocated(request.database_id)
-                                 : term_.has_inherited(request.database_id);
-    if (!is_assigned) error.reason = ErrorReason::kUnassignedId;
+    if (!is_known_as_deleted(request.database_id)) error.reason = ErrorReason::kUnassignedId;
     co_return Failure(std::move(error));
   }
   // A client that waits for a failover asks for the route, which moves its repair to the front.

@@ -116,6 +116,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   [[nodiscard]] bool can_defer_route(const DatabaseRecord& previous,
                                      const DatabaseRecord& current) const;
   void record_activity(const DatabaseRecord& database);
+  // For an ID without a live record. Returns false if a rollback of etcd can have lost the
+  // database, or if a later term can have created it.
+  [[nodiscard]] bool is_known_as_deleted(DatabaseId database_id) const;
   // Returns the database, or nullptr after correcting a worker that should not have it.
   const DatabaseRecord* find_reported_database(const WorkerId& worker, DatabaseId database_id);
 
@@ -130,7 +133,8 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   const WorkerContext& worker_;
   Term term_;
   bool is_loaded_ = false;
-  bool is_ready_ = false;  // The registrations have been read as well.
+  bool is_ready_ = false;                             // The registrations have been read as well.
+  DatabaseId last_confirmed_id_ = DatabaseId::kNone;  // See load_last_confirmed_id.
   Catalog catalog_;
   CatalogWriter writer_;
   ServerMonitor monitor_;

@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kMaxDatabaseNameBytes = 255;
 constexpr size_t kConcurrentRemovalCount = 16;
 constexpr size_t kMaxFormerNameCount = 16;
+constexpr Duration kLeaderWait = 2s;
 
 // Returns true if it has spared an object.
 Task<Result<bool>> delete_objects(const TermContext& context, DatabaseId database_id,
@@ -169,8 +170,9 @@ Task<Status> DatabaseLifecycle::check_shards_attached(DatabaseId database_id) co
 
 // The deletion ends the log's replicas, so the descendants can then repair only from the archive.
 // If that cannot be completed, their layers are read back while the replicas exist. The
-// deletion also ends the shards, which alone check the log's evidence against shared versions.
-Task<Result<bool>> DatabaseLifecycle::prepare_deletion(DatabaseId database_id) {
+// deletion also ends the shards, which alone check the log's evidence against shared versions. Only
+// a forced deletion of a log without a leader omits that check, because the log can be lost.
+Task<Result<bool>> DatabaseLifecycle::prepare_deletion(DatabaseId database_id, bool is_forced) {
   const DatabaseRecord* const database = context_.catalog.find_database(database_id);
   if (database == nullptr) co_return false;
   const bool is_creating_branch = families_.get_retention_limit(database_id) != kMaxLsn;
@@ -180,24 +182,32 @@ Task<Result<bool>> DatabaseLifecycle::prepare_deletion(DatabaseId database_id) {
   }
   if (shared_lsn == Lsn{}) co_return false;
   if (list_replaced_ids(context_.catalog).contains(database_id)) co_return false;
-  const Status archived = co_await archive_journal_entries(context_, database_id);
-  if (archived) {
-    const Status status = co_await check_all_evidence(context_, database_id, shared_lsn);
-    if (status || context_.catalog.find_database(database_id) == nullptr) co_return true;
-    co_return Failure(status.error());
+  const Result<LogStatus> log = co_await context_.call_log_leader(
+      GetLogStatusRequest{database_id}, context_.runtime.get_time() + kLeaderWait);
+  Status archived = log.map([](const LogStatus& /*status*/) {});
+  if (log) archived = co_await archive_journal_entries(context_, database_id, *log);
+  Status status;
+  if (!archived) {
+    LayerReadBack read_back(context_, backups_, families_, database_id);
+    if (const Status read = co_await read_back.check_loss_of_journals(); !read) {
+      status = make_error(ErrorCode::kUnavailable,
+                          "the branches of database_id={} may still need its log, which cannot be "
+                          "archived: {}; their layers have not been read back: {}",
+                          database_id, archived.error(), read.error());
+    }
   }
-  LayerReadBack read_back(context_, backups_, families_, database_id);
-  const Status status = co_await read_back.check_loss_of_journals();
+  if (status && (log || !is_forced)) {
+    status = co_await check_all_evidence(context_, database_id, shared_lsn);
+  }
   if (status || context_.catalog.find_database(database_id) == nullptr) co_return true;
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the branches of database_id={} may still need its log, which cannot be "
-                       "archived: {}; their layers have not been read back: {}",
-                       database_id, archived.error(), status.error());
+  co_return Failure(status.error());
 }
 
 Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DatabaseId database_id,
                                                                std::optional<Lsn> idle_lsn) {
-  CO_ASSIGN_OR_RETURN(const bool has_waited, co_await prepare_deletion(database_id));
+  CO_ASSIGN_OR_RETURN(const bool has_waited,
+                      co_await prepare_deletion(database_id, /*is_forced=*/!idle_lsn));
+  co_await context_.hold_at_hook("hold.deletion.prepared");
   if (has_waited && idle_lsn) {
     const Status status = co_await check_log_is_idle(context_, database_id, *idle_lsn);
     if (context_.catalog.find_database(database_id) != nullptr) CO_RETURN_IF_ERROR(status);
@@ -357,6 +367,16 @@ Task<> DatabaseLifecycle::release_deleted_log(DatabaseId database_id) {
   on_references_released(database_id);
 }
 
+// A server that is up learns of the deletion, and its uploads end within the grace period.
+Task<> DatabaseLifecycle::wait_for_late_uploads(DatabaseId database_id,
+                                                std::vector<std::string> node_names) {
+  late_upload_ids_.insert(database_id);
+  co_await absent_servers_.wait_for_return(std::move(node_names));
+  co_await sleep_for(context_.runtime, context_.options.deletion_grace_period);
+  late_upload_ids_.erase(database_id);
+  on_references_released(database_id);
+}
+
 void DatabaseLifecycle::on_references_released(DatabaseId database_id) {
   const auto entry = context_.catalog.get_databases().find(database_id);
   if (entry == context_.catalog.get_databases().end() || !entry->second.record.is_deleted) return;
@@ -403,22 +423,27 @@ Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_i
           log_warning("database_cleanup_failed", {{"database_id", database_id}, {"error", error}});
         });
   };
-  for (const Duration delay : {Duration(500ms), grace_period / 4, grace_period * 3 / 4}) {
+  for (const Duration delay : {Duration(500ms), grace_period / 4}) {
     co_await sleep_for(context_.runtime, delay);
     co_await run_pass();
   }
+  if (auto node_names = absent_servers_.list_node_names(database_id); !node_names.empty()) {
+    tasks_.spawn(wait_for_late_uploads(database_id, std::move(node_names)));
+  }
+  co_await sleep_for(context_.runtime, grace_period * 3 / 4);
+  co_await run_pass();
   freed_names_.erase({name, database_id});
   for (const std::string& former_name :
        *context_.catalog.get_databases().at(database_id).record.former_names) {
     freed_names_.erase({former_name, database_id});
   }
   // The record stays meanwhile, so that a later controller continues.
-  while (shared_ids_.contains(database_id) || retained_log_ids_.contains(database_id)) {
+  while (shared_ids_.contains(database_id) || retained_log_ids_.contains(database_id) ||
+         late_upload_ids_.contains(database_id) || released_ids_.contains(database_id)) {
     while (!released_ids_.contains(database_id)) co_await release_signal_.wait();
     co_await sleep_for(context_.runtime, 500ms);
     co_await run_pass();
   }
-  released_ids_.erase(database_id);
   // Until then, only the backup of the deletion keeps a recovery from finding the log.
   while (unstopped_logs_.contains(database_id)) co_await sleep_for(context_.runtime, 1s);
   const auto erase_record = [](CatalogWriter::DatabaseEdit& edit) -> Status {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/absent_servers.h"
 #include "controller/backup_writer.h"
 #include "controller/shared_objects.h"
 #include "protocol/branch_messages.h"
@@ -25,6 +26,9 @@ class DatabaseLifecycle {
   Task<Result<EmptyResponse>> delete_database(DatabaseId database_id, std::optional<Lsn> idle_lsn);
 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
+  void on_health_change(const std::string& node_name, ServerHealth health) {
+    absent_servers_.on_health_change(node_name, health);
+  }
 
   Task<Result<EmptyResponse>> rename_database(RenameDatabaseRequest request);
   // As SharedObjects::ReleaseListener.
@@ -42,8 +46,9 @@ class DatabaseLifecycle {
   Task<bool> remove_log_replica(DatabaseId database_id, LogMemberRecord member) const;
   Task<> stop_deleted_log(DatabaseId database_id, LogRecord log);
   // Returns false if no branch needs anything.
-  Task<Result<bool>> prepare_deletion(DatabaseId database_id);
+  Task<Result<bool>> prepare_deletion(DatabaseId database_id, bool is_forced);
   Task<> release_deleted_log(DatabaseId database_id);
+  Task<> wait_for_late_uploads(DatabaseId database_id, std::vector<std::string> node_names);
   Task<Status> persist_deletion(DatabaseId database_id);
   Task<Status> save_former_holders(std::string name);
   Task<> purge_database(std::string name, DatabaseId database_id);
@@ -59,6 +64,9 @@ class DatabaseLifecycle {
   absl::btree_set<DatabaseId> released_ids_;
   // The deleted databases whose archive stays until their descendants have read back their layers.
   absl::btree_set<DatabaseId> retained_log_ids_;
+  AbsentServers absent_servers_{context_};
+  // The deleted databases that need another pass after the return of absent servers.
+  absl::btree_set<DatabaseId> late_upload_ids_;
   Signal release_signal_{context_.runtime};
   // The names that databases have lost by a deletion or a rename, and may still have in their
   // backups.

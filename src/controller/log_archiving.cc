@@ -8,15 +8,12 @@
 namespace pagestore {
 namespace {
 
-constexpr Duration kLeaderWait = 2s;
 constexpr Duration kCallTimeout = 20s;
 
 }  // namespace
 
-Task<Status> archive_journal_entries(const TermContext& context, DatabaseId database_id) {
-  CO_ASSIGN_OR_RETURN(const LogStatus log,
-                      co_await context.call_log_leader(GetLogStatusRequest{database_id},
-                                                       context.runtime.get_time() + kLeaderWait));
+Task<Status> archive_journal_entries(const TermContext& context, DatabaseId database_id,
+                                     LogStatus log) {
   const LogOptions options;
   Archive archive(context.runtime, context.object_store, options);
   CO_ASSIGN_OR_RETURN(const auto objects, co_await archive.list_objects(database_id, std::nullopt));

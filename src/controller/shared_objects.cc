@@ -1,6 +1,7 @@
 #include "controller/shared_objects.h"
 
 #include "base/test_hook.h"
+#include "metadata/kept_objects.h"
 #include "storage/format/manifest.h"
 #include "storage/publication/collector.h"
 
@@ -14,10 +15,30 @@ constexpr Duration kMaxCreationWait = 5s;
 Task<Result<SharedObjects::NameSet>> SharedObjects::list_shared_names(DatabaseId database_id) {
   NameSet names;
   if (is_test_hook_active("defect.controller.ignore_branch_references")) co_return names;
+  if (!kept_hashes_) CO_RETURN_IF_ERROR(co_await load_kept_objects());
+  if (const auto kept = kept_hashes_->find(database_id); kept != kept_hashes_->end()) {
+    names.hashes_.insert(kept->second.begin(), kept->second.end());
+  }
   CO_RETURN_IF_ERROR(co_await families_.visit_relatives(
       database_id,
       std::bind_front(&SharedObjects::add_references, this, database_id, std::ref(names))));
   co_return names;
+}
+
+// Only a recovery writes the list, before the first term of its generation.
+Task<Status> SharedObjects::load_kept_objects() {
+  std::map<DatabaseId, std::vector<size_t>> hashes;
+  if (get_generation_base(context_.writer.get_term()) != 0) {
+    CO_ASSIGN_OR_RETURN(const auto records, co_await load_records<KeptObjectsRecord>(
+                                                context_.metadata_store, kKeptObjectPrefix));
+    for (const Stored<KeptObjectsRecord>& stored : records) {
+      for (const std::string& name : stored.record.object_names) {
+        hashes[storage::parse_database_id(name)].push_back(std::hash<std::string>()(name));
+      }
+    }
+  }
+  kept_hashes_ = std::move(hashes);
+  co_return {};
 }
 
 Task<Status> SharedObjects::add_references(DatabaseId ancestor_id, NameSet& names,

@@ -8,7 +8,8 @@
 namespace pagestore {
 
 // Knows the objects of their ancestors that branches reference, in etcd or in their backups. A
-// branch never gains such a reference, so an outdated set of them is safe.
+// branch never gains such a reference, so an outdated set of them is safe. For the branches without
+// a record, it has the list of metadata/kept_objects.h.
 class SharedObjects {
  public:
   // Holds the hashes of names. A collision only keeps an object.
@@ -42,6 +43,7 @@ class SharedObjects {
 
  private:
   Task<Status> add_references(DatabaseId ancestor_id, NameSet& names, DatabaseId relative_id);
+  Task<Status> load_kept_objects();
   Task<Status> load_references(DatabaseId branch_id);
   void notify_ancestors(const DatabaseRecord& database);
 
@@ -50,6 +52,7 @@ class SharedObjects {
   BranchFamilies& families_;
   ReleaseListener on_release_;
   std::map<DatabaseId, std::vector<size_t>> references_;  // Of the branches read in this term.
+  std::optional<std::map<DatabaseId, std::vector<size_t>>> kept_hashes_;  // By the objects' owner.
 };
 
 }  // namespace pagestore

@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kMinOutageDuration = 5s;
+// A new cluster numbers its databases from 1 for this long.
+constexpr Duration kConsecutiveIdDuration = 10min;
+constexpr uint64_t kMaxLaterSkipCount = uint64_t{1} << 20;  // After the first skip of a term.
 
 // Decides whether to replace a holder that has not written for silence.
 Task<bool> is_holder_gone(WorkerContext& context, const ControllerOptions& options, TermRecord term,
@@ -42,22 +45,29 @@ void report_write_failure(Runtime& runtime, const Error& error, TimePoint& next_
 }
 
 // Skips use only the first half of a generation's IDs, so they cannot exhaust it.
-uint64_t count_skipped_ids(const TermRecord& record) {
+uint64_t compute_max_skip_count(const TermRecord& record) {
   constexpr uint64_t kSkippableCount = kGenerationSpan / 2;
   const uint64_t used_count = std::min(record.last_database_id % kGenerationSpan, kSkippableCount);
-  return record.term_id / 2 % ((kSkippableCount - used_count) / 1024 + 1);
+  return (kSkippableCount - used_count) / 1024;
 }
 
 }  // namespace
 
 DatabaseId Term::allocate_database_id(bool has_restarted_log_server) {
-  // A restarted cluster may have been reverted to a snapshot of its directories. Clients can still
-  // have the IDs that followed the snapshot, so the term continues at a random distance.
+  // The cluster may have been reverted to a snapshot. Clients can still have the IDs that followed
+  // the snapshot, so the term continues at a random distance. A snapshot with this process's memory
+  // repeats its random numbers, but not the time of a request.
   // A newly added controller sees a revert as an earlier term and restarted log servers.
   const bool has_restarted = record_.incarnation % kGenerationSpan > 1 ||
                              (record_.term % kGenerationSpan > 1 && has_restarted_log_server);
-  if (!std::exchange(has_allocated_id_, true) && has_restarted) {
-    record_.last_database_id += count_skipped_ids(record_);
+  uint64_t max_skip_count = compute_max_skip_count(record_);
+  if (std::exchange(has_allocated_id_, true)) {
+    max_skip_count = std::min(max_skip_count, kMaxLaterSkipCount);
+  }
+  const Duration age = context_.runtime.get_time() - start_time_;
+  if (has_restarted || age >= kConsecutiveIdDuration) {
+    const std::string entropy = fmt::format("{} {}", record_.term_id, age / 1ns);
+    record_.last_database_id += std::hash<std::string>()(entropy) % (max_skip_count + 1);
   }
   return DatabaseId{++record_.last_database_id};
 }

@@ -28,9 +28,6 @@ class Term {
   }
 
   [[nodiscard]] ClusterClock& get_clock() { return clock_; }
-  [[nodiscard]] bool has_inherited(DatabaseId id) const {
-    return id <= DatabaseId{inherited_database_id_};
-  }
 
   [[nodiscard]] uint64_t get_number() const { return record_.term; }
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
@@ -55,10 +52,10 @@ class Term {
   // Unlike a revision, it occurs in no other history of etcd, because it has the term's random ID.
   std::string committed_value_ = encode_record(record_);
   uint64_t committed_database_id_ = record_.last_database_id;
-  uint64_t inherited_database_id_ = record_.last_database_id;  // The last one of earlier terms.
   HistoryPosition committed_position_ = get_history_position(record_);
   TimePoint commit_time_;
   TimePoint resumption_time_ = commit_time_;
+  TimePoint start_time_ = commit_time_;
   bool has_allocated_id_ = false;
 };
 

@@ -59,6 +59,7 @@ Task<Result<Voters>> Election::run() {
     if (is_first_attempt) progress_time_ = environment_.runtime.get_time();
     const Participant& best = find_best_participant();
     Voters voters = get_voters(best);
+    has_current_majority_ = count_votes(voters).has_current_majority();
     is_fetching_ = true;
     Status status = co_await compare_with_archive(best);
     if (status) status = co_await adopt_log(best);

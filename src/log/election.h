@@ -43,6 +43,8 @@ class Election {
   // The same for BranchRecord::point.
   [[nodiscard]] const std::optional<BranchPoint>& get_branch_point() const { return branch_point_; }
   [[nodiscard]] const std::optional<LogTail>& get_archive_tail() const { return archive_tail_; }
+  // Returns false if most voters have restarted, so that their disks can have been reverted.
+  [[nodiscard]] bool has_current_majority() const { return has_current_majority_; }
 
  private:
   struct Participant {
@@ -74,6 +76,7 @@ class Election {
   TimePoint progress_time_ = start_time_;
   bool is_fetching_ = false;
   bool is_cancelled_ = false;
+  bool has_current_majority_ = false;
   bool starts_with_import_ = false;
   std::optional<BranchPoint> branch_point_;
   std::optional<LogTail> archive_tail_;

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "log/entry_reader.h"
+#include "metadata/history_guard.h"
 #include "protocol/stream_messages.h"
 #include "runtime/concurrency.h"
 
@@ -341,6 +342,9 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
         std::min(replica->find_last_index_in_segment(sequence + count_overdue_segments()),
                  replica->get_archived_index());
     CO_RETURN_IF_ERROR(co_await verifier_.verify_entries(replica, std::max(trim_index, due_index)));
+    if (HistoryGuard* guard = environment_.context.history_guard) {
+      guard->get_object_store().request_own_marker();
+    }
   }
   // The replica can have left the log meanwhile.
   replica->trim(std::min(trim_index, replica->get_archived_index()));

@@ -77,6 +77,7 @@ Task<> Leader::take_office([[maybe_unused]] std::shared_ptr<Leader> self) {
   const bool starts_with_import = election_->starts_with_import();
   const std::optional<BranchPoint> branch_point = election_->get_branch_point();
   const std::optional<LogTail> archive_tail = election_->get_archive_tail();
+  is_epoch_start_due_ = !election_->has_current_majority() && replica_->get_last_index() != 0;
   election_ = nullptr;
   if (!voters || is_stopped_) {
     stop();

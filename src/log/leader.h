@@ -121,6 +121,10 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
 
   // leader_requests.cc
   Task<Status> wait_until_ready();
+  // Stores the object of epoch_starts.h. Waits briefly, because appends must continue in an outage
+  // of the object store.
+  Task<> record_epoch_start();
+  Task<> upload_epoch_start(std::shared_ptr<Leader> self);
   Task<Status> complete_inferred_backup();
   // Precedes each final refusal, which may depend on entries that are uncommitted or outdated.
   Task<Status> confirm_tail();
@@ -161,6 +165,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   uint64_t first_own_index_ = 0;
   uint64_t ready_index_ = 0;  // Clients are served once this is committed.
   uint64_t membership_index_ = 0;
+  bool is_epoch_start_due_ = false;  // The first append records it.
   std::vector<std::shared_ptr<FollowerStream>> streams_;
 
   std::vector<Buffer> unsent_payloads_;

@@ -1,9 +1,11 @@
 // The leader's answers to clients.
 #include <absl/cleanup/cleanup.h>
 
+#include "base/log.h"
 #include "base/metrics.h"
 #include "base/quote.h"
 #include "log/archive_release.h"
+#include "log/epoch_starts.h"
 #include "log/finding_requests.h"
 #include "log/follower.h"
 #include "log/leader.h"
@@ -45,6 +47,28 @@ Task<Status> Leader::wait_until_ready() {
   }
   CO_RETURN_IF_ERROR(co_await wait_for_commit(ready_index_));
   co_return check_leading();
+}
+
+Task<> Leader::record_epoch_start() {
+  // A restarted server's first upload waits about 1 s for the cluster's backup.
+  const TimePoint deadline =
+      environment_.runtime.get_time() + environment_.options.request_timeout / 2;
+  environment_.tasks.spawn(upload_epoch_start(shared_from_this()));
+  while (is_epoch_start_due_ && !is_stopped_ && co_await election_signal_.wait_until(deadline)) {
+  }
+  is_epoch_start_due_ = false;
+}
+
+Task<> Leader::upload_epoch_start([[maybe_unused]] std::shared_ptr<Leader> self) {
+  const DatabaseId database_id = replica_->get_database_id();
+  for (Backoff backoff(environment_.runtime, 1s, 1min); !is_stopped_; co_await backoff.sleep()) {
+    const Status status = co_await store_epoch_start(environment_.context.object_store, database_id,
+                                                     {epoch_, first_own_index_});
+    is_epoch_start_due_ = false;
+    election_signal_.notify_all();
+    if (status) break;
+    log_warning("archive_failed", {{"database_id", database_id}, {"error", status.error()}});
+  }
 }
 
 Task<Status> Leader::confirm_tail() {
@@ -253,6 +277,7 @@ Task<Result<LogPosition>> Leader::propose_append(WaitingAppend append) {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   CO_ASSIGN_OR_RETURN(const bool is_repetition, is_repeated(append.received.entry));
   if (is_repetition) co_return replica_->get_last_state().tail.position;
+  if (is_epoch_start_due_) co_await record_epoch_start();
   CO_RETURN_IF_ERROR(co_await wait_for_consumers(deadline));
   CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
 

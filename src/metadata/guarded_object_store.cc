@@ -68,6 +68,17 @@ Task<Status> GuardedObjectStore::advance_own_marker() {
   return own_series_.advance_marker([this] { return verification_.request_execution(); });
 }
 
+void GuardedObjectStore::request_own_marker() {
+  std::ignore = requested_advance_.request_execution();
+}
+
+// The next request repeats a failed attempt.
+Task<Status> GuardedObjectStore::write_requested_marker() {
+  CO_RETURN_IF_ERROR(co_await options_.authorize_upload());
+  CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+  co_return co_await own_advance_.request_execution();
+}
+
 Task<> GuardedObjectStore::load_marker() {
   if (Result<RequiredMarkers> markers = co_await load_required_markers(metadata_store_)) {
     markers_ = std::move(*markers);

@@ -48,6 +48,9 @@ class GuardedObjectStore final : public ObjectStore {
   // outdated copy. Ignores the markers of other workers: etcd has one only after a store was
   // replaced under a running node, which is an outage and no error of this node's start.
   Task<Status> check_new_marker();
+  // Soon writes this worker's next marker, as after an upload of its own. For a worker that drops
+  // its copy of what another has uploaded, and that must then also refuse a store without that.
+  void request_own_marker();
 
  private:
   Task<> load_marker();
@@ -59,6 +62,7 @@ class GuardedObjectStore final : public ObjectStore {
   Task<Status> load_identity();
   Task<Status> check_identity(bool checks_other_workers);
   Task<Status> advance_own_marker();
+  Task<Status> write_requested_marker();
   Task<Status> verify_identity();
   Task<Status> guard_upload(std::string name, Task<Status> upload);
   Task<Result<std::vector<ObjectInfo>>> guard_listing(
@@ -88,6 +92,7 @@ class GuardedObjectStore final : public ObjectStore {
   CoalescedOperation identity_load_{runtime_, [this] { return load_identity(); }};
   CoalescedOperation verification_{runtime_, [this] { return verify_identity(); }};
   CoalescedOperation own_advance_{runtime_, [this] { return advance_own_marker(); }};
+  CoalescedOperation requested_advance_{runtime_, [this] { return write_requested_marker(); }};
   TaskGroup marker_advance_task_;
 };
 

@@ -30,7 +30,7 @@ class HistoryGuard final : public MetadataStore {
   Task<Result<uint64_t>> commit(Transaction transaction) override;
 
   // The object store that the worker must use.
-  [[nodiscard]] ObjectStore& get_object_store() { return object_store_; }
+  [[nodiscard]] GuardedObjectStore& get_object_store() { return object_store_; }
 
   // Call after claiming a writer term. A rolled-back etcd grants a term again, whose objects a
   // backup may name. So the next upload waits until etcd has been compared with the backup.

@@ -4,7 +4,7 @@
 
 namespace pagestore {
 
-// From version 8 on. Like DeleteDatabaseRequest, for a caller that has found no live writer.
+// From controllers of version 8 on. Like DeleteDatabaseRequest, after a search for a live writer.
 // Returns kConflict if one has connected or appended while the controller has waited for the
 // database's branches.
 struct DeleteIdleDatabaseRequest {

@@ -86,6 +86,7 @@ Task<Result<ShardMap>> ArchiveCopier::read_initial_map() {
 
 Task<Status> ArchiveCopier::list_source_objects() {
   CO_ASSIGN_OR_RETURN(ranges_, co_await archive_.list_objects(source_id_, std::nullopt));
+  CO_ASSIGN_OR_RETURN(epoch_starts_, co_await EpochStarts::load_starts(object_store_, source_id_));
   // After a revert of the log's disks, objects of the abandoned history can extend beyond those of
   // the present one. Only a read of an overlap shows that.
   for (uint64_t last_index = 0; const Archive::ObjectRange& range : ranges_) {
@@ -118,6 +119,17 @@ Task<Result<std::vector<LogEntryPtr>>> ArchiveCopier::read_entries(uint64_t firs
   co_return entries;
 }
 
+Task<Result<std::vector<LogEntryPtr>>> ArchiveCopier::read_valid_entries(uint64_t first_index,
+                                                                         size_t max_bytes) {
+  CO_ASSIGN_OR_RETURN(auto entries, co_await read_entries(first_index, max_bytes));
+  CO_RETURN_IF_ERROR(epoch_starts_.check_position(entries.front()->position));
+  const auto is_abandoned = [this](const LogEntryPtr& entry) {
+    return !epoch_starts_.check_position(entry->position);
+  };
+  entries.erase(std::ranges::find_if(entries, is_abandoned), entries.end());
+  co_return entries;
+}
+
 Task<Status> ArchiveCopier::check_history(std::vector<LogPosition> positions) {
   // The position at which a branch starts has no epoch.
   std::erase_if(positions, [&](const LogPosition& position) {
@@ -138,7 +150,7 @@ Task<Status> ArchiveCopier::check_history(std::vector<LogPosition> positions) {
 Task<Result<ArchiveStart>> ArchiveCopier::find_start(uint64_t max_index) {
   for (uint64_t index = find_last_index(max_index + 1); index != 0;
        index = find_last_index(index - 1)) {
-    const auto entries = co_await read_entries(index, 1);
+    const auto entries = co_await read_valid_entries(index, 1);
     if (!entries && is_damage(entries.error())) continue;
     CO_RETURN_IF_ERROR(entries);
     const LogEntry& entry = *entries->front();
@@ -161,7 +173,7 @@ Task<Result<CopiedArchive>> ArchiveCopier::copy_entries(uint64_t start_index, Da
   CopiedArchive copy{.last_source_index = start_index};
   for (const uint64_t end_index = find_last_index(UINT64_MAX);
        copy.last_source_index < end_index;) {
-    const auto entries = co_await read_entries(copy.last_source_index + 1, kBatchBytes);
+    const auto entries = co_await read_valid_entries(copy.last_source_index + 1, kBatchBytes);
     if (!entries && is_damage(entries.error())) {
       copy.gap_cause = entries.error().message;
       break;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/archive.h"
+#include "log/epoch_starts.h"
 #include "log/log_state.h"
 #include "postgres/timestamp.h"
 #include "storage/format/branch_manifest.h"
@@ -23,7 +24,10 @@ struct CopiedArchive {
 class ArchiveCopier {
  public:
   ArchiveCopier(Scheduler& scheduler, ObjectStore& object_store, DatabaseId source_id)
-      : scheduler_(scheduler), archive_(scheduler, object_store, options_), source_id_(source_id) {}
+      : scheduler_(scheduler),
+        object_store_(object_store),
+        archive_(scheduler, object_store, options_),
+        source_id_(source_id) {}
 
   // Returns the first map of the log. Returns kNotFound or kCorruption unless the archive starts
   // with an empty log, which that of a branch does not.
@@ -46,14 +50,18 @@ class ArchiveCopier {
 
  private:
   Task<Result<std::vector<LogEntryPtr>>> read_entries(uint64_t first_index, size_t max_bytes);
+  // Like read_entries, but the entries of an abandoned history count as damaged.
+  Task<Result<std::vector<LogEntryPtr>>> read_valid_entries(uint64_t first_index, size_t max_bytes);
   // Returns 0 if no index up to max_index is archived.
   [[nodiscard]] uint64_t find_last_index(uint64_t max_index) const;
 
   Scheduler& scheduler_;
+  ObjectStore& object_store_;
   const LogOptions options_;
   Archive archive_;
   const DatabaseId source_id_;
   std::vector<Archive::ObjectRange> ranges_;
+  EpochStarts epoch_starts_;
 };
 
 }  // namespace pagestore::recovery

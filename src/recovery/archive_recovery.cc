@@ -285,7 +285,7 @@ Task<Status> save_replacement(ObjectStore& object_store, const DatabaseRecord& f
     CO_RETURN_IF_ERROR(co_await save_warning(object_store, successor.record.id, successor.warning));
   }
   CO_RETURN_IF_ERROR(co_await store_successor_backup(object_store, successor));
-  CO_RETURN_IF_ERROR(co_await object_store.remove(make_copy_marker_name(successor.record.id)));
+  CO_RETURN_IF_ERROR(co_await finish_copy(object_store, successor.record.id));
   co_return co_await store_recovered_backup(object_store, former, /*has_backup=*/true);
 }
 
@@ -327,7 +327,7 @@ Task<Status> remove_unused_copies(Scheduler& scheduler, ObjectStore& object_stor
   co_return co_await run_concurrently(
       scheduler, ids.size(), kConcurrentDatabaseCount, [&](size_t index) {
         return inventory.databases.contains(ids[index])
-                   ? object_store.remove(make_copy_marker_name(ids[index]))
+                   ? finish_copy(object_store, ids[index])
                    : remove_unfinished_copy(object_store, ids[index]);
       });
 }

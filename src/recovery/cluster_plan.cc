@@ -29,8 +29,8 @@ std::optional<std::vector<BranchRecord::Ancestor>> find_earlier_ancestors(
   return ancestors;
 }
 
-// The controller spares the objects of only those branches that have a record. A branch has a
-// higher ID than its ancestors, and only its backup lists them.
+// What a branch without a record has inherited would stay, or be lost with its manifests. A branch
+// has a higher ID than its ancestors, and only its backup lists them.
 Status check_no_omitted_branch(DatabaseId deleted_id, const std::vector<DatabasePlan>& plans,
                                const ClusterInventory& inventory) {
   for (const DatabaseId id : inventory.stored_ids) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "metadata/kept_objects.h"
 #include "metadata/lost_disks.h"
 #include "metadata/record_copy.h"
 #include "metadata/recovery_lease.h"
@@ -11,6 +12,7 @@
 #include "recovery/backup_sources.h"
 #include "recovery/backup_validation.h"
 #include "recovery/cluster_plan.h"
+#include "recovery/inherited_objects.h"
 #include "recovery/pointer_recovery.h"
 #include "recovery/quarantine_recovery.h"
 #include "recovery/saved_warnings.h"
@@ -255,11 +257,14 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   }
   const RecoveryReport report = make_report(base, inventory, plans, options);
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
+  CO_ASSIGN_OR_RETURN(Writes writes, co_await make_kept_object_writes(runtime, object_store,
+                                                                      report.omitted_databases));
 
   // Only an interrupted run of this recovery has written such keys.
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kRoutingPrefix, is_current_run));
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kPointerPrefix, is_current_run));
-  Writes writes = make_writes(inventory.servers, plans);
+  CO_RETURN_IF_ERROR(co_await erase_keys(store, kKeptObjectPrefix, is_current_run));
+  std::ranges::move(make_writes(inventory.servers, plans), std::back_inserter(writes));
   const std::string warnings = format_warnings(report);
   writes.push_back({kWarningsKey, warnings.empty() ? std::nullopt : std::optional(warnings)});
   writes.push_back({kRecoveryKey});

@@ -5,6 +5,9 @@
 
 #include "base/log.h"
 #include "integrity/finding_log.h"
+#include "log/archive.h"
+#include "log/epoch_starts.h"
+#include "log/payload_format.h"
 #include "recovery/shard_objects.h"
 #include "storage/format/pointer_copy.h"
 
@@ -159,10 +162,32 @@ class PointerAdopter {
     return true;
   }
 
+  // Returns true if the log has another entry at position, or none.
+  Task<Result<bool>> is_abandoned(LogPosition position) {
+    const DatabaseId database_id = plan_.record.id;
+    if (contradicts_position(get_longest_log(), position)) co_return true;
+    if (!epoch_starts_) {
+      CO_ASSIGN_OR_RETURN(epoch_starts_,
+                          co_await EpochStarts::load_starts(object_store_, database_id));
+    }
+    if (!epoch_starts_->check_position(position)) co_return true;
+    if (position.epoch == 0 || position.index >= *get_longest_log().base_index) co_return false;
+    // The log has archived its own entry before the trim, and a read compares all objects with it.
+    const LogOptions options;
+    Archive archive(scheduler_, object_store_, options);
+    const auto payloads = co_await archive.read_payloads(database_id, position.index, 1);
+    if (!payloads && is_damage(payloads.error())) co_return false;
+    CO_RETURN_IF_ERROR(payloads);
+    const Result<LogEntryPtr> entry = decode_entry(payloads->front());
+    co_return entry && (*entry)->position.epoch != position.epoch;
+  }
+
   Task<Result<bool>> try_adopt_copy(std::string name, PointerRecord& record) {
     CO_ASSIGN_OR_RETURN(const std::optional<ManifestPointer> copy,
                         co_await read_intact_object(object_store_, name, decode_pointer_copy));
-    if (copy && contradicts_position(get_longest_log(), copy->position)) {
+    if (!copy) co_return false;
+    CO_ASSIGN_OR_RETURN(const bool is_of_other_history, co_await is_abandoned(copy->position));
+    if (is_of_other_history) {
       // New entries will take these indexes, and a later recovery could not tell.
       // A run that was paused can also have listed the copies of the recovered cluster.
       if (!is_dry_run_ && can_elect_leader(sources_.copies) &&
@@ -172,7 +197,7 @@ class PointerAdopter {
       co_return false;
     }
     const ShardId writer_id = std::get<ShardId>(get_write_order(name));
-    if (!copy || !can_replace(record.pointer, *copy) ||
+    if (!can_replace(record.pointer, *copy) ||
         !has_all_pieces(writer_id, record.shard_id, copy->position.lsn)) {
       co_return false;
     }
@@ -196,6 +221,7 @@ class PointerAdopter {
   const bool is_dry_run_;
   const Lsn saved_target_lsn_ = plan_.record.retention.target_lsn;
   const Lsn max_retention_lsn_ = compute_max_retention_lsn(plan_);
+  std::optional<EpochStarts> epoch_starts_;
   std::optional<DatabaseBackup> full_backup_;  // sources_.backup lacks the manifests.
   std::vector<std::string> copy_names_;        // Newest first.
 };

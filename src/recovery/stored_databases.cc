@@ -11,6 +11,10 @@ namespace {
 constexpr const char* kDatabaseObjectPrefix = "databases/";
 constexpr size_t kConcurrentLoadCount = 32;
 
+std::string make_finished_marker_name(DatabaseId database_id) {
+  return fmt::format("{}{}/finished", kDatabaseObjectPrefix, database_id);
+}
+
 Task<Status> load_initial_map(Runtime& runtime, ObjectStore& object_store, DatabaseId database_id,
                               DatabaseSources& sources) {
   ArchiveCopier copier(runtime, object_store, database_id);
@@ -50,7 +54,11 @@ Task<Status> add_stored_databases(Runtime& runtime, ObjectStore& object_store,
     const DatabaseId id = storage::parse_database_id(object.name);
     if (id == DatabaseId::kNone) continue;
     inventory.stored_ids.insert(id);
-    if (object.name == make_copy_marker_name(id)) inventory.marked_copy_ids.insert(id);
+    if (object.name == make_copy_marker_name(id) &&
+        !std::ranges::binary_search(objects, make_finished_marker_name(id), {},
+                                    &ObjectInfo::name)) {
+      inventory.marked_copy_ids.insert(id);
+    }
   }
   for (const DatabaseId id : inventory.marked_copy_ids) inventory.stored_ids.erase(id);
   if (options.uses_archives) {
@@ -66,6 +74,11 @@ Task<Status> add_stored_databases(Runtime& runtime, ObjectStore& object_store,
 
 std::string make_copy_marker_name(DatabaseId database_id) {
   return fmt::format("{}{}/unfinished", kDatabaseObjectPrefix, database_id);
+}
+
+Task<Status> finish_copy(ObjectStore& object_store, DatabaseId database_id) {
+  CO_RETURN_IF_ERROR(co_await object_store.put(make_finished_marker_name(database_id), Buffer()));
+  co_return co_await object_store.remove(make_copy_marker_name(database_id));
 }
 
 Task<Status> remove_unfinished_copy(ObjectStore& object_store, DatabaseId database_id) {

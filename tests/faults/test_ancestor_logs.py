@@ -1,5 +1,6 @@
 """What a branch still needs from the log of an ancestor that is deleted, replaced or released."""
 
+import contextlib
 import copy
 
 import pytest
@@ -14,6 +15,7 @@ from tests.faults.recovering import (
     open_client,
 )
 from tests.faults.test_branch_faults import flush_database
+from tests.faults.test_deletion_of_parents import fill_file_system
 from tests.faults.test_quarantine import create_database, source
 from tests.faults.test_unnoticed_damage import start_small_archive_cluster
 from tests.support.cluster import wait_until
@@ -22,6 +24,8 @@ from tests.support.stored_objects import flip_bit, list_objects, wait_for_log_re
 from tests.support.wal_generator import WalGenerator, make_key
 
 __all__ = ["create_database", "source"]
+
+FAST_CLOSE_OPTION = "--shard-server-options=idle-timeout=1"
 
 
 def damage_layers(cluster, database_id):
@@ -58,8 +62,8 @@ def test_archive_of_a_replaced_database_repairs_its_successor(start_cluster, del
     assert_pages_match(cluster, "db", stored_wal)
 
 
-def test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch(create_database):
-    database = create_database("--shard-server-options=idle-timeout=1")
+def delete_parent_with_evidence(database, inject_fault=contextlib.nullcontext):
+    """Returns the state of the contradicted page in the branch."""
     cluster = database.cluster
     lsn = database.append_altered_record()
     branch_id = cluster.run_json("database", "branch", "copy", "--from=db")["id"]
@@ -67,10 +71,40 @@ def test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch(create_datab
         lambda: cluster.sum_metric("pagestore_shard_closed_replicas") == 2, "all shards are closed"
     )
     database.append_evidence()
-    cluster.run("database", "delete", "db", "--force")
+    with inject_fault():
+        cluster.run("database", "delete", "db", "--force")
     cluster.run("database", "rename", "copy", "db")
     database.set_database_id(branch_id)
-    assert database.read_page_state(lsn) == "quarantined"
+    return database.read_page_state(lsn)
+
+
+def test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch(create_database):
+    assert delete_parent_with_evidence(create_database(FAST_CLOSE_OPTION)) == "quarantined"
+
+
+def test_deletion_on_a_full_store_checks_the_evidence(disks, create_database):
+    @contextlib.contextmanager
+    def fill_store():
+        fill_file_system(store_directory, 96)
+        yield
+        (store_directory / "filler").unlink()
+
+    store_directory = disks.mount_ext4("objects", 96)
+    database = create_database(FAST_CLOSE_OPTION, f"--object-store={store_directory}")
+    assert delete_parent_with_evidence(database, fill_store) == "quarantined"
+
+
+@open_bug("bug-deletion-drops-unchecked-evidence")
+def test_forced_deletion_without_a_leader_checks_the_evidence(create_database):
+    @contextlib.contextmanager
+    def stop_log_servers():
+        database.cluster.kill_node("log-1", "log-2", "log-3")
+        yield
+        database.cluster.start()
+
+    database = create_database(FAST_CLOSE_OPTION)
+    state = delete_parent_with_evidence(database, stop_log_servers)
+    check_promise(state == "quarantined", f"the page is {state}")
 
 
 @open_bug("bug-single-copy-after-release")

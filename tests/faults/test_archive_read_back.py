@@ -19,6 +19,7 @@ from tests.faults.test_unrecorded_store_marker import (
     replace_store,
 )
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.stored_objects import run_scrub
 
 
@@ -49,8 +50,11 @@ def test_long_tail_of_a_shard_that_is_down_survives_damage_of_the_archive(
     database.check_pages()
 
 
+@pytest.mark.parametrize(
+    "trims", [False, pytest.param(True, marks=open_bug("bug-nodes-on-two-copies-of-the-store"))]
+)
 def test_journals_restore_the_uploads_that_an_accepted_copy_of_the_store_lacks(
-    disks, start_cluster, request
+    disks, start_cluster, request, trims
 ):
     cluster = start_small_journals(
         disks, start_cluster, "--plaintext", "--log-server-options=memory-mib=256"
@@ -65,6 +69,8 @@ def test_journals_restore_the_uploads_that_an_accepted_copy_of_the_store_lacks(
     copy_directory = copy_store(cluster)
     for _ in range(3):  # Too few for a trim, after which an object would have no other source.
         append_archive_object(cluster, database)
+    if trims:
+        recycle_journals(database)
     cluster.kill_all_nodes()
     replace_store(cluster, copy_directory)
     current_paths = list(cluster.directory.glob("current/databases/1/log/*/0*"))
@@ -76,5 +82,5 @@ def test_journals_restore_the_uploads_that_an_accepted_copy_of_the_store_lacks(
     cluster.start()
     recycle_journals(database)
     assert not has_refused_store(cluster)
-    assert run_scrub(cluster)["unrepaired_count"] == 0
+    check_promise(run_scrub(cluster)["unrepaired_count"] == 0, "archived entries are lost")
     database.wait_until_readable()

@@ -42,6 +42,12 @@ def append_new_pages(cluster, name, wal, chunk_count):
             writer.append(wal.take_chunk())
 
 
+def fill_file_system(directory, size_mib):
+    with (directory / "filler").open("wb") as file, contextlib.suppress(OSError):
+        for offset in range(0, size_mib << 20, 4096):
+            os.posix_fallocate(file.fileno(), offset, 4096)
+
+
 @pytest.mark.parametrize("keeps_writer", [True, False])
 def test_delayed_deletion_spares_a_new_writer(start_cluster, keeps_writer):
     cluster = start_cluster(*OPTIONS)
@@ -97,9 +103,7 @@ def test_parent_is_deleted_on_a_full_store_while_its_branch_is_written(disks, st
     cluster.run("database", "branch", "copy", "--from=db")
     # No temporary file of a running upload may free blocks later.
     cluster.stop()
-    with (store_directory / "filler").open("wb") as file, contextlib.suppress(OSError):
-        for offset in range(0, 96 << 20, 4096):
-            os.posix_fallocate(file.fileno(), offset, 4096)
+    fill_file_system(store_directory, 96)
     cluster.start()
     append_new_pages(cluster, "copy", wal, 80)
     cluster.run("database", "delete", "db", "--force")

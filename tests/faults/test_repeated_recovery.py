@@ -1,6 +1,6 @@
 """A run of `metadata recover` keeps what a later run needs: objects, backups and warnings."""
 
-import contextlib
+import json
 
 import pytest
 
@@ -19,7 +19,7 @@ from tests.faults.test_archive_recovery import save_directories
 from tests.faults.test_recovery_outcomes import archive_logs, list_object_paths, remove_backups
 from tests.faults.test_recovery_sources import lose_etcd
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.wal_generator import WalGenerator
 
 RECOVERY_ARGUMENTS = ("metadata", "recover", "--force", "--from-archive")
 
@@ -122,16 +122,52 @@ def test_log_that_has_stopped_below_its_archive_is_replaced(start_cluster, tmp_p
     assert_pages_match(cluster, "db", wal)
 
 
-@open_bug("bug-omitted-branch-loses-shared-layers")
-def test_abandoned_branch_survives_the_deletion_of_its_parent(start_cluster):
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_abandoned_branch_survives_the_deletion_of_its_parent(start_cluster, has_backup):
     cluster = start_cluster(*SMALL_CLUSTER, "--controller-options=collection-interval=1")
-    create_loaded_database(cluster, "parent")
+    wal = create_loaded_database(cluster, "parent")
     child_id = cluster.run_json("database", "branch", "child", "--from=parent")["id"]
     layer_paths = list(cluster.directory.glob("objects/databases/1/shards/*.layer"))
     assert layer_paths
     lose_etcd(cluster)
+    child_backups = {p: p.read_bytes() for p in list_backups(cluster, f"databases/{child_id}")}
+    if not has_backup:
+        remove_backups(cluster, child_id)
     cluster.run("metadata", "recover", f"--abandon={child_id}")
     cluster.run("database", "delete", "parent", "--force")
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not list_object_paths(cluster, 1), "the parent is erased", 30)
-    check_promise(all(path.exists() for path in layer_paths), "the branch has lost its layers")
+    wait_until(
+        lambda: set(list_object_paths(cluster, 1)) <= set(layer_paths), "the parent is erased"
+    )
+
+    for path, content in child_backups.items():
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(content)
+    assert recover_from_archive(cluster)["child"]["warning"] == ""
+    assert_pages_match(cluster, "child", wal)
+
+
+def test_outdated_marker_in_a_copy_of_the_store_erases_no_successor(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.run("database", "create", "db", "--shards=1")
+    successor_id = recover_from_archive(cluster)["db"]["id"]
+    append_pages(cluster, "db", WalGenerator())
+    archive_logs(cluster, "db")
+    erase_all_disks(cluster)
+    # The copy's first pass ran during the recovery, and its last one has missed the backup.
+    (cluster.directory / f"objects/databases/{successor_id}/unfinished").touch()
+    remove_backups(cluster, successor_id)
+    result = cluster.run("--json", "metadata", "recover", "--from-archive", check=False)
+    assert [row["id"] for row in json.loads(result.stdout)["omitted_databases"]] == [successor_id]
+    assert list(cluster.directory.glob(f"objects/databases/{successor_id}/log/*/0*"))
+
+
+def test_deletion_of_an_abandoned_branch_frees_what_it_has_inherited(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    create_loaded_database(cluster, "parent")
+    child_id = cluster.run_json("database", "branch", "child", "--from=parent")["id"]
+    lose_etcd(cluster)
+    remove_backups(cluster, child_id)
+    cluster.run("metadata", "recover", f"--abandon={child_id}")
+    cluster.run("database", "delete", "parent", "--force")
+    cluster.run("metadata", "recover", "--force", f"--delete={child_id}")
+    wait_until(lambda: not list_object_paths(cluster, 1), "the parent is erased")

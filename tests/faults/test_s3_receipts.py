@@ -1,7 +1,9 @@
 """A listing needs its receipt, except in the deletion that frees a full S3 store."""
 
+import base64
 import contextlib
 import os
+import re
 
 import pytest
 
@@ -10,6 +12,7 @@ from tests.faults.http_proxies import HttpProxy
 from tests.faults.minio import CREDENTIALS
 from tests.faults.test_undetected_wrong_store import PartialListingProxy
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.stored_objects import run_scrub
 
 
@@ -24,25 +27,61 @@ class ReceiptRefusingProxy(PartialListingProxy):
         return super().forward_request(path, body, send)
 
 
-@pytest.mark.parametrize("status", [500, 507])
-def test_diverted_listing_without_a_receipt_is_not_taken_for_a_lost_object(
-    minio, start_small_cluster, create_client, status
-):
+def start_archived_cluster(minio, start_small_cluster, create_client, proxy):
     def append_and_count_objects():
         database.append_pages(256)
         paths = minio.bucket_directory.glob("databases/1/log/*/*")
         return sum("~" not in path.name for path in paths)  # Receipts have a tilde.
 
+    location = f"--object-store=http://{proxy.address}/pages"
+    cluster = start_small_cluster(location, shard_server_count=1, environment=CREDENTIALS)
+    database = GeneratedDatabase(cluster, create_client(cluster, 60), retention_seconds=3600)
+    wait_until(lambda: append_and_count_objects() >= 3, "the archive has three objects")
+    assert run_scrub(cluster)["findings"] == []
+    return cluster
+
+
+@pytest.mark.parametrize("status", [500, 507])
+def test_diverted_listing_without_a_receipt_is_not_taken_for_a_lost_object(
+    minio, start_small_cluster, create_client, status
+):
     with contextlib.closing(ReceiptRefusingProxy(minio.bucket_url.split("/")[2])) as proxy:
-        location = f"--object-store=http://{proxy.address}/pages"
-        cluster = start_small_cluster(location, shard_server_count=1, environment=CREDENTIALS)
-        database = GeneratedDatabase(cluster, create_client(cluster, 60), retention_seconds=3600)
-        wait_until(lambda: append_and_count_objects() >= 3, "the archive has three objects")
-        assert run_scrub(cluster)["findings"] == []
+        cluster = start_archived_cluster(minio, start_small_cluster, create_client, proxy)
         proxy.status, proxy.is_faulty = status, True
         report = run_scrub(cluster)
         assert report["findings"] == []
         assert "cannot confirm a listing" in str(report)
+
+
+class ForeignTokenProxy(HttpProxy):
+    """Answers the first page of the archive's listings as a store with only delete markers would.
+
+    Its continuation token follows the first object, and the cluster's store accepts it.
+    """
+
+    is_faulty = False
+
+    def forward_request(self, path, body, send):
+        status, content = send(body)
+        is_first_page = path.endswith("?list-type=2&prefix=databases%2F1%2Flog%2F")
+        if self.is_faulty and is_first_page:
+            token = base64.b64encode(re.search(rb"<Key>([^<~]*)</Key>", content)[1])
+            content = (
+                b"<ListBucketResult><IsTruncated>true</IsTruncated>"
+                b"<NextContinuationToken>%s</NextContinuationToken></ListBucketResult>" % token
+            )
+        return status, content
+
+
+@open_bug("bug-upload-to-foreign-s3-server")
+def test_foreign_page_with_an_accepted_token_is_not_believed(
+    minio, start_small_cluster, create_client
+):
+    with contextlib.closing(ForeignTokenProxy(minio.bucket_url.split("/")[2])) as proxy:
+        cluster = start_archived_cluster(minio, start_small_cluster, create_client, proxy)
+        proxy.is_faulty = True
+        findings = run_scrub(cluster)["findings"]
+        check_promise(not findings, f"an intact archive object is reported as lost: {findings}")
 
 
 class FullStoreProxy(HttpProxy):

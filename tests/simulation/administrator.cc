@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "metadata/records.h"
+#include "metadata/kept_objects.h"
 #include "tools/generator/compute.h"
 
 namespace pagestore::simulation {
@@ -101,10 +101,22 @@ Task<Status> Administrator::delete_all_databases(TimePoint deadline) {
 
 std::string Administrator::find_remaining_name(DatabaseId database_id) const {
   const auto& entries = simulator_.get_metadata_store_state().entries;
-  if (entries.contains(make_database_key(database_id))) return make_database_key(database_id);
+  // What an abandoned or omitted branch has inherited stays, and with it the owner's record.
+  auto objects = simulator_.get_object_store_state().objects;
+  const std::string prefix = fmt::format("databases/{}/", database_id);
+  size_t kept_count = 0;
+  for (const auto& [key, entry] : entries) {
+    if (!key.starts_with(kKeptObjectPrefix)) continue;
+    const KeptObjectsRecord record = decode_record<KeptObjectsRecord>(entry).value().record;
+    for (const std::string& name : record.object_names) {
+      if (name.starts_with(prefix)) kept_count += objects.erase(name);
+    }
+  }
+  if (kept_count == 0 && entries.contains(make_database_key(database_id))) {
+    return make_database_key(database_id);
+  }
   return find_first_key(entries, make_pointer_prefix(database_id)) +
-         find_first_key(simulator_.get_object_store_state().objects,
-                        fmt::format("databases/{}/", database_id));
+         find_first_key(objects, prefix);
 }
 
 }  // namespace pagestore::simulation
