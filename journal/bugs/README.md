@@ -112,6 +112,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A node could create a new cluster UUID during a recovery](bug-new-cluster-uuid-during-recovery.md)
 - [`node wait` returned while a log replica was still recovering](bug-node-wait-ignores-recovery.md)
 - [An abandoned or omitted branch loses the layers that it shares](bug-omitted-branch-loses-shared-layers.md)
+- [An outdated marker in a copy of the store made a recovery erase a database](bug-outdated-copy-marker-erases-successor.md)
 - [After `--from-archive`, a branch served a page that its parent had quarantined](bug-recovered-branch-misses-finding.md)
 - [With nodes of 0.3.0, a recovered database is not a copy](bug-recovered-database-is-no-copy-before-upgrade.md)
 - [`metadata recover` accepted a copy of the store that left a gap in a log](bug-recovery-accepts-log-gap.md)
