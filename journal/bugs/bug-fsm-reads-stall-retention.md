@@ -6,12 +6,16 @@
 FSM leaves a second. The retention LSN did not advance for 114 s and 89 s, each time until the load ended, and no error was logged. Without the FSM
 reads it advances at least every 8 s. With 300 MiB and 1 MB/s there is no stall.
 
-**Cause.** Not confirmed. `read_dependent_value` in `src/storage/fsm/dependent_reader.cc` holds the key's replay lock during a whole replay. The
-background builder of FSM images pauses inside it while foreground reads keep `fsm_replay_budget` in debt, and the preparation of retention needs the
-same lock.
+**Cause.** The preparation of retention slept after each FSM key until `retention_budget` was paid. Foreground replays are charged to that budget
+and never wait, so they kept it up to 2 s in debt. A log of the keys showed images of 1 to 5 ms, each followed by a sleep of 0.6 to 2 s, for over a thousand keys.
 
-**Proposed fix.** If that is confirmed, end the pauses of a background replay once another reader waits for its lock.
+**Wrong guess.** The report suspected the replay lock, which the background builder of images held during its pauses. That does delay reads and
+retention, as a simulation with a refused chain budget shows, so a background replay now releases it first. But with only that change, the stall remained.
 
-**Test.** None. The reproduction needs up to 140 s and 5 GB of disk, and depends on the machine's speed.
+**Fix.** After a key, `image_keys` in `src/storage/compaction/retention.cc` sleeps at most for the reads that were charged during that key's image,
+at an eighth of the budget's rate, because eight keys are imaged at once. Its own reads so stay within the budget.
 
-**Open.** No fix has been attempted.
+**Test.** `RetentionDoesNotPayForForegroundReadsAfterEachKey` and `RateLimitOfABackgroundImageDelaysNeitherReadsNorRetention` in
+`src/storage/layered_store_test.cc`. The load was repeated with 250 MiB, where the stall showed in 3 of 3 runs before the fix.
+
+**Cost.** Under FSM reads, retention can add its 1,000 device reads a second to theirs. A long chain can be replayed once more.

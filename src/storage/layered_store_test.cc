@@ -190,6 +190,54 @@ TEST_F(LayeredStoreTest, LongDependentChainIsImagedInBackground) {
   EXPECT_LT(replica.dependent_piece_count, cluster.options.dependent_image_piece_count);
 }
 
+Task<> exceed_budget(Scheduler& scheduler, DeviceReadBudget& budget) {
+  while (true) {
+    budget.add_reads(scheduler.get_time(), 64);
+    co_await sleep_for(scheduler, 30ms);
+  }
+}
+
+TEST_F(LayeredStoreTest, RetentionDoesNotPayForForegroundReadsAfterEachKey) {
+  TestReplica& replica = cluster.add_primary();
+  for (PageKey key = kFsmKey; key.block < 800; ++key.block)
+    append({make_candidate(key, draw_content(), 0)});
+  StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  TaskGroup tasks;
+  tasks.spawn(exceed_budget(replica.node.get_runtime(), state.context.jobs.retention_budget));
+  run_for(5s);
+  cluster.set_retention(cluster.retention_lsn, get_last_lsn());
+  EXPECT_TRUE(cluster.simulator.run_until(
+      [this] { return get_pointer().prepared_lsn == get_last_lsn(); }, 20s));
+}
+
+// Every read of a stored chain takes the replay lock.
+class RefusedChainTest : public StoreFixture {
+ protected:
+  RefusedChainTest() : StoreFixture(make_options()) {}
+
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.chain_buffer_bytes = 0;
+    options.idle_timeout = 1h;
+    return options;
+  }
+};
+
+TEST_F(RefusedChainTest, RateLimitOfABackgroundImageDelaysNeitherReadsNorRetention) {
+  TestReplica& replica = cluster.add_primary();
+  replica.background_replay_delay = 1min;
+  for (int count = 0; count < 100; ++count) append({make_candidate(kFsmKey, draw_content(), 0)});
+  flush(replica);
+  // The first image can be of the layer in memory.
+  const size_t piece_count = cluster.options.dependent_image_piece_count;
+  ASSERT_TRUE(cluster.simulator.run_until(
+      [&] { return replica.dependent_piece_count > piece_count; }, 2min));
+  const TimePoint start_time = cluster.simulator.get_time();
+  read(replica, kFsmKey, get_last_lsn());
+  advance_retention(get_last_lsn());
+  EXPECT_LT(cluster.simulator.get_time() - start_time, 30s);
+}
+
 TEST_F(LayeredStoreTest, CopyOutlivesItsSourceAndRetention) {
   TestReplica& replica = cluster.add_primary();
   write_pages(6, 3);

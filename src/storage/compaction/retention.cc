@@ -169,11 +169,16 @@ class Preparation {
     // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
     const auto image_next_key = [&](size_t index) -> Task<Status> {
       CO_RETURN_IF_ERROR(co_await wait_for_image_space());
+      const DeviceReadBudget& budget = state_.context.jobs.retention_budget;
+      const Duration previous_cost = budget.get_total_cost();
       const Status status = co_await image_key(keys[index]);
       // The heap pages of a leaf are spread evenly over the shards, so this worker's replays stand
       // for those of the others. A slower round covers more log with one replay of each page.
-      co_await sleep_for(runtime,
-                         state_.context.jobs.retention_budget.get_delay(runtime.get_time()));
+      // Foreground reads can keep the budget in debt, so a key pays only for the reads during its
+      // own image, at this task's share of the rate.
+      const Duration max_delay =
+          (budget.get_total_cost() - previous_cost) * int64_t{kConcurrentImageCount};
+      co_await sleep_for(runtime, std::min(max_delay, budget.get_delay(runtime.get_time())));
       co_return status;
     };
     CO_RETURN_IF_ERROR(

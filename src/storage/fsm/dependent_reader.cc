@@ -64,7 +64,8 @@ Task<Status> load_dependent_chain(StoreState& state, const LayerSet& layers, boo
 }
 
 Task<Result<ValuePtr>> replay_dependent_chain(StoreState& state, PageKey key, Lsn lsn,
-                                              const Chain& chain, ReadOptions options) {
+                                              const Chain& chain, ReadOptions options,
+                                              std::optional<StoreKeyMutexes::Lock>& lock) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
   std::span<const Piece> pieces = chain.pieces;
   if (!pieces.empty() && pieces.front().kind == PieceKind::kImage) {
@@ -91,6 +92,8 @@ Task<Result<ValuePtr>> replay_dependent_chain(StoreState& state, PageKey key, Ls
     state.context.metrics.resolved_truncations.Increment();
     pieces = pieces.subspan(prefix.size());
   }
+  // The rate limit of a background replay must not delay reads, or the preparation of retention.
+  if (options.is_background) lock.reset();
   if (!pieces.empty()) {
     CO_RETURN_IF_ERROR(
         co_await state.host.apply_dependent_pieces(key, pieces, lsn, options, *value));
@@ -127,7 +130,7 @@ Task<Result<ValuePtr>> read_dependent_value(StoreState& state, const LayerSet& l
   CO_RETURN_IF_ERROR(
       co_await resolve_copy(state.context.runtime, sources, layers, key, chain, copy_source));
   if (layers.quarantine) CO_RETURN_IF_ERROR(check_chain_base(layers, key, lsn, chain));
-  Result<ValuePtr> value = co_await replay_dependent_chain(state, key, lsn, chain, options);
+  Result<ValuePtr> value = co_await replay_dependent_chain(state, key, lsn, chain, options, lock);
   lock.reset();
   value = state.reader.finish_read(layers, read, std::move(value));
   if (!value || *value) co_return value;

@@ -21,7 +21,10 @@ class DeviceReadBudget {
   void add_reads(TimePoint now, int64_t read_count) {
     paid_time_ = std::clamp(paid_time_, now, now + burst_duration_ + kMaxDelay) +
                  read_count * read_interval_;
+    total_cost_ += read_count * read_interval_;
   }
+  // Returns the time that all reads so far take at the budget's rate.
+  [[nodiscard]] Duration get_total_cost() const { return total_cost_; }
   // Returns the time until the next reads may start.
   [[nodiscard]] Duration get_delay(TimePoint now) const {
     return std::max(paid_time_, now + burst_duration_) - (now + burst_duration_);
@@ -33,6 +36,7 @@ class DeviceReadBudget {
 
   Duration read_interval_;
   Duration burst_duration_;
+  Duration total_cost_{};
   TimePoint paid_time_;  // At which the bucket is full again.
 };
 

@@ -81,6 +81,7 @@ class TestReplica final : public BranchHost {
   std::shared_ptr<StorageEngine> engine;
   std::unique_ptr<ShardStore> store;
   size_t dependent_piece_count = 0;  // Passed to apply_dependent_pieces.
+  Duration background_replay_delay{};
 
  private:
   [[nodiscard]] Buffer route_pieces(const LogModel::Entry& entry) const;
@@ -365,12 +366,13 @@ inline Task<Result<Buffer>> TestReplica::read_peer_copy(ObjectPart part) {
 }
 
 inline Task<Status> TestReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
-                                                        Lsn lsn, ReadOptions /*options*/,
+                                                        Lsn lsn, ReadOptions options,
                                                         Value& value) {
   CHECK(is_dependent(key) && !pieces.empty());
   dependent_piece_count += pieces.size();
   co_await sleep_for(node.get_runtime(),
-                     cluster_.simulator.get_random_source().draw_duration(0ms, 1ms));
+                     cluster_.simulator.get_random_source().draw_duration(0ms, 1ms) +
+                         (options.is_background ? background_replay_delay : 0ms));
   if (pieces.front().lsn <= cluster_.retention_lsn) {
     co_return make_error(ErrorCode::kLsnTooOld, "dependent piece was not prepared: key={} lsn={}",
                          key, pieces.front().lsn);
