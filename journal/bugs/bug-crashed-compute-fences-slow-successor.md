@@ -8,9 +8,15 @@ writer. The predecessor starts a new server and commits, and the successor exits
 **Cause.** `reopen_writer` in `src/compute/writer_lease.cc` takes a later epoch without an append within 1 s for an attempt of its own whose response
 was lost.
 
-**Proposed fix.** Send a random ID of the compute with `OpenWriter`, keep it in the log's state, and replace only an epoch with that ID.
+**Fix, in part.** `Database::open_writer` records whether a request has gone without its response, and for which epoch. `reopen_writer` replaces a
+later epoch only if such a request of its own can have opened it, and is otherwise fenced.
 
-**Test.** `test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_first_append` in `tests/compute/test_failed_successors.py` is
-expected to fail. A library writer that does not append represents the successor.
+**Test.** `test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_first_append` in `tests/compute/test_failed_successors.py`. A
+library writer that does not append represents the successor.
 
-**Open.** No fix has been attempted.
+**Cost.** None.
+
+## Still open
+
+If a request of the predecessor also fails at that moment, as in a failover of the log, it can still fence a successor that has not appended
+within 1 s. A complete fix sends a random ID with `OpenWriter` and keeps it in the log's state, which is a change of format. It has not been built.

@@ -7,9 +7,13 @@
 
 **Cause.** `check_configuration` in `src/compute/start_check.cc` runs only `postgres -C`, which exits before those checks.
 
-**Proposed fix.** Also query `hba_file`, `wal_level`, `max_prepared_transactions` and `max_replication_slots`, and compare them with the files, the
-saved slots and `pg_twophase`.
+**Fix.** It also queries `hba_file`, `wal_level`, `max_prepared_transactions` and `max_replication_slots`. The server's user must be able to read the
+first, and the others must suffice for the log, the saved slots and `pg_twophase`.
 
-**Test.** `test_compute_with_an_unusable_configuration_fences_nobody` in `tests/compute/test_failed_successors.py` is expected to fail.
+**Test.** `test_compute_with_an_unusable_configuration_fences_nobody` in `tests/compute/test_failed_successors.py`.
 
-**Open.** No fix has been attempted.
+**Cost.** Five more short processes before a running compute is fenced.
+
+## Still open
+
+By the code, a syntax error in `hba_file`, or unusable TLS files, still end both computes. PostgreSQL parses those only in a running server.

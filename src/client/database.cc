@@ -442,7 +442,11 @@ Task<Result<std::unique_ptr<Writer>>> Database::open_writer(
   while (!response.is_opened) {
     const OpenWriterRequest request{get_route().database_id,
                                     replaced_epoch.value_or(response.writer_epoch)};
-    CO_ASSIGN_OR_RETURN(response, co_await LeaderCall(context_, deadline).run(request));
+    LeaderCall call(context_, deadline);
+    Result<OpenWriterRequest::Response> result = co_await call.run(request);
+    if (call.get_attempt_count() > (result ? 1 : 0))
+      unconfirmed_writer_epoch_ = std::max(unconfirmed_writer_epoch_, *request.replaced_epoch + 1);
+    CO_ASSIGN_OR_RETURN(response, std::move(result));
     if (replaced_epoch && !response.is_opened) {
       co_return make_error(ErrorCode::kFenced, "the log has writer_epoch={}, not replaced_epoch={}",
                            response.writer_epoch, *replaced_epoch);

@@ -77,6 +77,11 @@ class Database {
 
   // Fences the previous writer. With replaced_epoch, returns kFenced if that one has another epoch.
   Task<Result<std::unique_ptr<Writer>>> open_writer(std::optional<uint64_t> replaced_epoch = {});
+  // Returns false if no request of open_writer that lacks its response can have opened
+  // writer_epoch.
+  [[nodiscard]] bool may_have_opened(uint64_t writer_epoch) const {
+    return writer_epoch <= unconfirmed_writer_epoch_;
+  }
   // See AnnounceWriterRequest.
   Task<Result<EmptyResponse>> announce_writer();
   // Returns AnnounceFollowerRequest::Response::has_successor.
@@ -137,6 +142,7 @@ class Database {
   // A shard refuses FSM reads while another shard is slow, which must not slow its other reads.
   OverloadThrottle fsm_throttle_{runtime_};
   uint64_t refusal_count_ = 0;
+  uint64_t unconfirmed_writer_epoch_ = 0;
   bool skips_range_check_ = false;
 };
 

@@ -14,6 +14,8 @@ class LeaderCall final : public Call {
         deadline_(deadline),
         backoff_(context.runtime, 1ms, 50ms) {}
 
+  [[nodiscard]] size_t get_attempt_count() const { return attempt_index_; }
+
  private:
   Result<Step> plan_step(TimePoint now) override;
   bool accept_response(size_t attempt_index) override { return attempt_index == attempt_index_; }

@@ -5,9 +5,11 @@
 #include "compute/archive_mode.h"
 #include "compute/listener_check.h"
 #include "compute/mounted_directory.h"
+#include "compute/path_rules.h"
 #include "compute/postgres_command.h"
 #include "compute/received_wal.h"
 #include "metadata/history.h"
+#include "postgres/state/detached_configuration.h"
 #include "protocol/origin_messages.h"
 #include "wal_server/timelines.h"
 
@@ -19,6 +21,26 @@ Result<std::string> read_setting(const ChildProcess& process, const fuse::FileOw
   if (output) return output;
   return make_error(ErrorCode::kInvalidArgument, "PostgreSQL cannot start as user_id={}: {}",
                     owner.user_id, output.error().message);
+}
+
+// PostgreSQL checks these only after it has begun to start.
+Status check_state_settings(const postgres::SettingValues& values, const ComputeFiles& saved,
+                            size_t prepared_count) {
+  const auto slot_count = static_cast<size_t>(std::ranges::count_if(
+      saved.files, [](const auto& file) { return file.path.starts_with(kSlotDirectory); }));
+  const std::string& wal_level = values.at("wal_level");
+  if (wal_level == "minimal" || (slot_count > 0 && wal_level != "logical")) {
+    return make_error(ErrorCode::kInvalidArgument, "wal_level={} is too low: {}", wal_level,
+                      slot_count > 0 ? "the database has a logical replication slot"
+                                     : "the log needs replica or logical");
+  }
+  for (const auto& [name, used_count] : {std::pair("max_replication_slots", slot_count),
+                                         std::pair("max_prepared_transactions", prepared_count)}) {
+    if (parse_number<size_t>(values.at(name)).value_or(0) >= used_count) continue;
+    return make_error(ErrorCode::kInvalidArgument, "{}={} is too low: the database has {}", name,
+                      values.at(name), used_count);
+  }
+  return {};
 }
 
 // A node of release 0.3.0 gives a database that has been recovered from its whole archive the route
@@ -104,6 +126,9 @@ Task<Status> check_configuration(const ComputeContext& context,
   const postgres::RestorePoint point{cursor.end_lsn, cursor.timeline, std::time(nullptr), true};
   CO_ASSIGN_OR_RETURN(const StartupState state,
                       co_await context.host.restore_state(writer, cursor.end_lsn, point));
+  std::error_code error;
+  const auto prepared_count = static_cast<size_t>(std::distance(
+      std::filesystem::directory_iterator(writer.get_directory() / "pg_twophase", error), {}));
   std::vector<ChildProcess> queries;  // Their destructors block, so the mount must end first.
   ReceivedWal wal(context.runtime, context.database, cursor, cursor.end_lsn);
   CO_ASSIGN_OR_RETURN(const ComputeFiles saved, co_await context.database.get_compute_files());
@@ -114,18 +139,33 @@ Task<Status> check_configuration(const ComputeContext& context,
   CO_RETURN_IF_ERROR(co_await directory.mount_files(writer.get_directory(), {}));
   CO_RETURN_IF_ERROR(co_await check_archive_mode(context, command));
   // For the last, PostgreSQL checks combinations of settings and loads shared_preload_libraries.
-  for (const char* name :
-       {"port", "listen_addresses", "unix_socket_directories", "shared_memory_size"}) {
+  constexpr std::array kNames{
+      "port",      "listen_addresses",      "unix_socket_directories",   "hba_file",
+      "wal_level", "max_replication_slots", "max_prepared_transactions", "shared_memory_size"};
+  for (const char* name : kNames) {
     CO_ASSIGN_OR_RETURN(auto query, start_setting_query(command, name, context.options.owner));
     queries.push_back(std::move(query));
   }
-  std::vector<std::string> values;
-  for (const ChildProcess& query : queries) {
-    while (!query.has_exited()) co_await sleep_for(context.runtime, 1ms);
-    CO_ASSIGN_OR_RETURN(values.emplace_back(), read_setting(query, context.options.owner));
+  postgres::SettingValues values;
+  for (size_t index = 0; index < kNames.size(); ++index) {
+    while (!queries[index].has_exited()) co_await sleep_for(context.runtime, 1ms);
+    CO_ASSIGN_OR_RETURN(values[kNames[index]], read_setting(queries[index], context.options.owner));
   }
-  const ListenSettings settings{parse_number<uint16_t>(values[0]).value_or(0), values[1],
-                                values[2]};
+  CO_RETURN_IF_ERROR(check_state_settings(values, saved, prepared_count));
+  // The file can be on the mount, which this thread serves.
+  const fuse::FileOwner& owner = context.options.owner;
+  CO_ASSIGN_OR_RETURN(
+      auto file_check,
+      ChildProcess::start({"test", "-r", values["hba_file"]},
+                          {.user = ChildProcess::User{owner.user_id, owner.group_id}}));
+  queries.push_back(std::move(file_check));
+  while (!queries.back().has_exited()) co_await sleep_for(context.runtime, 1ms);
+  if (!queries.back().wait_for_output()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "user_id={} cannot read hba_file={}",
+                         owner.user_id, values["hba_file"]);
+  }
+  const ListenSettings settings{parse_number<uint16_t>(values["port"]).value_or(0),
+                                values["listen_addresses"], values["unix_socket_directories"]};
   const bool is_port_of_predecessor =
       !mark_port(context.database.get_route().database_id, cursor.system_identifier, settings.port)
            .is_open();

@@ -32,7 +32,10 @@ Task<Result<std::unique_ptr<Writer>>> reopen_writer(Scheduler& scheduler, Databa
     }
     while (is_test_hook_active("hold.compute.before_reopen")) co_await sleep_for(scheduler, 10ms);
     auto writer = co_await database.open_writer(replaced_epoch);
-    if (writer || writer.error().code != ErrorCode::kFenced) co_return writer;
+    if (writer || writer.error().code != ErrorCode::kFenced ||
+        !database.may_have_opened(replaced_epoch + 1)) {
+      co_return writer;
+    }
     co_await sleep_for(scheduler, kFirstAppendTimeout);
   }
 }

@@ -3,15 +3,12 @@
 import os
 import signal
 
-import psycopg2
 import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.compute import Compute
-from tests.support.open_bugs import check_promise, open_bug
 
 
-@open_bug("bug-unusable-configuration-fences-compute")
 @pytest.mark.parametrize(
     ("statement", "settings"),
     [
@@ -30,13 +27,9 @@ def test_compute_with_an_unusable_configuration_fences_nobody(
     compute.run_sql(statement)
     with pytest.raises(RuntimeError):
         start_compute(**settings)
-    try:
-        compute.run_sql("create table item ()")
-    except psycopg2.Error as error:
-        check_promise(False, f"the running compute has ended: {error}")
+    compute.run_sql("create table item ()")
 
 
-@open_bug("bug-crashed-compute-fences-slow-successor")
 def test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_first_append(
     start_cluster, create_client, scratch_directory
 ):
@@ -55,5 +48,5 @@ def test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_f
             "the compute has exited or replaced its server",
             120,
         )
-        check_promise(not compute.is_running(), "the compute has fenced the later writer")
+        assert not compute.is_running(), "the compute has fenced the later writer"
         assert compute.wait_for_exit() == 1
