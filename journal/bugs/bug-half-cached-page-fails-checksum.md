@@ -25,3 +25,5 @@ Both cases give a false checksum error, and no wrong data.
 | Invalidate each fetched page before it is dropped, as the report proposed | The kernel's cache would be limited to the compute's own, which for written pages took `select-only` from 26,000 to 6,500 transactions a second. The stalled `read` remains |
 | Invalidate the other half when a request names only one | The reader has already copied the first half, and the invalidation waits for a lock that this read holds |
 | Bypass the kernel's cache for all relations | It ends both cases, and makes every miss of shared buffers a request. Checksums are the default from 18 on |
+| Bypass it only for read-only opens, as of a backup | A direct read misses the kernel's dirty pages. If a writeback has taken only the second half of one, the backup gets the same error, for up to 30 s and under plain writes |
+| Fetch the other half at the LSN of the first | It needs an LSN for each page in the kernel's cache, whose evictions the compute does not see, and a lease of the oldest |

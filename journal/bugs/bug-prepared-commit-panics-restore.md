@@ -8,11 +8,17 @@ not access status of transaction 32769`. Stock PostgreSQL commits after the same
 **Cause.** The first start deletes the zeroed segments of `list_prepared_timestamp_segments` (`src/postgres/state/slru_segments.cc`), and the skipped
 IDs have put the next ID into another segment. Stock PostgreSQL has this bug only after up to 26,208 further transactions.
 
-**Proposed fix.** No cheap one is known, because stock PostgreSQL deletes the files. A smaller skip of IDs would narrow it.
+**Options.** None has been built.
+
+| Option | Why not |
+|---|---|
+| Files that survive the first start | Each start without the tracking unlinks every segment of `pg_commit_ts`, and the activation creates only the page of the next ID. So only the next ID can help |
+| No skip of IDs in a restore | The store knows the next ID only to a page of `pg_xact`. The exact one needs the ID of every record in the control page, which is a change of format, or log that may be released. A restart of a compute in between has also skipped IDs in the log |
+| `track_commit_timestamp = on` in a restore with prepared transactions | It changes a setting that the user has not chosen, and one start with it off brings the crash back |
 
 **Siblings.** By the code, mounts.
 
 **Test.** `test_restore_commits_a_prepared_transaction_after_a_start_without_the_tracking` in `tests/compute/test_prepared_commits_on_copies.py` is
 expected to fail.
 
-**Open.** No fix has been attempted.
+**Open.** Once the transaction's ID and the next one are in different segments, this is a bug of PostgreSQL.

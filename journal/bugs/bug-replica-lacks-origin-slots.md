@@ -8,10 +8,9 @@
 **Cause.** `src/cli/compute_command.cc` takes the limits of `pg_control` from the end of the log, but the limit of origins is their count at the
 checkpoint (`src/postgres/state/restored_directory.cc`), or the default of 10.
 
-**Proposed fix.** Give a replica a generous limit, such as twice the count at the end of the log, and double it after this failure.
+**Fix.** `raise_origin_limit` in `src/compute/standby_files.cc` gives a replica room for 1,024 more origins than it has at its checkpoint, unless its
+configuration has more. An option after `--` overrides that. More new origins than that within one checkpoint interval still take it down until the next.
 
-**Siblings.** By the code, each further origin repeats the outage, because the limit has no spare slot.
+**Test.** `test_replica_replays_more_origins_than_the_default_limit` in `tests/compute/test_replica_start.py`.
 
-**Test.** `test_replica_replays_more_origins_than_the_default_limit` in `tests/compute/test_replica_start.py` is expected to fail.
-
-**Open.** No fix has been attempted.
+**Cost.** Up to version 17, the setting is `max_replication_slots`, which takes about 0.4 MB of shared memory.

@@ -8,10 +8,11 @@ replica is `consistent recovery state reached`. A stock standby waits likewise.
 **Cause.** `src/compute/recovery_start.cc` selects that checkpoint, whose list of running transactions is overflowed. PostgreSQL waits for a complete
 list, which no primary writes, and `src/compute/instance.cc` waits without a limit or a message.
 
-**Proposed fix.** Start at an earlier retained checkpoint that a complete list follows. Otherwise fail with the cause.
+**Fix.** `find_recovery_start` applies PostgreSQL's rule to the lists of running transactions up to the end of the log: a standby opens after a complete
+list, a shutdown checkpoint, or a list whose oldest transaction began after the first one. It selects the last checkpoint from which that holds. If no
+such checkpoint is retained, the start fails and names the subtransactions, and a replacement tries again.
 
-**Siblings.** Not run: with a live primary, the start or replacement of a replica waits until that transaction ends.
+**Test.** `test_replica_starts_before_an_overflowed_snapshot` and `test_replica_names_an_overflowed_snapshot_without_an_earlier_checkpoint` in
+`tests/compute/test_replica_start.py`. They replace an expected failure that accepted either outcome within 15 s.
 
-**Test.** `test_replica_starts_or_fails_after_an_overflowed_snapshot` in `tests/compute/test_replica_start.py` is expected to fail.
-
-**Open.** No fix has been attempted.
+**Cost.** Such a start replays more WAL. Without an earlier checkpoint, a first start fails where it waited for a live primary to end the transaction.

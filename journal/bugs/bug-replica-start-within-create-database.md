@@ -8,10 +8,12 @@
 **Cause.** `src/postgres/state/restored_directory.cc` creates a database's directory only with its relation map or a relation. At that LSN it has
 neither.
 
-**Proposed fix.** Keep `CREATE_WAL_LOG` in the state, and restore the directory with its `PG_VERSION`.
+**Fix.** A replica gets a directory with `PG_VERSION` for each database whose relation map the WAL after its redo LSN writes
+(`complete_standby_files` in `src/compute/standby_files.cc`). Redo tolerates an existing one. If that record follows only after the replica's start,
+the server is replaced once.
 
-**Siblings.** [A checkpoint within the creation of a multixact](bug-replica-lacks-multixact-page.md). `STRATEGY FILE_COPY` is not affected.
+**Rejected.** To keep `CREATE_WAL_LOG` in the state: a change of format, which would not help logs that are already stored.
 
-**Test.** `test_replica_starts_at_a_checkpoint_within_create_database` in `tests/compute/test_replica_start.py` is expected to fail.
+**Test.** `test_replica_starts_at_a_checkpoint_within_create_database` in `tests/compute/test_replica_start.py`.
 
-**Open.** No fix has been attempted.
+**Cost.** None.

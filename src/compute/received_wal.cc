@@ -65,6 +65,10 @@ Task<Result<Buffer>> ReceivedWal::read_page(Lsn page_lsn, bool allows_gaps) {
   const Lsn start_lsn = start_cursor_.end_lsn;
   if (allows_gaps && page_lsn < start_lsn && start_lsn < page_lsn + kWalPageSize)
     store(page.data() + offsetof(postgres::WalPageHeader, timeline), start_cursor_.timeline);
+  for (auto patch = patches_.lower_bound(std::max(page_lsn, replayed_lsn_));
+       allows_gaps && patch != patches_.end() && patch->first < page_lsn + size; ++patch) {
+    page[patch->first - page_lsn] = patch->second;
+  }
   co_return Buffer(std::move(page));
 }
 

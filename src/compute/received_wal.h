@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "compute/server_wal.h"
 #include "wal_server/log_reader.h"
@@ -14,6 +15,8 @@ class ReceivedWal final : public ServerWal {
   ReceivedWal(Scheduler& scheduler, Database& database, const postgres::WalCursor& start_cursor,
               Lsn base_lsn);
 
+  // Recovery reads these bytes instead of the log's. It has passed them before any client connects.
+  void set_patches(std::map<Lsn, uint8_t> patches) { patches_ = std::move(patches); }
   // PostgreSQL has reported that it has replayed every record up to lsn.
   void advance_replayed_lsn(Lsn lsn) { replayed_lsn_ = std::max(replayed_lsn_, lsn); }
   // PostgreSQL has completed a restartpoint, and reads no record before its redo_lsn.
@@ -55,6 +58,7 @@ class ReceivedWal final : public ServerWal {
   Lsn restart_lsn_;
   Lsn read_end_lsn_;  // Recovery has read nothing beyond it, except its first checkpoint.
   Lsn written_end_lsn_;
+  std::map<Lsn, uint8_t> patches_;
   std::deque<Write> writes_;  // Contiguous, up to written_end_lsn_.
 };
 

@@ -1,6 +1,7 @@
 #include "client/retention_lease.h"
 #include "compute/received_wal.h"
 #include "compute/role.h"
+#include "compute/standby_files.h"
 #include "wal_server/socket_address.h"
 #include "wal_server/wal_server.h"
 
@@ -27,12 +28,15 @@ class ReplicaRole final : public Role {
   }
 
   Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer) override {
-    CO_ASSIGN_OR_RETURN(StartupState state, co_await context_.host.restore_standby(writer, start_));
+    CO_ASSIGN_OR_RETURN(StartupState state,
+                        explain_failure(co_await context_.host.restore_standby(writer, start_)));
+    CO_RETURN_IF_ERROR(complete_standby_files(writer, start_, state));
     CO_ASSIGN_OR_RETURN(const auto control, postgres::parse_control_file(state.control_file));
     parameters_ = control.parameters;
     postgres::WalCursor cursor = start_.log_end;
     cursor.end_lsn = start_.checkpoint.redo_lsn;
     wal_.emplace(context_.runtime, context_.database, cursor, start_.base_lsn);
+    wal_->set_patches(start_.patches);
     co_return state;
   }
 
@@ -55,6 +59,7 @@ class ReplicaRole final : public Role {
     co_return std::vector<std::string>{
         fmt::format("primary_conninfo=host=@{} port={} user=pagestore", socket_name, kSocketPort),
         "hot_standby=on",
+        "allow_in_place_tablespaces=on",
         "primary_slot_name=",
         "wal_receiver_create_temp_slot=off",
         "restore_command=",
@@ -77,13 +82,20 @@ class ReplicaRole final : public Role {
   }
 
  private:
+  template <typename T>
+  Result<T> explain_failure(Result<T> result) const {
+    if (result || start_.is_last_checkpoint) return result;
+    return explain_earlier_checkpoint(result.error());
+  }
+
   Task<Status> lease_last_checkpoint() {
     Database& database = context_.database;
     CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
-    CO_ASSIGN_OR_RETURN(start_, co_await find_recovery_start(database, status.cursor));
-    CO_RETURN_IF_ERROR(
+    CO_ASSIGN_OR_RETURN(start_,
+                        co_await find_recovery_start(context_.runtime, database, status.cursor));
+    CO_RETURN_IF_ERROR(explain_failure(
         co_await take_retention_lease(context_.client, database.get_route().database_id,
-                                      kReplicaLeaseHolder, start_.base_lsn, start_.base_lsn));
+                                      kReplicaLeaseHolder, start_.base_lsn, start_.base_lsn)));
     co_return {};
   }
 

@@ -3,8 +3,7 @@
 import contextlib
 import json
 import os
-import signal
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -12,7 +11,6 @@ from tests.support import postgres
 from tests.support.admin_api import HttpClient
 from tests.support.cluster import wait_until
 from tests.support.compute import Compute
-from tests.support.open_bugs import check_promise, open_bug
 
 MAX_LEASED_LSN_COUNT = 256
 # A later checkpoint would let the replica start after the records under test.
@@ -38,15 +36,6 @@ def append_wal(cluster, source):
     cluster.run("wal", "append", "db", *source.get_wal_options())
 
 
-def check_replica_starts(replica, known_error):
-    """Only a failure whose log contains known_error counts as the broken promise."""
-    try:
-        replica.start("--read-only")
-    except RuntimeError as error:
-        check_promise(known_error not in str(error), f"the replica has not started: {known_error}")
-        raise
-
-
 def test_replica_starts_with_a_full_quota_of_leases(cluster, source, replica):
     source.run_sql("create table item (id int)")
     script = "insert into item values (1); select pg_current_wal_flush_lsn();\n"
@@ -61,7 +50,6 @@ def test_replica_starts_with_a_full_quota_of_leases(cluster, source, replica):
     assert replica.run_sql("select count(*) from item") == [(len(lsns) + 1,)]
 
 
-@open_bug("bug-replica-cannot-replay-tablespace")
 def test_replica_replays_an_in_place_tablespace(create_database, start_compute, replica):
     create_database()
     start_compute(**SETTINGS).run_sql(
@@ -69,25 +57,33 @@ def test_replica_replays_an_in_place_tablespace(create_database, start_compute, 
         "create tablespace space location ''",
         "create table item tablespace space as select 1",
     )
-    check_replica_starts(replica, "unexpected directory entry")
+    replica.start("--read-only")
     assert replica.run_sql("table item") == [(1,)]
 
 
-@open_bug("bug-replica-cannot-replay-tablespace")
-def test_replica_replays_a_linked_tablespace(cluster, source, replica, scratch_directory):
+@pytest.mark.parametrize("is_running", [False, True])
+def test_replica_replays_a_linked_tablespace(
+    cluster, source, replica, scratch_directory, is_running
+):
     location = scratch_directory / "space"
     location.mkdir()
     postgres.grant_to_server_user(location)
+    source.run_sql("checkpoint")
+    if is_running:
+        append_wal(cluster, source)
+        replica.start("--read-only")
     source.run_sql(
-        f"checkpoint; create tablespace space location '{location}';"
+        f"create tablespace space location '{location}';"
         "create table item tablespace space as select 1"
     )
     append_wal(cluster, source)
-    check_replica_starts(replica, "could not create symbolic link")
+    if is_running:
+        replica.wait_for_server(2)
+    else:
+        replica.start("--read-only")
     assert replica.run_sql("table item") == [(1,)]
 
 
-@open_bug("bug-replica-lacks-origin-slots")
 def test_replica_replays_more_origins_than_the_default_limit(
     create_database, start_compute, replica
 ):
@@ -98,33 +94,49 @@ def test_replica_replays_more_origins_than_the_default_limit(
         "select pg_replication_origin_create('source_' || id), "
         "pg_replication_origin_advance('source_' || id, '0/1') from generate_series(1, 11) id"
     )
-    check_replica_starts(replica, "could not find free replication state slot")
+    replica.start("--read-only")
     assert replica.run_sql("select count(*) from pg_replication_origin") == [(11,)]
 
 
-@open_bug("bug-replica-start-hangs-after-overflow")
-def test_replica_starts_or_fails_after_an_overflowed_snapshot(
-    create_database, start_compute, replica
-):
-    create_database()
-    primary = start_compute(**SETTINGS)
+def kill_after_overflowed_checkpoint(primary):
     primary.run_sql("create table item (id int)")
     with primary.open_session() as session:
         session.run_sql("begin", *["savepoint s; insert into item values (1)"] * 100)
         primary.run_sql("insert into item values (0)", "checkpoint")
         primary.kill()
-    with ThreadPoolExecutor() as executor:
-        start = executor.submit(replica.start, "--read-only")
-        if is_pending := bool(wait([start], timeout=15).not_done):
-            replica.send_signal(signal.SIGKILL)
-    check_promise(not is_pending, "the replica has neither started nor failed after 15 s")
-    if start.exception():
-        assert "subtransaction" in str(start.exception())
-    else:
-        assert replica.run_sql("table item") == [(0,)]
 
 
-@open_bug("bug-replica-start-within-create-database")
+def test_replica_starts_before_an_overflowed_snapshot(create_database, start_compute, replica):
+    create_database()
+    kill_after_overflowed_checkpoint(start_compute(**SETTINGS))
+    replica.start("--read-only")
+    assert replica.run_sql("table item") == [(0,)]
+
+
+def test_replica_names_an_overflowed_snapshot_without_an_earlier_checkpoint(
+    cluster, start_server, replica
+):
+    source = start_server(SETTINGS | {"max_prepared_transactions": 1})
+    source.run_sql("create table item (id int)")
+    source.run_sql(
+        "begin;" + "savepoint s; insert into item values (1);" * 100 + "prepare transaction 'p'"
+    )
+    cluster.run("database", "create", "db", "--shards=2", f"--source={source.conninfo}")
+    source.run_sql("insert into item values (0); checkpoint")
+    append_wal(cluster, source)
+    with pytest.raises(RuntimeError, match="over 64 subtransactions"):
+        replica.start("--read-only")
+
+
+def test_replica_has_whole_segments_of_multixacts(create_database, start_compute, replica):
+    """A checkpoint can begin between the creation of a page and the record that first uses it."""
+    create_database()
+    start_compute(**SETTINGS)
+    replica.start("--read-only")
+    for name in ("offsets", "members"):
+        assert len((replica.mount_point / f"pg_multixact/{name}/0000").read_bytes()) == 256 << 10
+
+
 def test_replica_starts_at_a_checkpoint_within_create_database(cluster, source, replica):
     """A FIFO as the template's relation map blocks the statement after its first record."""
     map_path = source.data_directory / "base/1/pg_filenode.map"
@@ -143,5 +155,5 @@ def test_replica_starts_at_a_checkpoint_within_create_database(cluster, source, 
             fifo.write(saved_path.replace(map_path).read_bytes())
     creation.result()
     append_wal(cluster, source)
-    check_replica_starts(replica, "pg_filenode.map")
+    replica.start("--read-only")
     assert replica.run_sql("select 1", database="tenant") == [(1,)]
