@@ -24,7 +24,6 @@ What repeated:
 
 ## Leads that nobody has tried
 
-- If a log starts exactly after a segment switch, as a branch can, `wal append` compares only that record's CRC, which diverged WAL of equal length shares.
 - A log follower that restarts before the activation, and then gets no entry, has no end in etcd.
 - Inherited evidence no longer reaches a sibling that branched before it, once the parent is deleted. Sealed reads while a successor lags by over 2 s under full load.
 - Page repairs after a wraparound, with a standby's backup as the import, with quarantined catalogs, after a real `pg_upgrade`, and with thousands of databases.

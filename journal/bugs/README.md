@@ -179,6 +179,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Import, append and follow
 
+- [A log that ended with a segment switch accepted the WAL of a diverged source](bug-diverged-wal-accepted-after-switch.md)
 - [The log followed a timeline that a second recovery had abandoned](bug-abandoned-timeline-is-followed.md)
 - [`wal append` of a diverged source exited with 0](bug-append-accepts-uncompared-source.md)
 - [`wal append` followed the timeline of a test restore](bug-append-follows-test-restore.md)
@@ -538,6 +539,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A restarted leader dropped the tail of a shard that was down](bug-restarted-leader-drops-unreported-tail.md)
 - [A log with one server down waits after its leader restarts](bug-restarted-leader-needs-third-replica.md)
 - [Restarts on a full disk used up the journal's reserve](bug-restarts-use-up-journal-reserve.md)
+- [A former disk passed as current after a detected rollback](bug-former-disk-passes-as-current.md)
 - [A rolled-back and a lost disk shortened a log without an error](bug-rollback-shortens-log.md)
 - [A rolled-back log leader made a shard serve a failed page](bug-rolled-back-leader-reports-empty-tail.md)
 - [A second `node mark-lost` ends a log whose three disks are intact](bug-second-mark-lost-stops-log.md)

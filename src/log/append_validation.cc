@@ -85,18 +85,6 @@ size_t count_state_change_bytes(const postgres::StateEffects& state) {
   return byte_count;
 }
 
-bool has_timestamp(const postgres::WalRecord& record) {
-  if (record.resource_manager == postgres::kTransactionId) {
-    // The lower operations commit, prepare or abort.
-    constexpr uint8_t kOperationMask = 0x70;
-    constexpr uint8_t kAssignmentOperation = 0x50;
-    return (record.info & kOperationMask) < kAssignmentOperation;
-  }
-  // A checkpoint has only whole seconds, which two histories can share.
-  return record.resource_manager == postgres::kXlogId &&
-         record.info == postgres::kXlogEndOfRecovery;
-}
-
 Status apply_chunk(LogTail& tail, const WalChunk& chunk, bool is_committed) {
   RETURN_IF_ERROR(check_chunk_start(tail, chunk));
   thread_local postgres::WalDecoder decoder;
@@ -205,6 +193,18 @@ Status apply_content(LogTail& tail, const ImportEnd& end) {
 }
 
 }  // namespace
+
+bool has_timestamp(const postgres::WalRecord& record) {
+  if (record.resource_manager == postgres::kTransactionId) {
+    // The lower operations commit, prepare or abort.
+    constexpr uint8_t kOperationMask = 0x70;
+    constexpr uint8_t kAssignmentOperation = 0x50;
+    return (record.info & kOperationMask) < kAssignmentOperation;
+  }
+  // A checkpoint has only whole seconds, which two histories can share.
+  return record.resource_manager == postgres::kXlogId &&
+         record.info == postgres::kXlogEndOfRecovery;
+}
 
 Status check_chunk_start(const LogTail& tail, const WalChunk& chunk) {
   if (tail.import_lsn != Lsn{}) {

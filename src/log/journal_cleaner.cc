@@ -228,7 +228,8 @@ size_t JournalCleaner::compute_tail_limit_bytes() const {
 Task<> JournalCleaner::archive_before_release() {
   Journal& journal = environment_.journal;
   const LogOptions& options = environment_.options;
-  for (uint64_t sequence = journal.get_last_sequence();; ++sequence) {
+  for (uint64_t sequence = journal.get_last_sequence();;
+       sequence = journal.find_next_sequence(sequence)) {
     while ((journal.get_last_sequence() + 1 - sequence) * options.segment_bytes <=
            std::max<uint64_t>(compute_target_bytes() - options.retained_journal_bytes / 4,
                               options.segment_bytes)) {

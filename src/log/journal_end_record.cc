@@ -8,6 +8,10 @@
 namespace pagestore {
 namespace {
 
+// A former disk can be above the copy by whatever it wrote before a publication. The journal's
+// later segments must be above that too.
+constexpr uint64_t kSkippedSegmentCount = uint64_t{1} << 32;
+
 std::string make_journal_end_key(const WorkerContext& context) {
   return fmt::format("{}{}/{}", kJournalEndPrefix, context.node.disk_uuid, context.worker_index);
 }
@@ -40,14 +44,15 @@ Task<JournalEndRecord> load_journal_end(const WorkerContext& context) {
 // The transaction needs no condition: one that takes effect late stores a lower end, which is still
 // one that the journal has had.
 Task<> publish_journal_ends(const WorkerContext& context, Journal& journal, JournalEndRecord loaded,
+                            bool can_be_rolled_back,
                             absl::AnyInvocable<std::vector<DatabaseId>()> list_incomplete_ids) {
   JournalEndRecord record;
   for (const DatabaseId id : list_incomplete_ids())
     record.stopped_logs.push_back({id, loaded.get_end(id)});
   // From then on, only the checkpoints say which replicas the rollback has made incomplete.
-  if (journal.get_durable_end() < loaded.end) {
+  if (can_be_rolled_back && loaded.end != SegmentEnd{}) {
     co_await journal.wait_until_durable(journal.get_last_ticket());
-    journal.skip_segments(loaded.end.sequence);
+    journal.skip_segments(loaded.end.sequence + kSkippedSegmentCount);
   }
   for (SegmentEnd published_end = loaded.end;;
        co_await sleep_for(context.runtime, kJournalEndInterval)) {

@@ -36,8 +36,10 @@ struct JournalEndRecord {
 Task<JournalEndRecord> load_journal_end(const WorkerContext& context);
 
 // Keeps the copy current, after `loaded`. Never returns, and does nothing while the journal is
-// idle. No commit waits for it. list_incomplete_ids returns ascending IDs.
+// idle. No commit waits for it. can_be_rolled_back says that the journal lacks frames which it has
+// had. list_incomplete_ids returns ascending IDs.
 Task<> publish_journal_ends(const WorkerContext& context, Journal& journal, JournalEndRecord loaded,
+                            bool can_be_rolled_back,
                             absl::AnyInvocable<std::vector<DatabaseId>()> list_incomplete_ids);
 
 }  // namespace pagestore

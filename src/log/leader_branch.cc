@@ -1,4 +1,5 @@
 // The leader's part in the creation of a branch.
+#include "log/append_validation.h"
 #include "log/branch_tail.h"
 #include "log/entry_reader.h"
 #include "log/leader.h"
@@ -8,9 +9,18 @@
 namespace pagestore {
 namespace {
 
+// Limits of the search for a timed record in the archive, for which a branch's creation waits.
+constexpr uint64_t kMaxSearchedEntryCount = 64;
+constexpr uint64_t kMaxSearchedBytes = 64 * kMiB;
+
 Task<Result<LogEntryPtr>> read_entry(ReplicaPtr replica, uint64_t index) {
-  CO_ASSIGN_OR_RETURN(const auto entries, co_await read_committed_entries(replica, index, 1));
-  if (!entries.empty()) co_return entries.front();
+  auto entries = co_await read_committed_entries(replica, index, 1);
+  // The first index has advanced during the search.
+  if (!entries && entries.error().code == ErrorCode::kLsnTooOld) {
+    entries.error().code = ErrorCode::kUnavailable;
+  }
+  CO_RETURN_IF_ERROR(entries);
+  if (!entries->empty()) co_return entries->front();
   co_return make_error(ErrorCode::kUnavailable, "the log has not committed index={}", index);
 }
 
@@ -38,19 +48,50 @@ Task<Result<LogEntryPtr>> find_entry_above(ReplicaPtr replica, LogTail tail, Lsn
   co_return co_await read_entry(replica, low_index);
 }
 
-// Returns the cursor after the last record of entry that ends at or below lsn.
-Result<postgres::WalCursor> find_cursor(const LogEntry& entry, Lsn lsn) {
-  postgres::WalCursor cursor = entry.start_cursor;
+struct EntryPrefix {
+  postgres::WalCursor cursor;
+  postgres::RecordIdentity last_timed_record;  // All zeros if the prefix has none.
+};
+
+// Decodes the records of entry that end at or below lsn.
+Result<EntryPrefix> decode_prefix(const LogEntry& entry, Lsn lsn) {
+  EntryPrefix prefix{entry.start_cursor};
   const auto* const chunk = entry.find_content<WalChunk>();
-  if (chunk == nullptr) return cursor;
+  if (chunk == nullptr) return prefix;
   postgres::WalDecoder decoder(postgres::WalDecoder::CrcCheck::kSkip);
   decoder.skip_large_state_effects();
-  decoder.start_chunk(cursor, chunk->bytes);
+  decoder.start_chunk(prefix.cursor, chunk->bytes);
   while (true) {
     ASSIGN_OR_RETURN(const postgres::DecodedRecord* const record, decoder.read_record());
-    if (record == nullptr || decoder.get_cursor().end_lsn > lsn) return cursor;
-    cursor = decoder.get_cursor();
+    if (record == nullptr || decoder.get_cursor().end_lsn > lsn) return prefix;
+    prefix.cursor = decoder.get_cursor();
+    if (has_timestamp(record->record)) {
+      prefix.last_timed_record = {record->record.start_lsn, prefix.cursor.last_record_crc};
+    }
   }
+}
+
+Task<Result<EntryPrefix>> load_prefix(ReplicaPtr replica, LogEntryPtr entry, Lsn lsn) {
+  co_return co_await run_offloaded(replica->get_environment().runtime,
+                                   [entry, lsn] { return decode_prefix(*entry, lsn); });
+}
+
+// Returns the last timed record of the entries from first_index to last_index, which end at or
+// below lsn. Returns zeros if there is none, or if the search of the archive reaches its limits.
+Task<Result<postgres::RecordIdentity>> find_last_timed_record(ReplicaPtr replica,
+                                                              uint64_t first_index,
+                                                              uint64_t last_index, Lsn lsn) {
+  if (last_index >= replica->get_base_index()) {
+    co_return replica->get_state(last_index).tail.last_timed_record;
+  }
+  for (uint64_t index = last_index;
+       index >= first_index && last_index - index < kMaxSearchedEntryCount; --index) {
+    CO_ASSIGN_OR_RETURN(const LogEntryPtr entry, co_await read_entry(replica, index));
+    CO_ASSIGN_OR_RETURN(const EntryPrefix prefix, co_await load_prefix(replica, entry, lsn));
+    if (prefix.last_timed_record.start_lsn != Lsn{}) co_return prefix.last_timed_record;
+    if (lsn - entry->start_cursor.end_lsn > kMaxSearchedBytes) break;
+  }
+  co_return postgres::RecordIdentity{};
 }
 
 // tail is committed. Returns nothing if the retained log starts above lsn.
@@ -58,18 +99,18 @@ Task<Result<std::optional<BranchPoint>>> find_branch_point(ReplicaPtr replica, L
                                                            Lsn lsn) {
   BranchPoint point{tail.cursor, tail.pending_backup, tail.last_timed_record, tail.backup_end_lsn};
   if (lsn < tail.cursor.end_lsn) {
-    Result<LogEntryPtr> entry = co_await find_entry_above(replica, tail, lsn);
-    // The first index has advanced during the search.
-    if (!entry && entry.error().code == ErrorCode::kLsnTooOld) {
-      entry.error().code = ErrorCode::kUnavailable;
+    CO_ASSIGN_OR_RETURN(const LogEntryPtr entry, co_await find_entry_above(replica, tail, lsn));
+    if (entry->start_cursor.end_lsn > lsn) co_return std::nullopt;
+    CO_ASSIGN_OR_RETURN(const EntryPrefix prefix, co_await load_prefix(replica, entry, lsn));
+    point.cursor = prefix.cursor;
+    if (point.last_timed_record.start_lsn >= point.cursor.end_lsn) {
+      point.last_timed_record = prefix.last_timed_record;
+      if (point.last_timed_record.start_lsn == Lsn{}) {
+        CO_ASSIGN_OR_RETURN(point.last_timed_record,
+                            co_await find_last_timed_record(replica, tail.first_index,
+                                                            entry->position.index - 1, lsn));
+      }
     }
-    CO_RETURN_IF_ERROR(entry);
-    if ((*entry)->start_cursor.end_lsn > lsn) co_return std::nullopt;
-    CO_ASSIGN_OR_RETURN(point.cursor, co_await run_offloaded(replica->get_environment().runtime,
-                                                             [entry = *entry, lsn] {
-                                                               return find_cursor(*entry, lsn);
-                                                             }));
-    if (point.last_timed_record.start_lsn >= point.cursor.end_lsn) point.last_timed_record = {};
   }
   if (point.cursor.end_lsn == Lsn{}) {
     co_return make_error(ErrorCode::kInvalidArgument, "the database has no data up to lsn={}", lsn);

@@ -49,7 +49,7 @@ Task<> ReplicaTable::load() {
   });
   co_await load_routes();
   environment_.tasks.spawn(publish_journal_ends(environment_.context, environment_.journal,
-                                                known_end,
+                                                known_end, has_journal_damage_,
                                                 [this] { return list_incomplete_ids(); }));
   environment_.tasks.spawn(request_handshakes());
   environment_.tasks.spawn(repair_suspect_entries());

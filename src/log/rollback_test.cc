@@ -170,6 +170,39 @@ TEST_P(RollbackTest, FormerDisksCountAsRolledBackBesideAStoppedLog) {
   EXPECT_FALSE(log_.call(GetLogStatusRequest{other_id}));
 }
 
+TEST_P(RollbackTest, FormerDiskAboveTheCopyCountsAsRolledBack) {
+  append_and_crash();
+  ASSERT_TRUE(restart_log());
+  log_.simulator.run_for(3 * kJournalEndInterval);
+  LogServer& server = log_.servers[1];
+  MetadataStoreState& etcd = log_.simulator.get_metadata_store_state();
+  const auto entries = etcd.entries;
+  for (int count = 0; count < 40; ++count) {  // Each start begins a segment.
+    server.crash();
+    log_.restart(1);
+    log_.append(1);
+    log_.simulator.run_for(kJournalEndInterval);
+  }
+  server.crash();
+  for (const auto& [key, entry] : entries) {
+    if (key.starts_with(kJournalEndPrefix)) etcd.entries[key] = entry;
+  }
+  const DiskSnapshot former_snapshot = server.node.get_disk().take_snapshot();
+  roll_back_disk(1);
+  log_.restart(1);
+  log_.append(1);
+  log_.simulator.run_for(10 * kJournalEndInterval);
+  log_.expect_complete_log(1);
+
+  log_.separate(0);
+  append_and_crash();
+  log_.servers[2].replace_disk();
+  server.node.get_disk().restore_snapshot(former_snapshot);
+  for (size_t index = 0; index < log_.servers.size(); ++index) log_.restart(index);
+  log_.appoint(1);
+  EXPECT_FALSE(log_.get_status());
+}
+
 TEST_P(RollbackTest, RollbackWithinAnOutageOfEtcdShowsInTheArchive) {
   log_.separate(2);
   MetadataStoreState& etcd = log_.simulator.get_metadata_store_state();

@@ -1,7 +1,10 @@
 """Sources whose LSNs coincide with those of another history, or lie at a segment's start."""
 
+import pytest
+
 from tests.oracle.sources import insert_note, make_recovery_target, promote_server, wait_for_result
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import parse_lsn
 
 
@@ -47,6 +50,50 @@ def test_switch_record_does_not_identify_a_history(sources):
     follower = sources.start_follower(second)
     wait_until(lambda: follower.poll() or commit.poll() is not None, "the follower acts")
     assert commit.poll() is None or sources.query_restore() == "synchronous"
+
+
+def diverge_before_equal_switches(sources):
+    """Imports a primary. Returns it, a copy with another note, and the LSN after both switches."""
+    primary = sources.start_primary({"autovacuum": "off"})
+    sources.import_backup(sources.take_backup(primary))
+    primary.stop()
+
+    def insert_and_switch(server, note):
+        query = f"INSERT INTO event VALUES ('{note}'); SELECT pg_switch_wal()"
+        return parse_lsn(server.run_sql(query))
+
+    other = sources.start_copy(primary.data_directory)
+    switch_lsn = insert_and_switch(other, "other")
+    insert_note(other, "later")
+    primary.start()
+    assert insert_and_switch(primary, "first") == switch_lsn
+    return primary, other, f"0/{(switch_lsn | 0xFFFFF) + 1:X}"
+
+
+@pytest.mark.parametrize("has_entry_boundary", [False, True])
+def test_branch_after_a_switch_refuses_a_diverged_source(sources, has_entry_boundary):
+    primary, other, lsn = diverge_before_equal_switches(sources)
+    if has_entry_boundary:
+        sources.append_wal(primary.wal_directory, f"--until-lsn={lsn}")
+    sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'later')}")
+    sources.cluster.run("database", "branch", "copy", "--from=shop", f"--lsn={lsn}")
+
+    result = sources.cluster.run("wal", "append", "copy", *other.get_wal_options(), check=False)
+    assert b"diverged history" in result.stderr
+    sources.cluster.run("wal", "append", "copy", *primary.get_wal_options())
+
+
+@open_bug("bug-diverged-wal-accepted-after-switch")
+def test_diverged_source_without_the_segment_of_the_switch_is_refused(sources):
+    primary, other, lsn = diverge_before_equal_switches(sources)
+    sources.append_wal(primary.wal_directory, f"--until-lsn={lsn}")
+    first_name = other.run_sql(f"SELECT pg_walfile_name('{lsn}'::pg_lsn + 1)")
+    for path in other.wal_directory.glob("[0-9A-F]" * 24):
+        if path.name < first_name:
+            path.unlink()
+
+    result = sources.run_command("wal append", *other.get_wal_options(), check=False)
+    check_promise(result.returncode == 1, "the diverged WAL is appended")
 
 
 def test_append_ignores_segments_that_a_promotion_has_renumbered(sources):
