@@ -28,5 +28,5 @@ and the [limit on unread replies](bug-unread-replies-exceed-memory-budget.md) bo
 
 ## Test
 
-`test_readers_of_a_large_record_fit_the_budget` in `tests/faults/test_memory_of_log_readers.py`. Its 12 readers peaked at 2.14 times the budget without the fix.
+`test_readers_of_a_large_record_fit_the_budget` in `tests/faults/test_memory_of_log_readers.py`. Its 12 readers took 822 MiB without the fix, and 353 MiB with it.
 `ArchiveTest.ReadsOfLargeEntriesTakeTurns` covers the archive.

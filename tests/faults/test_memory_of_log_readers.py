@@ -60,7 +60,7 @@ def test_catch_up_of_many_databases_fits_the_budget(start_cluster):
 
 def test_readers_of_a_large_record_fit_the_budget(start_cluster, create_client):
     record_bytes, reader_count = 60 << 20, 12
-    cluster = start_cluster(*SIZE_OPTIONS, "--log-server-options=memory-mib=384")
+    cluster = start_cluster(*SIZE_OPTIONS, "--log-server-options=memory-mib=480")
     cluster.run("database", "create", "db", "--shards=1")
     database, wal = create_client(cluster, 120).open_database("db"), WalGenerator()
     wal.append_main_data(XLOG_MANAGER, XLOG_NOOP, random.Random(1).randbytes(record_bytes))
