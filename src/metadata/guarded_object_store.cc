@@ -43,7 +43,8 @@ Task<Status> GuardedObjectStore::check_identity(bool checks_other_workers) {
   RequiredMarkers markers = markers_;
   if (!checks_other_workers) markers.worker_markers.clear();
   const uint64_t sequence = markers.cluster_marker.sequence;
-  const WorkerMarker own_marker = own_series_.get_last_marker();
+  const bool skips_own_marker = !checks_other_workers && has_advanced_own_marker_;
+  const WorkerMarker own_marker = skips_own_marker ? WorkerMarker{} : own_series_.get_last_marker();
   const bool is_covered = own_marker == covered_marker_ && sequence >= covering_sequence_;
   TaskGroup tasks;
   const Future<Status> own_check =
@@ -65,6 +66,7 @@ Task<Status> GuardedObjectStore::check_identity(bool checks_other_workers) {
 }
 
 Task<Status> GuardedObjectStore::advance_own_marker() {
+  has_advanced_own_marker_ = true;
   return own_series_.advance_marker([this] { return verification_.request_execution(); });
 }
 

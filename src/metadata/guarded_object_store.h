@@ -45,8 +45,9 @@ class GuardedObjectStore final : public ObjectStore {
   // Returns true once the store has had a marker that was recorded after this worker's first check.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   // Reads the store only if it has not passed with etcd's marker yet. Returns kFenced for an
-  // outdated copy. Ignores the markers of other workers: etcd has one only after a store was
-  // replaced under a running node, which is an outage and no error of this node's start.
+  // outdated copy. Ignores the markers of other workers, and those that this process has written:
+  // the lack of one shows that a store was replaced under a running node, which is an outage and no
+  // error of this node's start.
   Task<Status> check_new_marker();
   // Soon writes this worker's next marker, as after an upload of its own. For a worker that drops
   // its copy of what another has uploaded, and that must then also refuse a store without that.
@@ -85,6 +86,7 @@ class GuardedObjectStore final : public ObjectStore {
   uint64_t covering_sequence_ = 0;
   StoreMarker claimed_marker_;  // The last one that this worker has tried to replace.
   bool is_confirmed_ = false;
+  bool has_advanced_own_marker_ = false;  // The store has had the marker of the previous process.
   bool has_unmarked_upload_ = false;
   TimePoint marker_load_deadline_;
   Signal marker_signal_{runtime_};

@@ -143,6 +143,23 @@ TEST_F(StoreIdentityTest, CopyWithTheRecordedMarkerIsRefusedByAllWorkersAfterAnU
             etcd.entries.lower_bound("pagestore/store-marker0"));
 }
 
+TEST_F(StoreIdentityTest, ReplacementAfterItsOwnUploadIsNoErrorOfAWorkersStart) {
+  GuardedObjectStore uploader = open_store(simulator.add_node("uploader"));
+  GuardedObjectStore store = open_store(simulator.add_node("worker"));
+  ASSERT_TRUE(simulator.run_task(uploader.check_new_marker()));
+  ASSERT_TRUE(simulator.run_task(store.put("first", {})));
+  simulator.run_for(2s);
+  etcd.faults.is_unavailable = true;
+  Objects other_store = objects;
+  ASSERT_TRUE(simulator.run_task(uploader.put("second", {})));
+  std::swap(objects, other_store);
+  etcd.faults.is_unavailable = false;
+  simulator.run_for(15s);
+  const Status status = simulator.run_task(uploader.check_new_marker());
+  EXPECT_TRUE(status) << to_string(status.error());
+  EXPECT_EQ(simulator.run_task(uploader.get("second")).error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(StoreIdentityTest, NoTimeOfAReplacementHidesTheLossOfAnUpload) {
   for (Duration delay = 0us; delay < 20ms; delay += 250us) {
     GuardedObjectStore store = open_store(simulator.add_node(fmt::format("w{}", delay.count())));
