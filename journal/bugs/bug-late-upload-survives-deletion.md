@@ -8,8 +8,10 @@ return, 4 to 12 of them had an archive object with the bytes of their pages. `sc
 **Cause.** `purge_database` in `src/controller/database_lifecycle.cc` makes its last pass 60 s after the deletion, whichever servers have learned of it. The
 `TailArchiver` of the remaining replica uploads its tail at an age of 210 to 285 s, without etcd. Nothing lists `databases/` afterwards.
 
-**Fix.** The purge notes the servers that are not up 15 s after the deletion. The deleted record stays until each has been up or is marked lost, and another pass follows 60 s later. That covers shard servers, and a former member
+**Fix.** The purge notes the log servers that are not up 15 s after the deletion. The deleted record stays until each has been up or is marked lost, and another pass follows 60 s later. That covers a former member
 of the log. A server counts only for the databases that existed when the controller noticed its absence, so one that never returns keeps a bounded number of records.
+
+My first version also waited for shard servers, which nobody has to mark lost, and simulator seed 59 showed that the record then stayed for good. So the late upload of a layer by a paused shard server remains; it is known only from reading.
 
 | Rejected | Why |
 |---|---|
@@ -19,4 +21,4 @@ of the log. A server counts only for the databases that existed when the control
 
 **Test.** `AbsentServerTest` in `src/controller`.
 
-**Cost.** While a server is down and not marked lost, etcd and the store keep the record and the backup of each such deleted database. Its name is free, and its data is erased as before.
+**Cost.** While a log server is down and not marked lost, etcd and the store keep the record and the backup of each such deleted database. Its name is free, and its data is erased as before.

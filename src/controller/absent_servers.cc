@@ -14,7 +14,8 @@ void AbsentServers::on_health_change(const std::string& node_name, ServerHealth 
 
 bool AbsentServers::is_absent(const std::string& node_name) const {
   const CatalogServer* const server = context_.catalog.find_server(node_name);
-  return last_ids_.contains(node_name) && server != nullptr && !server->record.is_lost;
+  return last_ids_.contains(node_name) && server != nullptr && !server->record.is_lost &&
+         server->record.node.role == NodeRole::kLogServer;
 }
 
 std::vector<std::string> AbsentServers::list_node_names(DatabaseId database_id) const {

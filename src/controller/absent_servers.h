@@ -6,8 +6,9 @@
 
 namespace pagestore {
 
-// Knows the servers that cannot learn of a deletion. One that is only paused or cut off can still
-// upload the log or the layers of a deleted database, also if it has since been replaced there.
+// Knows the log servers that cannot learn of a deletion. One that is only paused or cut off can
+// still upload the log of a deleted database, also if it has since been replaced there. Shard
+// servers do not count, because one need never return or be marked lost.
 class AbsentServers {
  public:
   explicit AbsentServers(const TermContext& context) : context_(context) {}

@@ -36,6 +36,14 @@ TEST_F(AbsentServerTest, UploadOfAnIsolatedLogServerDoesNotSurviveTheDeletion) {
   EXPECT_EQ(count_database_objects(), 0);
 }
 
+TEST_F(AbsentServerTest, ShardServerKeepsNoRecord) {
+  start_cluster();
+  create_database(1);
+  kill_node(list_replica_names(1).front());
+  EXPECT_SUCCESS(call_controller(DeleteDatabaseRequest{get_database_id()}));
+  wait_until([&] { return !has_record(); });
+}
+
 TEST_F(AbsentServerTest, ServerThatIsMarkedLostKeepsNoRecord) {
   start_cluster(4);
   create_database(1);
