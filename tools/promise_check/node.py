@@ -224,7 +224,9 @@ class Service:
             ]
         role = kind if kind == "controller" else f"{kind}-server"
         return [
-            f"{bin_directory}/pagestore",
+            self.overrides.get("program")
+            or self.config.get("initial_program")
+            or f"{bin_directory}/pagestore",
             role,
             "--name",
             self.name,

@@ -11,6 +11,7 @@ import fcntl
 import json
 import os
 import random
+import re
 import shutil
 import struct
 import subprocess
@@ -379,7 +380,7 @@ class LocalCluster:
 
         return f"control-{max((1, 2), key=find_term_time)}"
 
-    def recover_metadata(self, hosts_to_start: list[str]) -> None:
+    def recover_metadata(self, hosts_to_start: list[str], *options: str) -> None:
         """Follows the runbook: starts the nodes when the command prints `etcd is ready`."""
         command = [
             f"{self.config['bin_directory']}/pagestore",
@@ -389,7 +390,9 @@ class LocalCluster:
             "--credentials",
             f"{self.config['credentials_directory']}/control-1",
             "--timeout=60",
+            *options,
         ]
+        abandoned_ids: list[str] = []
         with (
             open(self.run_directory / "logs/recover.log", "a", buffering=1) as log_file,
             subprocess.Popen(
@@ -403,9 +406,13 @@ class LocalCluster:
             assert process.stdout
             for line in process.stdout:
                 log_file.write(f"{time.time():.3f} {line}")
+                abandoned_ids += re.findall(r"backup_damaged database_id=(\d+)", line)
                 if "etcd is ready" in line:
                     self.run_actions(hosts_to_start, "start")
             log_file.write(f"exit status {process.wait()}\n")
+        new_options = {f"--abandon={database_id}" for database_id in abandoned_ids} - set(options)
+        if process.returncode != 0 and new_options:  # Creations that were not acknowledged.
+            self.recover_metadata(hosts_to_start, *options, *new_options)
 
     def wait_for_operation(self) -> None:
         """Returns shortly after the start of the next split, merge or migration, or after 2 s."""

@@ -491,6 +491,40 @@ class FaultInjector:
             time.sleep(1)
         return f"has_drained={has_drained}"
 
+    def restart_with_program(self, name: str, program: str) -> None:
+        host = name.replace("controller", "control")
+        while True:
+            try:
+                with self.lock_resources([host]):
+                    event = {"name": "terminate:upgrade", "target": host, "start": time.time()}
+                    update_overrides(self.cluster.run_directory / "logs", name, program=program)
+                    self.cluster.run_actions([host], f"terminate:{name}", "start")
+                    event |= {"end": time.time(), "detail": program}
+                    with open(self.cluster.run_directory / "record/faults.jsonl", "a") as file:
+                        file.write(json.dumps(event) + "\n")
+                break
+            except ResourceBusyError:
+                time.sleep(0.1)
+        if host == name:
+            self.run_cli("node", "wait", name, "--timeout", "20")
+        time.sleep(1.5)
+
+    def run_upgrade(self) -> None:
+        """Upgrades all nodes, rolls three of them back, upgrades these again, and activates."""
+        config = self.cluster.config
+        names = [*LOG_HOSTS, *SHARD_HOSTS, "controller-1", "controller-2"]
+        program = f"{config['bin_directory']}/pagestore"
+        time.sleep(10)
+        for name in self.random.sample(names, len(names)):
+            self.restart_with_program(name, program)
+        reverted_names = ["log-1", "shard-2", "controller-1"]
+        for next_program in (config["initial_program"], program):
+            for name in reverted_names:
+                self.restart_with_program(name, next_program)
+        while not self.run_cli("version", "activate", "8"):
+            time.sleep(1)
+        print("activated version=8", flush=True)
+
     def inject_etcd_loss(self, _hosts: list[str], duration_seconds: float) -> str:
         """One shard server or controller can be paused throughout, and one log or shard disk can be
         lost.
@@ -552,6 +586,8 @@ def run_faults(cluster: "LocalCluster", duration_seconds: float) -> None:
                 time.sleep(injector.random.uniform(0, 2))
 
     pending_names: list[str] = []
+    if "initial_program" in profile:
+        threading.Thread(target=injector.run_upgrade, daemon=True).start()
     time.sleep(profile["warm_up_seconds"] if profile["faults"] else duration_seconds)
     while time.monotonic() < deadline:
         with ThreadPoolExecutor() as executor:
@@ -1361,4 +1397,16 @@ PROFILES["identity_logs"] = PROFILES["swapped_disks"] | {
         for target in ("leader", "log")
     ]
     + ["exchange:two_logs", "exchange:two_logs", "remove:log", "kill_controller:active"],
+}
+PROFILES["upgrade"] = DEFAULT_PROFILE | {
+    "initial_program": os.environ.get("PROMISE_CHECK_PREVIOUS_PROGRAM"),
+    "uses_s3": False,
+    "concurrent_fault_count": 1,
+    "quiet_seconds": 12,
+    "fault_seconds": [0, 0.4, 1, 2.5],
+    "controller_options": FAST_OPTIONS,
+    "shard_options": ["--memory-mib=1024", "--idle-timeout=1", "--compaction-fanout=2"],
+    "faults": PROCESS_FAULTS + DISK_FAULTS + OTHER_FAULTS + LOG_FAULTS,
+    "families": LIGHT_FAMILIES,
+    "databases": [make_database("alpha", log_mb_per_s=1.5, branch_seconds=30)],
 }

@@ -1,5 +1,6 @@
 """The frames of src/protocol/wire-protocol.md."""
 
+import os
 import struct
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -18,6 +19,8 @@ FIRST_ROLLING_VERSION = 7  # Of the frames that open and close a connection.
 _MAX_PAYLOAD_BYTES = 320 << 20
 _HEADER_FIELDS = struct.Struct("<HHIQQI")
 HEADER_BYTES = _HEADER_FIELDS.size + 4
+# Nodes of the previous release refuse PROTOCOL_VERSION. See tools/promise_check/README.md.
+REQUEST_VERSION = int(os.environ.get("PROMISE_CHECK_WIRE_VERSION", PROTOCOL_VERSION))
 
 
 @dataclass(frozen=True)
@@ -26,7 +29,7 @@ class Frame:
     request_id: int
     payload: bytes
     timeout_us: int = 0  # A node's frame has the active version in the upper 16 of 64 bits.
-    version: int = PROTOCOL_VERSION
+    version: int = REQUEST_VERSION
 
 
 def encode_header(
@@ -35,7 +38,7 @@ def encode_header(
     request_id: int,
     payload_crc: int,
     timeout_us: int = 0,
-    version: int = PROTOCOL_VERSION,
+    version: int = REQUEST_VERSION,
 ) -> bytes:
     fields = _HEADER_FIELDS.pack(
         version, frame_type, byte_count, request_id, timeout_us, payload_crc
