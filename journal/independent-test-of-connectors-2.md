@@ -1,7 +1,7 @@
 # A second independent test of the clients and connectors
 
 By a model that did not write them, on commit 6b94d952. No acknowledged commit was lost. It found three wrong answers, each after an uncommon sequence of steps:
-a saved logical slot omits rows after another server has been the writer, [a reused database OID gets dropped rows](bugs/bug-cancelled-database-drop-stays-in-store.md),
+[a saved logical slot omits rows after another server has been the writer](bugs/bug-stale-slot-skips-changes.md), [a reused database OID gets dropped rows](bugs/bug-cancelled-database-drop-stays-in-store.md),
 and [diverged WAL is accepted after a segment switch](bugs/bug-diverged-wal-accepted-after-switch.md).
 
 ## Tried and found right

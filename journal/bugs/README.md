@@ -64,6 +64,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [Two histories can still share a timeline](bug-root-database-shares-timeline.md)
 - [A sequence repeated committed values after a clean restart](bug-sequence-repeats-values-after-restart.md)
 - [Each read of a slot ends the server once the slots' snapshots exceed 1 MiB](bug-slot-snapshots-end-server.md)
+- [A saved logical slot omitted rows after another server had been the writer](bug-stale-slot-skips-changes.md)
 - [PostgreSQL could not create its socket in a mount](bug-socket-in-mount.md)
 - [An export lost its lease while its output disk stalled](bug-stalled-export-loses-lease.md)
 - [A standby cannot pass a WAL record above 16 MiB](bug-standby-cannot-pass-large-record.md)

@@ -130,7 +130,7 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
         to_bytes(saved_files_->load_settings(to_text(*settings->content), control.parameters)));
     for (const auto& [path, content] : saved_files_->get_files()) {
       if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
-          path != kServerRecordPath)
+          path != kServerRecordPath && path != kSlotOwnerPath)
         files.push_back({path, Buffer::copy_from(to_bytes(content))});
     }
   }

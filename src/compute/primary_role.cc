@@ -41,6 +41,7 @@ class PrimaryRole final : public Role {
     CO_ASSIGN_OR_RETURN(previous_server_, ServerRecord::find_in_files(files));
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
+    CO_RETURN_IF_ERROR(co_await saved_files_->adopt_slots(writer_->get_initial_cursor()));
     // Only an append shows the predecessor that it has been replaced, so one precedes the restore.
     CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor(), has_source));
     const TimePoint send_time = context_.runtime.get_time();

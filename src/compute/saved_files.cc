@@ -18,7 +18,7 @@ constexpr size_t kMaxSettingsBytes = kMaxComputeFileBytes / 8;
 constexpr size_t kMaxMappingBytes = kMaxComputeFileBytes / 2;
 constexpr size_t kSlotTargetBytes = 340 * kKiB;
 constexpr size_t kMaxSlotCount = 1000;  // Each takes up to 300 bytes without its snapshot.
-// For the incomplete record and the server record, which can be added later.
+// For the incomplete record, the server record and the slot owner, which can be added later.
 constexpr size_t kReservedBytes = 4 * kKiB;
 
 std::shared_ptr<FileContent> find_content(FileTree& tree, std::string_view path) {
@@ -152,6 +152,17 @@ bool SavedFiles::has_slots() const {
 
 Lsn SavedFiles::get_restart_lsn() const { return find_restart_lsn(saved_.files); }
 
+Task<Status> SavedFiles::adopt_slots(postgres::WalCursor log_end) {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  slot_owner_ = {writer_epoch_, log_end.end_lsn};
+  CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await retry(scheduler_, {}, [&] {
+                        return has_wal_of_other_server(database_, saved_.files, log_end);
+                      }));
+  ComputeFiles next{.files = saved_.files};
+  if (is_outdated) invalidate_slots(next.files, "a server without the slot has written the log");
+  co_return co_await save_next_version(std::move(next));
+}
+
 std::string SavedFiles::load_settings(std::string_view restored_content,
                                       const postgres::ServerParameters& parameters) {
   std::optional<std::string_view> saved_content;
@@ -218,6 +229,9 @@ Task<Status> SavedFiles::replace_file(std::string_view path, std::optional<std::
 }
 
 Task<Status> SavedFiles::save_next_version(ComputeFiles next) {
+  std::erase_if(next.files, [](const auto& file) { return file.path == kSlotOwnerPath; });
+  if (find_restart_lsn(next.files) != kMaxLsn)
+    next.files.push_back({std::string(kSlotOwnerPath), slot_owner_.format_text()});
   if (next.files == saved_.files) co_return {};
   next.version = saved_.version + 1;
   if (const Lsn lsn = get_segment_start(find_restart_lsn(next.files));

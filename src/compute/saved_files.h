@@ -7,7 +7,7 @@
 #include "compute/incomplete_record.h"
 #include "compute/local_file.h"
 #include "compute/server_record.h"
-#include "compute/slot_files.h"
+#include "compute/slot_owner.h"
 
 namespace pagestore::compute {
 
@@ -39,6 +39,10 @@ class SavedFiles {
   // Returns the start of its segment, whose header a decoder reads, or kMaxLsn.
   [[nodiscard]] Lsn get_first_needed_lsn() const { return get_segment_start(get_restart_lsn()); }
 
+  // Invalidates the slots if another server has written since their save. Precedes the first
+  // append.
+  Task<Status> adopt_slots(postgres::WalCursor log_end);
+
   // Returns the postgresql.auto.conf with which the server starts, given that of the restore.
   std::string load_settings(std::string_view restored_content,
                             const postgres::ServerParameters& parameters);
@@ -67,6 +71,7 @@ class SavedFiles {
   const uint32_t segment_size_;
   ComputeFiles saved_;
   bool has_outdated_index_;  // Release 0.3.0 retained the WAL of invalidated slots.
+  SlotOwner slot_owner_;
   AutomaticSettings settings_;
   bool includes_settings_ = false;
   Semaphore mutex_;

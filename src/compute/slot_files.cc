@@ -91,13 +91,7 @@ std::vector<RestartPoint> select_points(const std::vector<RestartPoint>& current
 
 void set_restart_lsn(File& file, SlotState state, Lsn restart_lsn) {
   state.restart_lsn = restart_lsn;
-  if (restart_lsn == Lsn{}) {
-    state.invalidation_cause = SlotState::kWalRemoved;
-    log_warning("slot_saved_as_invalid",
-                {{"path", file.path},
-                 {"cause", "its snapshot exceeds the limit of the saved files"},
-                 {"effect", "a replacement invalidates the slot, until it has advanced"}});
-  }
+  if (restart_lsn == Lsn{}) state.invalidation_cause = SlotState::kWalRemoved;
   Bytes content(to_bytes(file.content));
   store(content.data(), state);
   state.checksum = compute_crc32c(ByteSpan(content).subspan(offsetof(SlotState, version)));
@@ -126,6 +120,15 @@ bool has_invalidated_slot(const FileList& files) {
     const auto slot = parse_slot(file);
     return slot && !slot->needs_wal();
   });
+}
+
+void invalidate_slots(FileList& files, std::string_view cause) {
+  for (File& file : files) {
+    const std::optional<SlotState> slot = parse_slot(file);
+    if (!slot || !slot->needs_wal()) continue;
+    set_restart_lsn(file, *slot, Lsn{});
+    log_warning("slot_invalidated", {{"path", file.path}, {"cause", cause}});
+  }
 }
 
 size_t get_saved_size(std::string_view path, size_t content_size) {
@@ -159,8 +162,13 @@ FileList select_slot_files(FileList states, const FileList& saved_files,
   const auto points = select_points(current_points, std::move(earlier_points), limits);
   for (size_t index = 0; index < points.size(); ++index) {
     const SlotState state = *parse_slot(states[index]);
-    if (state.needs_wal() && points[index].lsn != state.restart_lsn)
-      set_restart_lsn(states[index], state, points[index].lsn);
+    if (!state.needs_wal() || points[index].lsn == state.restart_lsn) continue;
+    set_restart_lsn(states[index], state, points[index].lsn);
+    if (points[index].lsn != Lsn{}) continue;
+    log_warning("slot_saved_as_invalid",
+                {{"path", states[index].path},
+                 {"cause", "its snapshot exceeds the limit of the saved files"},
+                 {"effect", "a replacement invalidates the slot, until it has advanced"}});
   }
   for (const auto& [lsn, size] : list_snapshot_sizes(points))
     states.push_back({get_snapshot_path(lsn)});

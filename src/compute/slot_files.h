@@ -15,6 +15,8 @@ using FileList = std::vector<ComputeFiles::File>;
 // Returns the lowest restart_lsn of the valid slots among files, or kMaxLsn.
 [[nodiscard]] Lsn find_restart_lsn(const FileList& files);
 [[nodiscard]] bool has_invalidated_slot(const FileList& files);
+// Logs cause for each slot that was valid.
+void invalidate_slots(FileList& files, std::string_view cause);
 
 // Returns an upper bound of the bytes that the file adds to an encoded ComputeFiles.
 [[nodiscard]] size_t get_saved_size(std::string_view path, size_t content_size);

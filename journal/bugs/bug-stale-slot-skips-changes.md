@@ -1,0 +1,39 @@
+# A saved logical slot omitted rows after another server had been the writer
+
+Found by an independent test of the clients and connectors, by a model. It needs no fault.
+
+## How it showed
+
+A compute had a logical slot, and stopped. Its stock standby was promoted, and `wal follow` continued the log from that server. After the database had moved in
+again, the slot was `reserved` and advanced without an error. `pgoutput` returned 1 of 101 inserts if the standby had changed the publication and vacuumed
+that catalog. On PostgreSQL 15, it returned none if the standby's `wal_level` was `replica`.
+
+## Cause
+
+A slot's `catalog_xmin` and its need for `wal_level = logical` bind only a server that has the slot. The log kept the saved files whoever wrote it, and the next compute loaded them.
+
+## Fix
+
+Beside valid slots, a compute saves `pg_wal/slot_owner`: its writer epoch, and the log's end when it opened the writer. Before its first append, the next compute reads the last
+entry with WAL. If that is of another epoch, and the log has grown, it invalidates the slots. It saves the outcome with its own epoch, so a failed start hides nothing.
+That covers followers, `wal append` and the libraries, of any release.
+
+A compute of 0.3.0 saves no owner, and removes the file. Its slots are invalidated if the log has changed its timeline since their lowest `restart_lsn`, as each promotion does.
+That misses a foreign server that continues the same timeline, and it invalidates all slots if one is that old.
+
+| Rejected | Why |
+|---|---|
+| Remove the slots | A consumer that creates a missing slot would skip the changes without an error |
+| Let the follower and `wal append` remove them | It misses the libraries and 0.3.0, and a writer whose first append is refused would destroy valid slots |
+| Let the leader remove them at a foreign append | It cannot recognize a compute of 0.3.0 after a failover |
+| Compare `active_writer_epoch` | It is 0 after any writer that has appended nothing |
+
+The slot still retains the log while the other server writes, until a compute starts. The saved settings of `ALTER SYSTEM` still return.
+
+## Tests
+
+`tests/compute/test_slots_after_other_writer.py`. The case without an owner was run by hand with the program of 0.3.0, and has no test.
+
+## Cost
+
+With valid slots, a compute's start makes one binary search of the log and one more save.
