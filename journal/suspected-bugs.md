@@ -21,6 +21,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | `metadata recover --lost` accepts a server that is still replaying its journals, whose disk then never counts again. | by reading | journal/bugs/bug-recovery-refuses-lost-server.md |
 | A late hand-over is not ordered with later commands, so it can undo a migration that has reported success. | by reading | journal/independent-tests.md (Leads) |
 | For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` stayed null, and `audit` ignores its unreadable pages. A copy of a local cluster that 0.2.0 saved last is not recognized as a copy, and may reach its original. | seen once | journal/independent-tests.md (Leads), journal/bugs/bug-audit-fails-without-backup-manifest.md |
+| A shard server that is paused or cut off for over a minute during the deletion of a database can upload a layer afterwards, which stays in the object store. | by reading | journal/bugs/bug-late-upload-survives-deletion.md |
 | Never tried: relations above 1 GB on a compute or in a backup that spans a `FILE_COPY`, `file_copy_method = clone`, a power loss of a source, `--from-archive` on S3 or with more failures than one finding holds, and a finding that starts in a branch. | by reading | journal/independent-tests.md, journal/compute-independent-test.md, journal/postgres-versions.md, journal/proven-wal-end.md, journal/recovery-from-archive.md, journal/branches.md |
 
 ## Crashes and memory
