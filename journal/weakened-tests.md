@@ -103,7 +103,7 @@ For each change, a model that had not written it compared the test with its form
 | The simulator's check that a deletion erases everything | Exempts the objects that a recovery has listed as [inherited by an omitted branch](bugs/bug-omitted-branch-loses-shared-layers.md), and then their owner's record | The former check required that loss, in seeds 5, 540 and 700. Unchanged in runs without such a branch. Not yet reviewed |
 | `test_abandoned_branch_survives_the_deletion_of_its_parent`, `test_abandoned_history_is_not_recovered_without_a_warning` | Were expected failures. The first waits for the erasure instead of 30 s, and reads the branch; the second waits for the leader's upload, and has a case without it | Stricter. Not yet reviewed |
 | `test_manual.py` | Finds the known issues in the README | As strict |
-| `simulated_seeds` | Omits seed 268 | That seed is an [expected failure](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) |
+| `simulated_seeds` | Omitted [seed 268](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) | Restored |
 | `test_standby_and_replica_follow_timeline_2` | Expects the compute's own timeline instead of 2, and is renamed | Awaits a second reader. The first compute of an import now switches |
 | `compute_file_checksums` of stored overlays | Omits the exact overrides that a mount now appends to `postgresql.conf`, which one test requires | Awaits a second reader |
 | `test_new_follower_of_a_branch_refuses_the_slot_of_the_parent` | Passes `--database-id`, without which an earlier check refuses the branch | Awaits a second reader |

@@ -99,4 +99,4 @@ Seeds 5000001 to 5100000 had 1,409,095 faults, 410,297 splits, 24,617 branches a
 
 After the fixes of version 8, seed 268 of CI fails that check: reading every key takes 5,052 ms against 5,000, and every answer is right. The overload starts divisions, merges and moves that
 keep being abandoned on the slow servers. It is not traced further. 191 other seeds with an overload passed, so the rate has not visibly risen, but the new checks of FSM leaves and of sealed
-shards do add requests. `simulated_seed.268` is an expected failure. A later change can shift its trace; the seed then returns to `simulated_seeds`.
+shards do add requests. It was an expected failure until later changes shifted its trace. It now passes in `simulated_seeds`, although the bug is not fixed.

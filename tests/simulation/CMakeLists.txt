@@ -8,13 +8,8 @@ if(NOT PAGESTORE_SANITIZERS)
   target_link_libraries(simulate_cluster PRIVATE PkgConfig::jemalloc)
 endif()
 
-add_test(NAME simulated_seeds.first COMMAND simulate_cluster --seed-count 267 --jobs 8)
-add_test(NAME simulated_seeds COMMAND simulate_cluster --first-seed 269 --seed-count 732 --jobs 8)
-set_tests_properties(simulated_seeds.first simulated_seeds PROPERTIES PROCESSORS 8)
-# An expected failure: journal/bugs/bug-slow-reads-after-overload-with-branch.md.
-add_test(NAME simulated_seed.268 COMMAND simulate_cluster --first-seed 268 --seed-count 1)
-set_tests_properties(simulated_seed.268 PROPERTIES PASS_REGULAR_EXPRESSION
-  "seed 268: recovery: timeout: reading every key of database [a-z0-9]+: duration_ms=[0-9]+ result=ok")
+add_test(NAME simulated_seeds COMMAND simulate_cluster --seed-count 1000 --jobs 8)
+set_tests_properties(simulated_seeds PROPERTIES PROCESSORS 8)
 
 # These seeds have exposed bugs. Their traces change with the code, so they replace no directed test.
 foreach(seed 3773 9872 34403 42619 64767 66083)

@@ -88,7 +88,7 @@ void DetectionMeter::add_barrier(const storage::Barrier& barrier) {
   auto entry = keys_.lower_bound({relation});
   while (entry != keys_.end() && (covers_directory || entry->first.relation == relation)) {
     std::optional<storage::Barrier> found;
-    barriers.find_newest(entry->first, {}, barrier.lsn, found);
+    CHECK(barriers.find_newest(entry->first, {}, barrier.lsn, found));  // Nothing is spilled.
     if (found) {
       for (const Mutant& mutant : entry->second.mutants) count_mutant(mutant);
     }
