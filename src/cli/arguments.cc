@@ -66,7 +66,11 @@ Status parse_argument(std::string_view text, LogLevel& value) {
 
 Status parse_argument(std::string_view text, std::vector<std::string>& values) {
   // A comma can split a password, after which an element is not recognized as a secret.
-  if (text.find("://") != std::string_view::npos) RETURN_IF_ERROR(check_url_has_no_secret(text));
+  // A URL of etcd needs no scheme, so USER:PASSWORD@HOST counts too, unlike a path or KEY=VALUE.
+  const bool has_password =
+      text.find(':') < text.find_first_of("=/@") && text.find('@') != std::string_view::npos;
+  if (has_password || text.find("://") != std::string_view::npos)
+    RETURN_IF_ERROR(check_url_has_no_secret(text));
   for (size_t start = 0; start <= text.size();) {
     const size_t end = std::min(text.find(',', start), text.size());
     if (end == start) {

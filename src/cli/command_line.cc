@@ -1,4 +1,5 @@
 // Builds the CLI11 parser from the registered commands.
+#include <absl/strings/ascii.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -15,6 +16,7 @@
 #include "cli/print_text.h"
 #include "net/http_client.h"
 #include "security/credentials.h"
+#include "security/token_prefix.h"
 #include "wal_source/replication_connection.h"
 
 namespace pagestore {
@@ -40,19 +42,18 @@ const std::map<std::string, std::string> kGroupDescriptions{
 // Refuses a secret before the error of a parser or of a command can quote it.
 Status check_value_has_no_secret(std::string_view text) {
   if (text.find("://") != std::string_view::npos) RETURN_IF_ERROR(check_url_has_no_secret(text));
-  const size_t index = text.find("password");
-  const size_t next_index = text.find_first_not_of(' ', index + std::size("password") - 1);
-  if (index == std::string_view::npos || next_index == std::string_view::npos ||
-      text[next_index] != '=') {
-    return {};
-  }
+  std::string compact_text(text);
+  std::erase_if(compact_text, absl::ascii_isspace);
+  if (compact_text.find("password=") == std::string::npos) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the value has a password, which only the quoted value of --source may have");
 }
 
 // An unquoted connection string consists of any number of arguments.
 bool may_precede_secret(std::string_view argument) {
-  return argument.starts_with(kSourceOption) || !check_value_has_no_secret(argument);
+  const std::string_view value = argument.substr(argument.find('=') + 1);  // npos + 1 is 0.
+  return argument.starts_with(kSourceOption) || !check_value_has_no_secret(argument) ||
+         has_token_prefix(value);
 }
 
 // Describes the unexpected arguments by the names of their options only.
@@ -65,7 +66,7 @@ std::string describe_without_values(const std::vector<std::string>& arguments) {
     }
   }
   return text +
-         ". Values are not shown, because they can have a password; a connection string "
+         ". Values are not shown, because they can have a secret; a connection string "
          "must be one quoted argument";
 }
 

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "security/tls_context.h"
+#include "security/token_prefix.h"
 
 namespace pagestore {
 namespace {
@@ -126,8 +127,7 @@ Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::s
 }  // namespace
 
 Result<std::string> read_credential_file(const std::string& path) {
-  // The base64url form of `{"`, with which the header of a token starts.
-  if (std::error_code error; path.starts_with("eyJ") && !fs::exists(path, error)) {
+  if (std::error_code error; has_token_prefix(path) && !fs::exists(path, error)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a token is given instead of the path of a credential file; write it to a "
                       "file, or set PAGESTORE_TOKEN");

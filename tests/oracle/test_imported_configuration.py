@@ -210,6 +210,22 @@ def test_import_asks_the_source_for_its_rule_files(sources, is_inside, user_name
     assert ("only_local_peers_admitted" in errors) != is_confirmed
 
 
+def test_source_with_a_linked_data_directory_keeps_its_probable_rules(sources):
+    primary = sources.start_primary()
+    primary.stop()
+    link = sources.make_path()
+    link.symlink_to(primary.data_directory)
+    primary.add_settings({"data_directory": primary.data_directory})
+    (primary.data_directory / "pg_ident.conf").write_text("admins ann postgres\n")
+    primary.start("-D", str(link))
+    sources.import_server(primary)
+    sources.append_wal(primary.wal_directory)
+    directory = sources.restore_database()
+    assert list_rules(directory / "pg_hba.conf") == [PEER_RULE]
+    assert "local all all trust" in list_rules(directory / "pg_hba.unconfirmed.conf")
+    assert list_rules(directory / "pg_ident.conf") == ["admins ann postgres"]
+
+
 @pytest.mark.parametrize(("library", "is_withheld"), [("auto_explain", False), ("sepgsql", True)])
 def test_rules_are_withheld_if_a_preloaded_library_can_lack_a_setting(
     sources, library, is_withheld

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -12,9 +13,10 @@ from tests.support.cluster import wait_until
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can change an owner")
 
 
-def list_open_paths(process):
-    directory = f"/proc/{process.pid}/fd"
-    return [os.path.realpath(f"{directory}/{name}") for name in os.listdir(directory)]
+def has_open_socket(process):
+    """Ignores the inherited standard descriptors, and those that are closed during the listing."""
+    paths = Path(f"/proc/{process.pid}/fd").iterdir()
+    return any(int(path.name) > 2 and path.is_socket() for path in paths)
 
 
 def test_relation_file_that_becomes_a_link_during_the_import_is_refused(sources):
@@ -27,10 +29,7 @@ def test_relation_file_that_becomes_a_link_during_the_import_is_refused(sources)
     options = ["--shards=1", *postgres.get_import_options(backup_directory)]
     command = cluster.start_command("database", "create", "shop", *options)
     # The command checks the backup before it connects.
-    wait_until(
-        lambda: any("socket:" in name for name in list_open_paths(command)),
-        "the command has checked the backup",
-    )
+    wait_until(lambda: has_open_socket(command), "the command has checked the backup")
     path.unlink()
     path.symlink_to(other_path)
     cluster.resume_node(*controllers)

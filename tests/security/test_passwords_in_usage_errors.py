@@ -13,7 +13,8 @@ PASSWORD = "correct-horse-7431"
 SOURCE = f"host=/nonexistent user=replicator password={PASSWORD}"
 URI = f"postgresql://replicator:{PASSWORD}@%2Fnonexistent/shop"
 SPLIT_SOURCE = ["host=/nonexistent", "password", "=", "'a", f"{PASSWORD}'"]
-TOKEN_OPTION = f"--token-file=eyJhbGciOiJFZERTQSJ9.e30.{PASSWORD}"
+TOKEN = f"eyJhbGciOiJFZERTQSJ9.e30.{PASSWORD}"
+TOKEN_OPTION = f"--token-file={TOKEN}"
 NODE = ["log-server", "--check-config", "--name=a", "--data-directory=a"]
 
 
@@ -33,6 +34,10 @@ NODE = ["log-server", "--check-config", "--name=a", "--data-directory=a"]
         [*NODE, "--object-store=./a", f"--etcd=http://user:{PASSWORD},b@127.0.0.1:1"],
         [*NODE, "--etcd=127.0.0.1:1", f"--object-store=http://127.0.0.1:1?Signature={PASSWORD}"],
         ["database", "list", "--controller=127.0.0.1:1", f"--ca-file={__file__}", TOKEN_OPTION],
+        ["database", "list", f"--token={TOKEN}"],
+        ["database", "list", "--token", TOKEN],
+        ["database", "list", f"dbname=passwords {SOURCE}"],
+        [*NODE, "--object-store=./a", f"--etcd=user:{PASSWORD},b@127.0.0.1:1"],
     ],
     ids=[
         "unquoted_value",
@@ -48,6 +53,10 @@ NODE = ["log-server", "--check-config", "--name=a", "--data-directory=a"]
         "comma_in_list",
         "presigned_url",
         "token_as_path",
+        "token_in_unknown_option",
+        "token_after_unknown_option",
+        "keyword_in_earlier_value",
+        "comma_in_list_without_scheme",
     ],
 )
 def test_usage_error_omits_the_password(tmp_path, arguments):

@@ -62,6 +62,7 @@ class ConfigurationReader {
   struct RuleFile {
     fs::path path;             // In the backup; empty if that lacks the file.
     bool is_confirmed = true;  // Otherwise the source may have read another file.
+    bool is_outside = false;   // The setting's value does not start with data_directory.
   };
 
   // Reads source_path, which is stored as path. Returns nullopt if path has been added, or if
@@ -181,13 +182,14 @@ ConfigurationReader::RuleFile ConfigurationReader::find_rule_file(const std::str
   const fs::path value = get_value(setting_name);
   const fs::path root = get_value("data_directory");
   RuleFile file{default_name, !uncertain_path_names_.contains(setting_name)};
-  if (value.is_absolute() && root.is_absolute()) {
+  const bool has_absolute_paths = value.is_absolute() && root.is_absolute();
+  if (has_absolute_paths && !leaves_directory(value.lexically_relative(root))) {
     file.path = value.lexically_relative(root);
     file.is_confirmed &= !uncertain_path_names_.contains("data_directory");
-    if (leaves_directory(file.path)) return {};
   } else if (!value.empty()) {
-    // A relative value depends on the working directory at the source's start.
-    file = {value.relative_path(), /*is_confirmed=*/false};
+    // A relative value depends on the working directory at the source's start, and a value outside
+    // of root can lead into it through a symbolic link.
+    file = {value.relative_path(), /*is_confirmed=*/false, /*is_outside=*/has_absolute_paths};
     while (file.path.has_parent_path() && !is_file(file.path)) {
       file.path = file.path.native().substr(file.path.native().find('/') + 1);
     }
@@ -211,7 +213,9 @@ bool ConfigurationReader::lacks_setting_of_loaded_library() const {
 
 Status ConfigurationReader::add_access_rules() {
   const RuleFile rules = find_rule_file("hba_file", kRulesName);
-  const RuleFile mappings = find_rule_file("ident_file", "pg_ident.conf");
+  RuleFile mappings = find_rule_file("ident_file", "pg_ident.conf");
+  // Without mappings, the rules admit fewer clients, so they need not be withheld.
+  if (mappings.is_outside && rules.is_confirmed) mappings = {};
   RETURN_IF_ERROR(add_rules(rules.path, kRulesName, kNameFieldCount, 0));
   std::string cause;
   if (!contents_.contains(kRulesName)) {
@@ -229,7 +233,8 @@ Status ConfigurationReader::add_access_rules() {
   if (!cause.empty()) {
     if (contents_.contains(kRulesName)) {
       contents_[kUnconfirmedRulesName] = contents_[kRulesName];
-      cause += fmt::format("; review {}, and select it with hba_file", kUnconfirmedRulesName);
+      cause +=
+          fmt::format("; review {}, and set hba_file to its absolute path", kUnconfirmedRulesName);
     }
     log_warning("only_local_peers_admitted", {{"cause", cause}});
     contents_[kRulesName] =

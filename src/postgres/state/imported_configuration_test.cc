@@ -57,6 +57,15 @@ TEST(StoredConfigurationTest, WithholdsUncertainRulesOfRelease030) {
   }
 }
 
+TEST(StoredConfigurationTest, KeepsRulesWithoutMappingsIfOnlyIdentFileIsOutside) {
+  Files files = install_files(
+      {{"postgresql.conf", "data_directory = '/data'\nident_file = '/etc/pg_ident.conf'\n"},
+       {"pg_hba.conf", "local all all peer map=admins\n"},
+       {"pg_ident.conf", "admins ann postgres\n"}});
+  EXPECT_EQ(files["pg_hba.conf"], "local all all peer map=admins\n");
+  EXPECT_FALSE(files.contains("pg_ident.conf"));
+}
+
 TEST(StoredConfigurationTest, WithholdsRulesWithOptionalIncludeOutsideOfBackup) {
   Files files = install_files(
       {{"postgresql.conf", ""},
