@@ -13,8 +13,9 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | Recovery | 7, of which 3 regressions | 83 random recoveries with kills, branches and renames, one run on MinIO; 21 recoveries of the stored clusters |
 | Stale computes, FSM leaves, and the corrections above | 4, of which 2 regressions | No stale answer after kills or 14 handovers between releases; 19,067 checked reads through a split and a restart; no release missed a damaged branch |
 | The corrections for copies, recovery, large chunks and the journal's end | 2, both in the last | Chunks of 51 MiB through replicas, `wal serve` and the archive, also beside 0.3.0; 44 kills during a failover |
+| Authentication defaults, access rules, links in backups, usage errors, tokens and TLS | 4, of which 1 regression | The demo and the README's first recipe; the installation beside nodes of 0.3.0; `--initdb` of versions 15, 16 and 18; 6 imports with linked tablespaces and includes; a token after its name was reused |
 
-The corrections of the finds in the last two rows have had no independent test.
+The corrections of the finds from the row of stale computes on have had no independent test.
 
 What repeated:
 
@@ -35,3 +36,4 @@ What repeated:
 - `database branch` of a recovered database below its branch point asks the lost log's leader, and fails.
 - The read-back with a passing `EIO`, on S3, after a rollback, and while a descendant moves.
 - On an overloaded machine, `test_report_covers_every_read_class_a_split_and_a_fault` twice saw no commit above 100 ms during the leader's pause, once with release 0.3.0. The pause may have begun at the end of the run.
+- A real import of 0.2.1 with its certificates in the data directory, which by the code now gets `ssl = off`. The packages under systemd with the shipped credentials path. `include_dir` in the `pg_hba.conf` of version 16 or later, with links.

@@ -107,7 +107,7 @@ For each change, a model that had not written it compared the test with its form
 | `test_standby_and_replica_follow_timeline_2` | Expects the compute's own timeline instead of 2, and is renamed | Awaits a second reader. The first compute of an import now switches |
 | `compute_file_checksums` of stored overlays | Omits the exact overrides that a mount now appends to `postgresql.conf`, which one test requires | Awaits a second reader |
 | `test_new_follower_of_a_branch_refuses_the_slot_of_the_parent` | Passes `--database-id`, without which an earlier check refuses the branch | Awaits a second reader |
-| `test_rules_that_hba_file_replaces_stay_inactive` | The source also sets `data_directory` | Same assertions. Without that setting it required [the guess that was the bug](bugs/bug-import-stores-inactive-hba.md); a new test requires that such rules are withheld |
-| `test_example_file_loads`, `test_unit_starts_the_program_with_a_valid_configuration` | Pass `--credentials` | Same assertions. The shipped files now name a directory that only an installation has |
-| `DisablesOnlyActiveDataDirectoryLines` | Removed with its function | A restore now has only files that the server reads. `detach_configuration` disables the setting in those, as `test_included_data_directory_is_not_used` requires |
+| `test_rules_that_hba_file_replaces_stay_inactive` | The source also sets `data_directory` | As strict, by a second reader: same assertions. Without that setting it required [the guess that was the bug](bugs/bug-import-stores-inactive-hba.md); a new test requires that such rules are withheld |
+| `test_example_file_loads`, `test_unit_starts_the_program_with_a_valid_configuration` | Pass `--credentials` | As strict, by a second reader: same assertions, and `test_example_file_requires_credentials` checks the overridden key. The shipped files now name a directory that only an installation has |
+| `DisablesOnlyActiveDataDirectoryLines` | Removed with its function | A restore now has only files that the server reads. `detach_configuration` disables the setting in those, as `test_included_data_directory_is_not_used` requires. A second reader found the name in mixed case without `=` uncovered, so that test now has this form too |
 | `test_replica_starts_or_fails_after_an_overflowed_snapshot` | Replaced with [its fix](bugs/bug-replica-start-hangs-after-overflow.md) by two tests without its limit of 15 s | It accepted a start or an error. One test now requires the start with the same steps, and the other the error. Not yet read by a second model |

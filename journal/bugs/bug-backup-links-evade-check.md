@@ -10,7 +10,7 @@ could name another user's data. A `read` token then got that content.
 **Fix.** `open_backup_file` checks the path and the owner of the opened descriptor. Behind a permitted link, a file must belong to the owner of the link and of its parents in the backup, unless that owner
 is root or the operator. `openat2` with `RESOLVE_BENEATH` was not taken, because it refuses absolute links within the backup.
 
-**Tests.** `tests/oracle/test_links_in_backups.py`.
+**Tests.** `tests/oracle/test_links_in_backups.py`. Its first version resolved the command's descriptors with `os.path.realpath`, which by its code raises if one is closed meanwhile.
 
 **Cost.** A tablespace with another owner than its backup is refused.
 

@@ -9,7 +9,8 @@
 **Fix for restores, mounts and computes.** They stage the stored files, and pass them through the import's own reader. A new import stores an empty marker file, and is copied unchanged, because
 its source may have answered questions that the files cannot. The reader understands the output of 0.3.0: its comments on omitted settings, and its rules under the default name.
 
-**Open.** `page get` and the log still give the raw pages to a `read` token. No code was written for these designs:
+**Open.** `page get` and the log still give the raw pages to a `read` token. A prototype of the first design refused `GetPagesRequest` for the stored files to database tokens. The expected failure
+then passed, but `restore` and `verify` with a `read` token failed, `restore` also for a new database, and `ReadLogRequest` was still allowed. It was discarded. No code was written for the others.
 
 | Design | Obstacle |
 |---|---|

@@ -13,6 +13,10 @@ Otherwise the files must show it. They do not if a path is set without `data_dir
 The same holds for rules with an `include_if_exists` that leaves the backup. `pg_hba.conf` then admits only local peers, and the probable rules are kept in
 `pg_hba.unconfirmed.conf`. [Earlier imports](bug-earlier-imports-keep-secrets.md) get the same decision when they are read.
 
+**Regression.** An independent test of this fix, by a model, started a source through a symbolic link to its `data_directory`. The server then reports an `hba_file` outside that
+directory, and the import stored neither the rules nor the mappings. They stay withheld, because nothing proves the link, but are now kept as the probable ones
+(`test_source_with_a_linked_data_directory_keeps_its_probable_rules`).
+
 **Not taken.** Looking at the path on the importing machine: another cluster can be there. Trusting a match of two or more components, or of an unusual name: a stale copy matches too.
 
 **Tests.** `test_restore_refuses_a_client_that_the_external_hba_file_refuses` in `tests/compute/test_authentication_rules.py`,

@@ -13,6 +13,9 @@ line has such a value or `--source`, unexpected arguments are described by their
 
 Omitting only the arguments with a password was not enough: the shell splits `password = 'a b'` into four.
 
+**Missed at first.** An independent test of this fix, by a model, still got the secret from three inputs. A token was printed in an unknown option, such as `--token`.
+Only the first `password` of a value was examined, so `dbname=passwords` hid the keyword. And a list was checked before its split only if it had `://`, which `--etcd` does not need.
+
 **Test.** `test_usage_error_omits_the_password` in `tests/security/test_passwords_in_usage_errors.py`.
 
-**Cost.** Those usage errors are less specific.
+**Cost.** Those usage errors are less specific. A path with `password=` is refused, and so is a `--subject` that is a URL with `@`.

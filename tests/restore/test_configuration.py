@@ -36,7 +36,8 @@ def test_included_data_directory_is_not_used(
     server = start_server()
     path = server.data_directory / included_path
     path.parent.mkdir(exist_ok=True)
-    path.write_text(f"data_directory = '{server.data_directory}'\r\nwork_mem = 7MB\n")
+    value = f"'{server.data_directory}'"
+    path.write_text(f"data_directory = {value}\r\n Data_Directory {value}\nwork_mem = 7MB\n")
     with (server.data_directory / "postgresql.conf").open("a") as file:
         file.write(directive.format(parent=scratch_directory) + "\n")
     with restore_after(server, "CREATE TABLE orders AS SELECT 1") as restored:
