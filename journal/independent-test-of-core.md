@@ -19,4 +19,4 @@ memory budget, and [a late upload survives a deletion](bugs/bug-late-upload-surv
 - Two reads of an FSM fork with block numbers up to 2^32 took over 3 s on a loaded machine. Probably `resolve_fork_size` in `src/shard/fsm_replay.cc` reads every absent leaf.
 - Does `metadata recover` accept the objects of a late upload? Can a paused controller likewise write the backup of a deleted database after its removal?
 - A merge of shards reads all layers of both at once, and `list_forks` builds its whole result. Neither was measured against the budget.
-- Not tried: `metadata recover` with etcd's authentication, JWT tokens, and errors of wall clocks.
+- Not tried: JWT tokens and errors of wall clocks.

@@ -23,11 +23,10 @@ A model that had written none of the system tested recoveries, `scrub` and `audi
 
 ## Not tried, and leads
 
-These describe 0.3.0, and were not checked again after the fixes. etcd's authentication, `version activate` and `restore --time` were only read.
+These describe 0.3.0, and were not checked again after the fixes. [A second test](independent-test-of-operations-2.md) covers etcd's authentication, `version activate` and `restore --time`.
 
 - Seen: `database lease` prints `stays readable` for an LSN below the consistency point, or beyond the log.
 - Seen: after `--adopt`, `retention_lsn` is 0/0 although early LSNs fail with `has been retired`. By reading, `restore --time` and `audit` then fail until retention advances.
 - By reading: `node wait` on a draining log server never returns after its disk is replaced in a cluster of three. It prints `ready` for a lost or removed server without logs.
 - By reading: `NAME-lost-ID` blocks `node wait`, `node drain` and `node remove` of its servers.
-- By reading: if a copy of the store lacks a branch's whole archive, `--from-archive` returns its branch point without a warning.
 - By reading: a kept `NAME-lost-ID` leaves `list_replaced_ids` once its successor is replaced and deleted, so a third `--from-archive` revives it.

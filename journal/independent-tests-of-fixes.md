@@ -31,7 +31,6 @@ What repeated:
   A page that fails with `corruption` during that check is skipped, so its sequence is not advanced if it is repaired while the server runs.
 - Two recoveries from copies of one store probably get the same ID, and so the same timeline. `pg_receivewal` may be taken for a standby after a reconnection.
 - A reader that takes WAL in reads of one page still gets zeros for bytes that the log lacks.
-- The log of a database with a gap keeps its leader after `--from-archive`, so a writer that gets its route from a log server might commit to `NAME-lost-ID`.
 - A paused recovery that resumes after a second one writes objects without a marker. A log with three rolled-back disks makes `--from-archive` refuse the whole cluster.
 - `database branch` of a recovered database below its branch point asks the lost log's leader, and fails.
 - The read-back with a passing `EIO`, on S3, after a rollback, and while a descendant moves.

@@ -10,6 +10,7 @@
 #include "controller/placement_repair.h"
 #include "controller/retention_rules.h"
 #include "controller/writer_search.h"
+#include "metadata/replaced_name.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
 
@@ -276,6 +277,21 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::rename_database(RenameDatabaseReq
   if (!database->log.is_created) {
     co_return make_error(ErrorCode::kUnavailable, "database {} is still being created",
                          quote_text(database->name));
+  }
+  // The findings and the releases of its relatives would wait for the log.
+  if (!is_replaced_name(name, database_id) &&
+      list_replaced_ids(context_.catalog).contains(database_id)) {
+    const Result<LogStatus> log = co_await context_.call_log_leader(
+        GetLogStatusRequest{database_id}, context_.runtime.get_time() + kLeaderWait);
+    if (context_.catalog.find_database(database_id) == nullptr)
+      co_return make_missing_database_error(database_id);
+    if (!log) {
+      co_return make_error(
+          ErrorCode::kConflict,
+          "a rename puts the replaced database_id={} back in use, which needs a leader "
+          "of its log; start the log servers with their former disks: {}",
+          database_id, log.error());
+    }
   }
   const auto set_name = [this, request](CatalogWriter::DatabaseEdit& edit) -> Status {
     if (edit.record.name == request.new_name) return {};

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "log/archive.h"
 #include "log/payload_format.h"
+#include "metadata/replaced_name.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -39,8 +40,10 @@ std::set<DatabaseId> list_replaced_ids(const Catalog& catalog) {
   std::set<DatabaseId> ids;
   for (const auto& [id, database] : catalog.get_databases()) {
     if (!*database.record.archive_end) continue;
-    for (const DatabaseId former_id : (*database.record.archive_end)->list_replaced_ids())
-      ids.insert(former_id);
+    for (const DatabaseId former_id : (*database.record.archive_end)->list_replaced_ids()) {
+      const DatabaseRecord* const former = catalog.find_database(former_id);
+      if (former == nullptr || is_replaced_name(former->name, former_id)) ids.insert(former_id);
+    }
   }
   return ids;
 }
@@ -78,7 +81,9 @@ Result<LayerReadBack::Releases> LayerReadBack::list_releases(uint64_t attempt_id
   // A database that another has replaced serves no read, and its successor has its layers.
   for (const DatabaseRecord* const descendant : descendants) {
     const std::optional<ArchiveEnd>& end = *descendant->archive_end;
-    if (end && end->former_id != database_id_) releases.erase(end->former_id);
+    if (!end || end->former_id == database_id_) continue;
+    const DatabaseRecord* const former = context_.catalog.find_database(end->former_id);
+    if (former != nullptr && is_replaced_name(former->name, former->id)) releases.erase(former->id);
   }
   return releases;
 }

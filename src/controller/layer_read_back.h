@@ -10,7 +10,8 @@
 
 namespace pagestore {
 
-// Returns the databases whose logs `metadata recover --from-archive` has continued in others.
+// Returns the databases whose logs `metadata recover --from-archive` has continued in others,
+// except those that a rename has put back in use.
 [[nodiscard]] std::set<DatabaseId> list_replaced_ids(const Catalog& catalog);
 
 // Has the primaries of a database and of its descendants read back, and repair, every layer that

@@ -111,6 +111,10 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   void mark_active();
   [[nodiscard]] bool needs_new_leader() const;
   [[nodiscard]] Status check_leading() const;
+  // A writer that reaches no controller does not learn that a recovery has replaced its database.
+  [[nodiscard]] bool has_replaced_name() const;
+  // Returns kFenced unless etcd has a later name than the route.
+  Task<Status> confirm_rename();
   [[nodiscard]] const Voters& get_voters() const { return *voters_; }
 
   // leader_delegation.cc

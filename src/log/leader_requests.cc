@@ -10,6 +10,8 @@
 #include "log/follower.h"
 #include "log/leader.h"
 #include "log/legacy_backup.h"
+#include "metadata/replaced_name.h"
+#include "metadata/worker_catalog.h"
 #include "postgres/abridged_chunk.h"
 
 namespace pagestore {
@@ -157,9 +159,25 @@ Task<> Leader::wait_for_rate_limit(uint64_t end_offset) {
   }
 }
 
+bool Leader::has_replaced_name() const {
+  return is_replaced_name(replica_->find_route()->name, replica_->get_database_id());
+}
+
+Task<Status> Leader::confirm_rename() {
+  CO_ASSIGN_OR_RETURN(
+      const DatabaseRoute route,
+      co_await load_route(environment_.context.metadata_store, replica_->get_database_id()));
+  if (!is_replaced_name(route.name, route.database_id)) co_return check_leading();
+  co_return make_error(ErrorCode::kFenced,
+                       "database {} takes no commits, because its name marks it as replaced by a "
+                       "recovery from the archive; use its successor, or rename it",
+                       quote_text(route.name));
+}
+
 Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
     std::optional<uint64_t> replaced_epoch) {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  if (has_replaced_name()) CO_RETURN_IF_ERROR(co_await confirm_rename());
   const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
   LogState state;
   bool is_opened = false;
@@ -275,6 +293,7 @@ Task<Result<LogPosition>> Leader::propose_append(WaitingAppend append) {
     co_return make_error(ErrorCode::kOverloaded, "the append waited behind others for too long");
   }
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  if (has_replaced_name()) CO_RETURN_IF_ERROR(co_await confirm_rename());
   CO_ASSIGN_OR_RETURN(const bool is_repetition, is_repeated(append.received.entry));
   if (is_repetition) co_return replica_->get_last_state().tail.position;
   if (is_epoch_start_due_) co_await record_epoch_start();

@@ -45,7 +45,7 @@ Task<> ReplicaTable::load() {
   co_await recover_journal(known_end);
   co_await report_logs_during_recovery(environment_.context, [this] {
     has_started_in_recovery_ = true;
-    return list_stored_logs();
+    return make_inventory();
   });
   co_await load_routes();
   environment_.tasks.spawn(publish_journal_ends(environment_.context, environment_.journal,
@@ -94,12 +94,17 @@ std::vector<DatabaseId> ReplicaTable::list_incomplete_ids() const {
   return ids;
 }
 
-std::vector<StoredLog> ReplicaTable::list_stored_logs() const {
-  std::vector<StoredLog> stored_logs;
+WorkerInventory ReplicaTable::make_inventory() const {
+  WorkerInventory inventory{.is_journal_intact = !has_journal_damage_};
   for (const auto& [database_id, log] : logs_) {
-    if (log.replica->get_last_state().voters) stored_logs.push_back(make_stored_log(*log.replica));
+    if (log.replica->get_last_state().voters) {
+      inventory.logs.push_back(make_stored_log(*log.replica));
+    } else if (log.replica->is_incomplete()) {
+      inventory.empty_incomplete_ids.push_back(database_id);
+    }
   }
-  return stored_logs;
+  std::ranges::sort(inventory.empty_incomplete_ids);
+  return inventory;
 }
 
 Task<> ReplicaTable::load_routes() {

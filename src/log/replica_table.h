@@ -62,7 +62,7 @@ class ReplicaTable {
 
   Task<> recover_journal(JournalEndRecord known_end);
   [[nodiscard]] std::vector<DatabaseId> list_incomplete_ids() const;
-  [[nodiscard]] std::vector<StoredLog> list_stored_logs() const;
+  [[nodiscard]] WorkerInventory make_inventory() const;
   Task<> load_routes();
   Task<> repair_suspect_entries();
 

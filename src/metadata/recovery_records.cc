@@ -18,12 +18,14 @@ Task<uint64_t> load_marker_revision(Runtime& runtime, MetadataStore& store) {
 }
 
 std::vector<InventoryRecord> divide_inventory(const WorkerContext& context,
-                                              std::vector<StoredLog> logs) {
+                                              WorkerInventory inventory) {
   const InventoryRecord empty_part{{context.node.name, context.worker_index},
                                    context.node.disk_uuid};
   std::vector<InventoryRecord> parts{empty_part};
-  size_t byte_count = 0;
-  for (StoredLog& log : logs) {
+  *parts.front().is_journal_intact = inventory.is_journal_intact;
+  *parts.front().empty_incomplete_ids = std::move(inventory.empty_incomplete_ids);
+  size_t byte_count = encode(parts.front()).size();
+  for (StoredLog& log : inventory.logs) {
     if (byte_count >= kMaxInventoryPartBytes) {
       parts.push_back(empty_part);
       byte_count = 0;
@@ -49,11 +51,11 @@ Task<Status> store_inventory(const WorkerContext& context,
 }  // namespace
 
 Task<> report_logs_during_recovery(const WorkerContext& context,
-                                   absl::AnyInvocable<std::vector<StoredLog>()> list_logs) {
+                                   absl::AnyInvocable<WorkerInventory()> make_inventory) {
   uint64_t revision = co_await load_marker_revision(context.runtime, context.metadata_store);
   if (revision == 0) co_return;
   log_warning("waiting_for_metadata_recovery");
-  const std::vector<InventoryRecord> parts = divide_inventory(context, list_logs());
+  const std::vector<InventoryRecord> parts = divide_inventory(context, make_inventory());
   Backoff backoff(context.runtime, 50ms, 500ms);
   for (uint64_t reported_revision = 0; revision != 0;) {
     if (revision != reported_revision) {

@@ -25,7 +25,14 @@ struct StoredLog {
   Since<8, std::vector<LogPosition>> epoch_ends;
 };
 
-// A part of the list of one worker's logs.
+// What one worker reports.
+struct WorkerInventory {
+  std::vector<StoredLog> logs;
+  bool is_journal_intact = false;
+  std::vector<DatabaseId> empty_incomplete_ids;  // Sorted. Not in `logs`, and lost in an election.
+};
+
+// A part of a WorkerInventory.
 struct InventoryRecord {
   static constexpr Format kFormat{"PSIV", 8, /*first_version=*/1, /*previous_version=*/6};
 
@@ -33,12 +40,15 @@ struct InventoryRecord {
   std::string disk_uuid;
   uint32_t part_count = 0;
   std::vector<StoredLog> logs;
+  // Only the first part has these.
+  Since<8, bool> is_journal_intact;
+  Since<8, std::vector<DatabaseId>> empty_incomplete_ids;
 };
 
 // Returns once etcd has answered that no recovery is running. During one it stores the result of
-// list_logs as this worker's inventory.
+// make_inventory as this worker's inventory.
 Task<> report_logs_during_recovery(const WorkerContext& context,
-                                   absl::AnyInvocable<std::vector<StoredLog>()> list_logs);
+                                   absl::AnyInvocable<WorkerInventory()> make_inventory);
 
 // Returns once etcd has answered that no recovery is running.
 Task<> wait_until_recovered(Runtime& runtime, MetadataStore& store);

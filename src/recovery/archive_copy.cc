@@ -201,10 +201,11 @@ Task<Result<CopiedArchive>> ArchiveCopier::copy_entries(uint64_t start_index, Da
 }
 
 Task<Status> ArchiveCopier::append_findings(DatabaseId target_id, storage::Quarantine failures,
-                                            LogTail& tail) {
+                                            bool is_shared, LogTail& tail) {
   failures = storage::limit_quarantine(std::move(failures), tail.position.lsn);
   while (!failures.failed_keys.empty() || !failures.failed_ranges.empty()) {
     LogFinding finding{take_failures(failures.failed_keys), take_failures(failures.failed_ranges)};
+    finding.is_shared = is_shared;
     CO_ASSIGN_OR_RETURN(
         Buffer payload,
         convert_entry({.start_cursor = tail.cursor, .body = FindingEntry{{}, std::move(finding)}},

@@ -44,7 +44,8 @@ class ArchiveCopier {
   Task<Result<CopiedArchive>> copy_entries(uint64_t start_index, DatabaseId target_id, LogTail tail,
                                            ShardMap map);
   // Stores findings with the failures up to the LSN of `tail` after it, and advances tail.
-  Task<Status> append_findings(DatabaseId target_id, storage::Quarantine failures, LogTail& tail);
+  Task<Status> append_findings(DatabaseId target_id, storage::Quarantine failures, bool is_shared,
+                               LogTail& tail);
   // Returns nothing if the last few objects up to last_index have no commit.
   Task<Result<std::optional<postgres::Timestamp>>> find_last_commit_time(uint64_t last_index);
 

@@ -4,6 +4,7 @@
 
 #include "integrity/finding_log.h"
 #include "log/branch_tail.h"
+#include "metadata/replaced_name.h"
 #include "recovery/archive_copy.h"
 #include "recovery/backup_sources.h"
 #include "recovery/published_failures.h"
@@ -31,6 +32,30 @@ struct InheritedState {
 // Returns false for a successor that was replayed from the first entry.
 bool has_inherited_layers(const DatabaseRecord& record) {
   return *record.branch && (*record.branch)->point.cursor.end_lsn != Lsn{};
+}
+
+// Returns the first active shard without a publication, or nothing.
+std::optional<ShardId> find_shard_without_layers(const DatabasePlan& plan) {
+  for (const ShardInfo& shard : list_active_shards(plan.record.map)) {
+    const auto entry = std::ranges::find(plan.pointers, shard.id, &PointerRecord::shard_id);
+    if (entry == plan.pointers.end() || entry->pointer.position.index == 0) return shard.id;
+  }
+  return std::nullopt;
+}
+
+// A surviving journal's map can have shards that the store lacks, as after a merge. The log does
+// not depend on the map, so the successor can start from the shards of the backup instead.
+Result<DatabasePlan> choose_inherited_shards(const DatabasePlan& plan,
+                                             const std::optional<DatabaseBackup>& backup) {
+  if (!backup || !find_shard_without_layers(plan)) return plan;
+  ASSIGN_OR_RETURN(const DatabaseRecord record, backup->decode_database());
+  DatabasePlan saved = plan;
+  saved.record.map = record.map;
+  saved.record.retention.lsn = record.retention.lsn;
+  saved.pointers.clear();
+  for (const auto& shard : backup->shards)
+    saved.pointers.push_back({shard.shard_id, shard.pointer});
+  return find_shard_without_layers(saved) ? plan : saved;
 }
 
 // Prefers the servers that have started during the recovery, and among them those that are not
@@ -137,7 +162,8 @@ class SuccessorPlanner {
                            copy.last_source_index + 1);
     }
     CO_ASSIGN_OR_RETURN(storage::Quarantine failures, failures_.collect_failures(former));
-    CO_RETURN_IF_ERROR(co_await copier_.append_findings(id, std::move(failures), copy.tail));
+    CO_RETURN_IF_ERROR(co_await copier_.append_findings(
+        id, std::move(failures), failures_.has_relatives(former), copy.tail));
     if (lsn < record.validation->first_readable_lsn) record.validation = Validation{};
     // A leader can have corrected the pending backup of an earlier release, which no entry shows.
     if (copy.tail.pending_backup && record.validation->first_readable_lsn != Lsn{}) {
@@ -164,6 +190,20 @@ class SuccessorPlanner {
                       "database_id={}",
                       former_.missing_index, former.id));
     }
+    if (former_.has_shard_without_layers) {
+      plan.add_warning(fmt::format(
+          "it lacks any later commits of database_id={}, which has a shard without layers",
+          former.id));
+    }
+    // A log can continue only from the cursor of an entry, which no layer has.
+    for (const auto& [shard_id, pointer] : former_.pointers) {
+      if (pointer.position.lsn <= lsn) continue;
+      plan.add_warning(fmt::format(
+          "its archive lacks index={}, although the layers of database_id={} have commits up to "
+          "lsn={}; if the store is a copy, complete it and begin again",
+          copy.last_source_index + 1, former.id, pointer.position.lsn));
+      break;
+    }
     if (!former_.saved_warning.empty()) plan.add_warning(former_.saved_warning);
     co_return plan;
   }
@@ -171,6 +211,9 @@ class SuccessorPlanner {
  private:
   Task<Result<InheritedState>> load_inherited_state() {
     const DatabaseRecord& former = former_.record;
+    if (const std::optional<ShardId> shard_id = find_shard_without_layers(former_)) {
+      co_return make_error(ErrorCode::kNotFound, "shard_id={} has no layers", *shard_id);
+    }
     InheritedState state{.retention_lsn = former.retention.lsn};
     uint64_t min_index = UINT64_MAX;
     Lsn prepared_lsn = kMaxLsn;
@@ -258,10 +301,11 @@ class SuccessorPlanner {
 };
 
 Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, DatabasePlan& former,
-                              const PublishedFailures& failures, DatabaseId id,
-                              std::optional<DatabasePlan>& successor) {
+                              const DatabaseSources& sources, const PublishedFailures& failures,
+                              DatabaseId id, std::optional<DatabasePlan>& successor) {
   CO_RETURN_IF_ERROR(co_await object_store.put(make_copy_marker_name(id), Buffer()));
-  SuccessorPlanner planner(scheduler, object_store, former, failures);
+  CO_ASSIGN_OR_RETURN(const DatabasePlan source, choose_inherited_shards(former, sources.backup));
+  SuccessorPlanner planner(scheduler, object_store, source, failures);
   Result<DatabasePlan> plan = co_await planner.plan_successor(id);
   if (plan) {
     successor = std::move(*plan);
@@ -278,6 +322,20 @@ Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, D
   co_return co_await remove_unfinished_copy(object_store, id);
 }
 
+// Returns true if a rename has ended the replacement of former_id. A successor with the same name
+// shows that an interrupted run has replaced it again.
+bool is_back_in_use(const ClusterInventory& inventory, DatabaseId former_id,
+                    const std::string& successor_name) {
+  const auto sources = inventory.databases.find(former_id);
+  if (sources == inventory.databases.end() || !sources->second.backup) return false;
+  const Result<DatabaseRecord> former = sources->second.backup->decode_database();
+  const auto is_replaced = [&](const std::string& name) {
+    return is_replaced_name(name, former_id);
+  };
+  return former && former->name != successor_name && !is_replaced(former->name) &&
+         std::ranges::any_of(*former->former_names, is_replaced);
+}
+
 // The successor's backup comes first: without it, the former database must keep its name.
 Task<Status> save_replacement(ObjectStore& object_store, const DatabaseRecord& former,
                               const DatabasePlan& successor) {
@@ -292,8 +350,8 @@ Task<Status> save_replacement(ObjectStore& object_store, const DatabaseRecord& f
 }  // namespace
 
 std::string make_replaced_name(const DatabaseRecord& record) {
-  return fmt::format("{}-lost-{}",
-                     record.name.size() <= kMaxKeptNameBytes ? record.name : "database", record.id);
+  return (record.name.size() <= kMaxKeptNameBytes ? record.name : "database") +
+         make_replaced_suffix(record.id);
 }
 
 std::set<DatabaseId> list_replaced_ids(const ClusterInventory& inventory) {
@@ -302,8 +360,9 @@ std::set<DatabaseId> list_replaced_ids(const ClusterInventory& inventory) {
     if (!sources.backup) continue;
     const Result<DatabaseRecord> record = sources.backup->decode_database();
     if (record && !record->is_deleted && *record->archive_end) {
-      for (const DatabaseId former_id : (*record->archive_end)->list_replaced_ids())
-        ids.insert(former_id);
+      for (const DatabaseId former_id : (*record->archive_end)->list_replaced_ids()) {
+        if (!is_back_in_use(inventory, former_id, record->name)) ids.insert(former_id);
+      }
     }
   }
   return ids;
@@ -340,8 +399,9 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
   for (size_t index = 0; index < plans.size(); ++index) {
     const DatabaseRecord& record = plans[index].record;
     if (!record.is_deleted && !replaced_ids.contains(record.id) &&
-        (!can_elect_leader(inventory.databases.at(record.id).copies) ||
-         plans[index].missing_index != 0 || plans[index].is_log_behind_archive)) {
+        (!can_elect_leader(inventory.databases.at(record.id)) ||
+         plans[index].has_shard_without_layers || plans[index].missing_index != 0 ||
+         plans[index].is_log_behind_archive)) {
       lost_indexes.push_back(index);
     }
   }
@@ -350,7 +410,9 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
   std::vector<std::optional<DatabasePlan>> successors(lost_indexes.size());
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       scheduler, successors.size(), kConcurrentDatabaseCount, [&](size_t index) {
-        return replace_database(scheduler, object_store, plans[lost_indexes[index]], failures,
+        DatabasePlan& former = plans[lost_indexes[index]];
+        return replace_database(scheduler, object_store, former,
+                                inventory.databases.at(former.record.id), failures,
                                 DatabaseId{first_id + lost_indexes[index]}, successors[index]);
       }));
   for (std::optional<DatabasePlan>& successor : successors) {

@@ -9,7 +9,8 @@ namespace pagestore::recovery {
 
 [[nodiscard]] std::string make_replaced_name(const DatabaseRecord& record);
 
-// Returns the databases that an earlier recovery has replaced.
+// Returns the databases that an earlier recovery has replaced, except those that a rename has put
+// back in use.
 [[nodiscard]] std::set<DatabaseId> list_replaced_ids(const ClusterInventory& inventory);
 
 // Returns kUnavailable unless servers can hold a new database.

@@ -20,19 +20,64 @@ uint64_t get_first_log_index(const std::vector<LogCopy>& copies) {
   return std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.first_index;
 }
 
-Status check_log_follows_pointers(const std::vector<LogCopy>& copies, const DatabasePlan& plan) {
-  if (copies.empty()) return {};
-  const uint64_t first_index = get_first_log_index(copies);
-  for (const auto& [shard_id, pointer] : plan.pointers) {
-    if (plan.record.map.find_shard(shard_id)->state == ShardState::kStaged ||
-        pointer.position.index + 1 >= first_index)
-      continue;
-    return make_outdated_backup_error(
-        plan.record.id,
+// A staged shard is aborted, unless the longest copy has the commit that the plan has taken back.
+bool may_serve(ShardId shard_id, const std::vector<LogCopy>& copies, const DatabasePlan& plan) {
+  if (plan.record.map.get_shard(shard_id).state != ShardState::kStaged) return true;
+  const ShardMap& map = std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.map;
+  return map.get_shard(shard_id).state == ShardState::kActive;
+}
+
+// Returns true if objects has a layer of a shard that has no publication in backup.
+bool has_layers_of_unsaved_shard(const std::vector<ObjectInfo>& objects,
+                                 const DatabaseBackup& backup) {
+  ShardId last_shard_id = ShardId::kNone;
+  for (const auto& shard : backup.shards) last_shard_id = std::max(last_shard_id, shard.shard_id);
+  return std::ranges::any_of(objects, [&](const ObjectInfo& object) {
+    const std::optional<storage::ObjectId> id = storage::parse_object_name(object.name);
+    if (!id || !object.name.ends_with(".layer")) return false;
+    const auto shard =
+        std::ranges::find(backup.shards, id->shard_id, &DatabaseBackup::Shard::shard_id);
+    return shard != backup.shards.end() ? shard->pointer.position.index == 0
+                                        : id->shard_id > last_shard_id;
+  });
+}
+
+Task<Status> check_log_follows_pointers(Scheduler& scheduler, ObjectStore& object_store,
+                                        const DatabaseSources& sources,
+                                        const std::vector<ObjectInfo>& objects, bool uses_archives,
+                                        DatabasePlan& plan) {
+  if (sources.copies.empty()) co_return {};
+  const uint64_t first_index = get_first_log_index(sources.copies);
+  std::optional<DatabasePlan> advanced_plan;
+  for (size_t index = 0; index < plan.pointers.size(); ++index) {
+    const ShardId shard_id = plan.pointers[index].shard_id;
+    const uint64_t last_index = plan.pointers[index].pointer.position.index;
+    if (!may_serve(shard_id, sources.copies, plan) || last_index + 1 >= first_index) continue;
+    // A shard from a merge after the backup has only its own publications.
+    if (sources.backup->find_origin(plan.record.map, shard_id) == nullptr) {
+      if (!advanced_plan) {
+        CO_RETURN_IF_ERROR(co_await adopt_pointer_copies(
+            scheduler, object_store, sources, advanced_plan.emplace(plan), /*is_dry_run=*/true));
+      }
+      if (advanced_plan->pointers[index].pointer.position.index + 1 >= first_index) continue;
+    }
+    const std::string cause =
         fmt::format("shard_id={} ends at index={}, and the log is released up to first_index={}",
-                    shard_id, pointer.position.index, first_index));
+                    shard_id, last_index, first_index);
+    if (last_index != 0 || has_layers_of_unsaved_shard(objects, *sources.backup)) {
+      co_return make_outdated_backup_error(plan.record.id, cause);
+    }
+    if (!uses_archives) {
+      co_return make_error(ErrorCode::kCorruption,
+                           "cannot recover database_id={}: its backup is outdated, as {}, and the "
+                           "object store has no layers of that shard; use a newer copy of the "
+                           "store, or give the unarchived commits up with --from-archive",
+                           plan.record.id, cause);
+    }
+    plan.add_warning(fmt::format("shard_id={} has no layers", shard_id));
+    plan.has_shard_without_layers = true;
   }
-  return {};
+  co_return {};
 }
 
 bool has_object(const std::vector<ObjectInfo>& objects, const std::string& name) {
@@ -61,13 +106,13 @@ Status check_layers_are_kept(DatabaseId database_id, const DatabaseBackup::Shard
 
 // New entries would take the indexes of those objects, which would then pass as their copies.
 Status check_log_covers_objects(const std::vector<Archive::ObjectRange>& ranges,
-                                const std::vector<LogCopy>& copies, bool uses_archives,
+                                const DatabaseSources& sources, bool uses_archives,
                                 DatabasePlan& plan) {
   const uint64_t last_index =
-      std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.last_position.index;
+      std::ranges::max_element(sources.copies, {}, &LogCopy::get_end)->log.last_position.index;
   uint64_t stored_index = 0;
   for (const auto& range : ranges) stored_index = std::max(stored_index, range.last_index);
-  if (stored_index > last_index && has_lost_voter(copies)) {
+  if (stored_index > last_index && count_lost_voters(sources) != 0) {
     plan.is_log_behind_archive = true;
     const std::string cause = fmt::format(
         "one of its log disks is lost, and the other log disks are rolled back to last_index={}, "
@@ -112,7 +157,7 @@ uint64_t find_log_gap(std::vector<Archive::ObjectRange> ranges, const std::vecto
   uint64_t first_index = UINT64_MAX;
   for (const auto& [shard_id, pointer] : plan.pointers) {
     const ShardInfo& shard = plan.record.map.get_shard(shard_id);
-    if (shard.state == ShardState::kStaged || pointer.position.lsn >= shard.end_lsn) continue;
+    if (!may_serve(shard_id, copies, plan) || pointer.position.lsn >= shard.end_lsn) continue;
     first_index = std::min(first_index, pointer.position.index + 1);
   }
   const uint64_t index =
@@ -130,7 +175,7 @@ Task<Status> check_log_is_contiguous(Scheduler& scheduler, ObjectStore& object_s
   Archive archive(scheduler, object_store, options);
   CO_ASSIGN_OR_RETURN(const auto ranges,
                       co_await archive.list_objects(plan.record.id, std::nullopt));
-  CO_RETURN_IF_ERROR(check_log_covers_objects(ranges, copies, uses_archives, plan));
+  CO_RETURN_IF_ERROR(check_log_covers_objects(ranges, sources, uses_archives, plan));
   if (plan.is_log_behind_archive) co_return {};
   const uint64_t unarchived_index = find_missing_index(ranges, get_first_log_index(copies));
   const auto is_trimmed = [&](const LogCopy& copy) {
@@ -166,17 +211,18 @@ Task<Status> check_backup_is_current(Scheduler& scheduler, ObjectStore& object_s
                                      const DatabaseSources& sources, bool uses_archives,
                                      DatabasePlan& plan) {
   if (plan.pointers.empty()) co_return {};
-  const bool has_log = can_elect_leader(sources.copies);
+  const bool has_log = can_elect_leader(sources);
   if (has_log) {
     CO_RETURN_IF_ERROR(
         co_await check_log_is_contiguous(scheduler, object_store, sources, uses_archives, plan));
   }
   // Without a leader nothing is collected, and the successor checks the objects that it needs.
   if (!sources.backup || (uses_archives && !has_log) || plan.is_log_behind_archive) co_return {};
-  CO_RETURN_IF_ERROR(check_log_follows_pointers(sources.copies, plan));
   const DatabaseId database_id = plan.record.id;
   CO_ASSIGN_OR_RETURN(auto objects,
                       co_await object_store.list(storage::make_object_prefix(database_id)));
+  CO_RETURN_IF_ERROR(co_await check_log_follows_pointers(scheduler, object_store, sources, objects,
+                                                         uses_archives, plan));
   const auto is_other_manifest = [&](const ObjectInfo& object) {
     return object.name.ends_with(".manifest") &&
            std::ranges::none_of(sources.backup->shards, [&](const auto& shard) {

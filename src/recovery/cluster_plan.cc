@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/quote.h"
+#include "metadata/replaced_name.h"
 #include "recovery/archive_recovery.h"
 
 namespace pagestore::recovery {
@@ -124,14 +125,6 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
                     kDatabaseBackupPrefix, missing_options);
 }
 
-// False for a replaced database whose backup is from release 0.3.0, which did not store that name.
-bool has_had_replaced_name(const DatabaseRecord& record) {
-  const auto is_replaced_name = [suffix = fmt::format("-lost-{}", record.id)](
-                                    const std::string& name) { return name.ends_with(suffix); };
-  return is_replaced_name(record.name) ||
-         std::ranges::any_of(*record.former_names, is_replaced_name);
-}
-
 // Of databases with one name, the newest keeps it. The others were probably deleted or abandoned,
 // but only a backup proves a deletion.
 void assign_unique_names(std::vector<DatabasePlan>& plans,
@@ -139,8 +132,9 @@ void assign_unique_names(std::vector<DatabasePlan>& plans,
   std::set<std::string> names;
   for (auto plan = plans.rbegin(); plan != plans.rend(); ++plan) {
     std::string& name = plan->record.name;
+    // The backups of release 0.3.0 lack the replaced name.
     if (replaced_ids.contains(plan->record.id) &&
-        (names.contains(name) || !has_had_replaced_name(plan->record))) {
+        (names.contains(name) || !is_replaced_name(name, plan->record.id))) {
       name = make_replaced_name(plan->record);
     }
     if (plan->record.is_deleted || name.empty() || names.insert(name).second) continue;
@@ -167,8 +161,9 @@ Status check_logs_are_found(const ClusterInventory& inventory, bool is_backup_re
     const DatabaseRecord record = sources.backup
                                       ? sources.backup->decode_database().value_or(DatabaseRecord{})
                                       : DatabaseRecord{};
-    if (has_enough_copies(sources.copies) || replaced_ids.contains(id) ||
-        is_abandoned(id, options) || record.is_deleted || has_had_replaced_name(record)) {
+    if (has_enough_copies(sources.copies) || can_elect_leader(sources) ||
+        replaced_ids.contains(id) || is_abandoned(id, options) || record.is_deleted ||
+        is_replaced_name(record.name, id)) {
       continue;
     }
     if (!is_backup_rebuilt) {

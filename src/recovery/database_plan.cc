@@ -27,15 +27,15 @@ std::vector<LogMemberRecord> list_voters(const StoredLog& log) {
   return voters;
 }
 
-std::vector<LogMemberRecord> list_voters_without_copy(const std::vector<LogCopy>& copies,
-                                                      bool accepts_incomplete = true) {
-  auto voters = list_voters(std::ranges::max_element(copies, {}, &LogCopy::get_end)->log);
-  std::erase_if(voters, [&](const LogMemberRecord& voter) {
-    return std::ranges::any_of(copies, [&](const LogCopy& copy) {
-      return has_same_disk(copy.holder, voter) && (accepts_incomplete || !*copy.log.is_incomplete);
-    });
-  });
-  return voters;
+// Returns true if a voter has never received an entry. Only one can have missed a commit, so two
+// empty voters have deleted the log. One that the backup lacks has left the log.
+bool has_lagging_voter(const DatabaseSources& sources) {
+  if (sources.empty_voters.size() != 1) return false;
+  if (!sources.backup) return true;
+  const LogRecord log = sources.backup->decode_database().value_or(DatabaseRecord{}).log;
+  const auto is_empty_voter = std::bind_front(has_same_disk, sources.empty_voters.front());
+  return std::ranges::any_of(log.members, is_empty_voter) ||
+         std::ranges::any_of(log.leaving_members, is_empty_voter);
 }
 
 // The election decides which entries survive; the placement only has to list every voter of the
@@ -135,7 +135,8 @@ void place_shards(DatabaseRecord& record, const DatabaseRecord& backup, const Se
     return;
   }
   if (const ShardInfo& last = record.map.shards.back(); record.map.is_merged(last)) {
-    // If the log has committed the merge, the backup has the merged shard's pointer.
+    // If the log has committed the merge, check_backup_is_current checks the merged shard's
+    // pointer.
     record.merge = {.request_token = backup.merge ? backup.merge->request_token : 0,
                     .stage = {last.id, last.parent_id, record.map.find_right_parent(last)->id,
                               last.initial_address, is_within_shard},
@@ -243,21 +244,34 @@ ManifestPointer make_recovered_pointer(ManifestPointer pointer, uint64_t generat
   return pointer;
 }
 
+std::vector<LogMemberRecord> list_voters_without_copy(const std::vector<LogCopy>& copies,
+                                                      bool accepts_incomplete) {
+  auto voters = list_voters(std::ranges::max_element(copies, {}, &LogCopy::get_end)->log);
+  std::erase_if(voters, [&](const LogMemberRecord& voter) {
+    return std::ranges::any_of(copies, [&](const LogCopy& copy) {
+      return has_same_disk(copy.holder, voter) && (accepts_incomplete || !*copy.log.is_incomplete);
+    });
+  });
+  return voters;
+}
+
 bool has_enough_copies(const std::vector<LogCopy>& copies) {
   return !copies.empty() && list_voters_without_copy(copies).size() <= 1;
 }
 
-bool can_elect_leader(const std::vector<LogCopy>& copies) {
+size_t count_lost_voters(const DatabaseSources& sources) {
+  return list_voters_without_copy(sources.copies, /*accepts_incomplete=*/false).size() -
+         (has_lagging_voter(sources) ? 1 : 0);
+}
+
+bool can_elect_leader(const DatabaseSources& sources) {
+  const std::vector<LogCopy>& copies = sources.copies;
   if (copies.empty()) return false;
-  const size_t lost_count = list_voters_without_copy(copies, /*accepts_incomplete=*/false).size();
+  const size_t lost_count = count_lost_voters(sources);
   // During a replacement, a log has only two voters.
   const size_t voter_count =
       std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.voters.size();
   return lost_count <= 1 && 2 * lost_count < voter_count;
-}
-
-bool has_lost_voter(const std::vector<LogCopy>& copies) {
-  return !list_voters_without_copy(copies, /*accepts_incomplete=*/false).empty();
 }
 
 bool has_known_members(const std::vector<LogCopy>& copies,
@@ -294,7 +308,7 @@ Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, Databa
   if (record.is_deleted) return plan;
   RETURN_IF_ERROR(apply_record_copy(sources.record_copy, record));
   plan.pointers = make_pointers(record, sources.backup.value_or(DatabaseBackup{}), generation_base);
-  if (!can_elect_leader(copies)) {
+  if (!can_elect_leader(sources)) {
     plan.warning = "too few copies of its log remain to elect a leader";
   } else if (!sources.backup && !*sources.record_copy) {
     plan.warning =

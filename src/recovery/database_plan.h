@@ -28,6 +28,8 @@ struct DatabaseSources {
   Result<std::optional<DatabaseRecord>> record_copy;
   // Without a backup and without copies: the first map, if the archive starts with an empty log.
   std::optional<ShardMap> archived_map;
+  // The voters without a copy that an election counts as complete, because their disks are intact.
+  std::vector<LogMemberRecord> empty_voters;
 };
 
 struct DatabasePlan {
@@ -40,6 +42,8 @@ struct DatabasePlan {
   uint64_t missing_index = 0;
   // The log has lost a disk, and the others end before its archive, so it elects no leader.
   bool is_log_behind_archive = false;
+  // The store lacks every publication of a shard, and the log cannot replace them.
+  bool has_shard_without_layers = false;
   // What only an interrupted run could see. `warning` includes it.
   std::string saved_warning;
 
@@ -58,15 +62,20 @@ void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, 
 [[nodiscard]] ManifestPointer make_recovered_pointer(ManifestPointer pointer,
                                                      uint64_t generation_base);
 
+// Returns the voters of the longest of copies, which is not empty, that have none.
+[[nodiscard]] std::vector<LogMemberRecord> list_voters_without_copy(
+    const std::vector<LogCopy>& copies, bool accepts_incomplete = true);
+
 // Returns true if at most one voter of the longest copy has none.
 [[nodiscard]] bool has_enough_copies(const std::vector<LogCopy>& copies);
 
-// Like has_enough_copies, but an incomplete copy counts as a lost disk, as in an election, and the
-// other copies must be a majority, without which a leader commits nothing.
-[[nodiscard]] bool can_elect_leader(const std::vector<LogCopy>& copies);
+// Counts as an election does: an incomplete copy is a lost disk, and a voter that has not received
+// the first entry is not. sources.copies is not empty.
+[[nodiscard]] size_t count_lost_voters(const DatabaseSources& sources);
 
-// Returns true if a voter of the longest of copies, which is not empty, has no complete copy.
-[[nodiscard]] bool has_lost_voter(const std::vector<LogCopy>& copies);
+// Returns true if at most one voter is lost, and the others are a majority, without which a leader
+// commits nothing.
+[[nodiscard]] bool can_elect_leader(const DatabaseSources& sources);
 
 // Returns false if the log may be on a disk that no copy names, which would erase it when it
 // returns. The members in a backup can be of any age.

@@ -30,17 +30,33 @@ ServerTable merge_servers(const std::vector<ServerRecord>& known_servers,
   return servers;
 }
 
+// intact_parts has the first part of each worker whose journal is intact.
+void add_empty_voters(const std::map<WorkerId, const InventoryRecord*>& intact_parts,
+                      ClusterInventory& inventory) {
+  for (auto& [database_id, sources] : inventory.databases) {
+    for (const LogMemberRecord& voter : list_voters_without_copy(sources.copies)) {
+      const auto part = intact_parts.find(voter.worker);
+      if (part != intact_parts.end() && part->second->disk_uuid == voter.disk_uuid &&
+          !std::ranges::binary_search(*part->second->empty_incomplete_ids, database_id)) {
+        sources.empty_voters.push_back(voter);
+      }
+    }
+  }
+}
+
 // Returns the names of the log servers that have reported completely.
 std::set<std::string> add_reports(std::vector<Stored<InventoryRecord>> parts,
                                   ClusterInventory& inventory) {
   std::map<WorkerId, uint32_t> part_counts;
   std::map<std::string, size_t> worker_counts;
+  std::map<WorkerId, const InventoryRecord*> intact_parts;
   std::set<std::string> names;
   for (auto& [part, revision] : parts) {
     const auto server = inventory.servers.find(part.worker.node_name);
     if (server == inventory.servers.end()) continue;  // It registered after the listing.
     const NodeRecord& node = server->second.node;
     if (server->second.is_lost || node.disk_uuid != part.disk_uuid) continue;
+    if (*part.is_journal_intact) intact_parts.emplace(part.worker, &part);
     for (StoredLog& log : part.logs) {
       std::vector<LogCopy>& copies = inventory.databases[log.database_id].copies;
       copies.push_back({{part.worker, part.disk_uuid}, std::move(log)});
@@ -50,6 +66,7 @@ std::set<std::string> add_reports(std::vector<Stored<InventoryRecord>> parts,
       names.insert(node.name);
     }
   }
+  add_empty_voters(intact_parts, inventory);
   return names;
 }
 

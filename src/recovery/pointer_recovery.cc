@@ -190,7 +190,7 @@ class PointerAdopter {
     if (is_of_other_history) {
       // New entries will take these indexes, and a later recovery could not tell.
       // A run that was paused can also have listed the copies of the recovered cluster.
-      if (!is_dry_run_ && can_elect_leader(sources_.copies) &&
+      if (!is_dry_run_ && can_elect_leader(sources_) &&
           copy->writer_term < record.pointer.writer_term) {
         CO_RETURN_IF_ERROR(co_await object_store_.remove(name));
       }

@@ -28,6 +28,7 @@ Task<Status> PublishedFailures::load_families(Scheduler& scheduler, ObjectStore&
   std::vector<const DatabasePlan*> members;
   for (const DatabasePlan& plan : plans) {
     if (root_ids.contains(get_root_id(plan.record))) members.push_back(&plan);
+    if (!plan.record.is_deleted) ++family_sizes_[get_root_id(plan.record)];
   }
   co_return co_await run_concurrently(
       scheduler, members.size(), kConcurrentDatabaseCount,
@@ -90,6 +91,10 @@ Result<storage::Quarantine> PublishedFailures::collect_failures(
     }
   }
   return failures;
+}
+
+bool PublishedFailures::has_relatives(const DatabaseRecord& database) const {
+  return family_sizes_.at(get_root_id(database)) > 1;
 }
 
 }  // namespace pagestore::recovery

@@ -20,6 +20,9 @@ class PublishedFailures {
   // Fails if its own manifests were unreadable.
   [[nodiscard]] Result<storage::Quarantine> collect_failures(const DatabaseRecord& database) const;
 
+  // Returns true if database has a live branch or ancestor, or shares an ancestor with a database.
+  [[nodiscard]] bool has_relatives(const DatabaseRecord& database) const;
+
  private:
   struct Source {
     DatabaseRecord record;
@@ -31,6 +34,7 @@ class PublishedFailures {
 
   std::map<DatabaseId, Source> sources_;  // Only those with a failure.
   std::map<DatabaseId, Error> errors_;
+  std::map<DatabaseId, size_t> family_sizes_;  // By root, without the deleted databases.
 };
 
 }  // namespace pagestore::recovery

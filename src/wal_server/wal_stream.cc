@@ -1,5 +1,6 @@
 #include "wal_server/wal_stream.h"
 
+#include "metadata/replaced_name.h"
 #include "runtime/retry.h"
 #include "wal_server/log_reader.h"
 
@@ -101,9 +102,8 @@ class WalStream {
                              "lsn={} precedes branch_lsn={}, and the parent cannot be opened: {}",
                              sent_lsn_, end_lsn, parent.error().message);
       }
-      // The name that `metadata recover --from-archive` gives to the database that it replaces.
       if (const DatabaseRoute& route = (*parent)->get_route();
-          route.name.ends_with(fmt::format("-lost-{}", route.database_id))) {
+          is_replaced_name(route.name, route.database_id)) {
         co_return make_error(ErrorCode::kLsnTooOld,
                              "lsn={} precedes branch_lsn={}, and the log of the parent {} is lost",
                              sent_lsn_, end_lsn, route.name);
