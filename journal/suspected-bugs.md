@@ -7,13 +7,15 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 
 | What happens | Evidence | Source |
 |---|---|---|
-| In simulator seed 5036578, a read with the newest-version cache and the layers disagree on where the history of an absent VM page starts. The run aborted before its history was checked, and is not traced. | seen once | journal/bugs/bug-slow-reads-after-overload-with-branch.md |
+| In simulator seed 5036578, a read with the newest-version cache and the layers disagree on where the history of an absent VM page starts. The run aborted before its history was checked, and is not traced. A real load without VM pages gave no wrong answer. | seen once | journal/bugs/bug-slow-reads-after-overload-with-branch.md, journal/independent-test-of-core-2.md |
 | A long tail whose shard cannot flush has the archive as its only copy, because followers keep no unflushed tail. Damage after its read-back loses acknowledged records that no layer has. | by reading | journal/independent-tests.md (Leads) |
-| `node wait` may return before the controller has noticed a replaced disk. An operator who then replaces the next disk leaves a log with one copy. | by reading | journal/independent-tests.md (Leads) |
+| `node wait` may return before the controller has noticed a replaced disk. An operator who then replaces the next disk leaves a log with one copy. It did not show in 27 replacements. | by reading | journal/independent-tests.md (Leads), journal/independent-test-of-core-2.md |
+| A replica that is incomplete when etcd has no record of its journal's end, as after `metadata recover` or an upgrade, gets the end 0. Any older copy of its disk then passes for that log. Two servers that were stopped across the activation did not detect a rollback, but their log stopped. | by reading | journal/independent-test-of-core-2.md |
+| Beside a stopped log, a rollback within one segment leaves no damage in the journal. A kill between the first checkpoints and `load_routes` then forgets the rollback for logs that the disk lacks. | by reading | journal/independent-test-of-core-2.md |
 | A manifest that is rebuilt from an older backup forgets later rebuilds of keys, so a stripe of the newest-version cache from before such a repair could be served. A second reading speaks against it. | by reading | journal/newest-version-cache.md (Independent test) |
 | A compute's halves of pages, written back out of order, gave wrong rows in several ways, now fixed. Their model test lacks index pages, pruning, checksums and truncation, which were only read. | by reading | journal/compute-independent-test.md |
 | Further fixes of losses or wrong answers have no test: a former controller's collection when a later publication has lost an object, the recovery's check of an S3 listing, a repeated split on a rolled-back etcd, `wal append` fencing a follower in a race, and a scrub during the move of a log leader. | by reading | journal/bugs/bug-former-controller-collects.md, journal/bugs/bug-upload-to-foreign-s3-server.md, journal/promise-check.md (defect 9), journal/bugs/bug-follower-fences-import.md, journal/bugs/bug-scrub-skips-moved-shard.md |
-| The model of the commit rule has no change of membership, and no run with both a rollback and damage. That of read leases has no divergent logs, second finding or restart. A stalled `durable-end`, clocks of different rates and a finding whose archive object is lost were never tried. | by reading | journal/one-durable-write.md, journal/read-leases.md |
+| The model of the commit rule has no change of membership, and no run with both a rollback and damage. That of read leases has no divergent logs, second finding or restart. Clocks of different rates and a finding whose archive object is lost were never tried. | by reading | journal/one-durable-write.md, journal/read-leases.md |
 | `pagestore_next` changes neither `RelayRequest` nor `StreamFrame`, and the spool's pieces and a journal frame's directory have no version of their own. A change of their layout could be misread in a rolling upgrade. | by reading | journal/rolling-upgrades.md (Independent test) |
 | The chains that background jobs load through the newest-version cache are not compared with the layers by their final value. The cache has had several wrong-page bugs, and a key's rebuild followed by a merge was only read. | by reading | journal/newest-version-cache.md, journal/delta-runs.md |
 | A store that is replaced twice within the requests of one marker's advance passes as the cluster's. A directory store may also answer a read-back from the kernel's cache. | by reading | journal/bugs/bug-marker-requests-grow-with-workers.md, journal/read-back.md |

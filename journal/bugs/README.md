@@ -617,6 +617,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`--check-config` accepted six kinds of invalid configuration](bug-check-config-accepts-invalid-values.md)
 - [A chunk in parts had no limit on its decoded size](bug-chunk-in-parts-has-no-decoded-limit.md)
 - [`database delete` missed an idle writer](bug-delete-guard-misses-idle-writer.md)
+- [A delayed `database delete` deleted a database under a new writer](bug-delayed-deletion-ignores-writer.md)
 - [One append blocked two log workers for minutes](bug-directory-drops-block-router.md)
 - [A directory's listing could miss an object and its replacement](bug-directory-listing-misses-replaced-object.md)
 - [A copied `name` displaces a running log server](bug-duplicate-name-displaces-server.md)

@@ -60,4 +60,18 @@ The test is `tests/compute/test_delete_guard_of_compute.py`.
 - A writer that ends while no leader can see it, as in a power loss of all machines, cannot be told from a paused one. The deletion then needs `--force` for that hour after each change of the leader,
   or another compute's start and exit.
 - A paused writer of the libraries, or a follower that has appended nothing yet, is still missed after a restart. A library's writer stops announcing itself when it fails, so its mark would often outlive it.
-- The check is still not atomic with the deletion.
+
+The check has since become [atomic with the deletion](bug-delayed-deletion-ignores-writer.md).
+
+## Open: paused and cut-off writers of the libraries
+
+By reading, the same holds for a library's writer that is cut off together with its former leader, because a log server that does not answer counts as having no connection.
+Neither writer can commit between the check and the deletion, but its earlier commits are deleted without `--force`.
+
+| Attempt | Result |
+|---|---|
+| Set the mark at `AnnounceWriterRequest` too, in `is_periodic_announcement` | A C++ writer that was paused after 2 s was found after a restart of all nodes. One that was paused before its first announcement was still missed. And after a kill of all nodes and of the writer, the deletion was refused without any writer, which recurs for an hour after each change of the leader |
+| Refuse while any log server does not answer | Not built. Every deletion would need `--force` while one server is down, and it misses the paused writer |
+
+The first was not kept. A complete form must commit the mark before `open_writer` returns. It then adds an entry at the close of every writer, at a time that the program does not control, and that change was not run against the whole suite.
+`tests/admin/test_delete_guard_of_libraries.py` has the expected failure.

@@ -209,12 +209,23 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DatabaseId databa
   CO_ASSIGN_OR_RETURN(const bool has_waited,
                       co_await prepare_deletion(database_id, /*is_forced=*/!idle_lsn));
   co_await context_.hold_at_hook("hold.deletion.prepared");
-  if (has_waited && idle_lsn) {
-    const Status status = co_await check_log_is_idle(context_, database_id, *idle_lsn);
-    if (context_.catalog.find_database(database_id) != nullptr) CO_RETURN_IF_ERROR(status);
+  Result<uint64_t> closed_epoch;
+  if (idle_lsn) {
+    closed_epoch = co_await close_idle_log(context_, database_id, *idle_lsn);
+    co_await context_.hold_at_hook("hold.deletion.log_closed");
+    // The first branch can have been created meanwhile.
+    if (closed_epoch && !has_waited)
+      CO_RETURN_IF_ERROR(co_await prepare_deletion(database_id, /*is_forced=*/false));
   }
+  // The editor does not run for a deleted database, so a repeated request succeeds.
   Status status = co_await context_.writer.update_database(
-      database_id, [](CatalogWriter::DatabaseEdit& edit) -> Status {
+      database_id, [idle_lsn, closed_epoch](CatalogWriter::DatabaseEdit& edit) -> Status {
+        RETURN_IF_ERROR(closed_epoch);
+        if (idle_lsn && edit.record.log.epoch != *closed_epoch) {
+          return make_error(ErrorCode::kUnavailable,
+                            "the log of database_id={} has left epoch={} during the deletion",
+                            edit.record.id, *closed_epoch);
+        }
         edit.record.is_deleted = true;
         return {};
       });

@@ -1,5 +1,7 @@
 #include "controller/writer_search.h"
 
+#include "protocol/deletion_messages.h"
+
 namespace pagestore {
 
 Task<Result<GetWriterStatusRequest::Response>> find_writer_connection(
@@ -18,16 +20,24 @@ Task<Result<GetWriterStatusRequest::Response>> find_writer_connection(
   co_return GetWriterStatusRequest::Response{};
 }
 
-Task<Status> check_log_is_idle(const TermContext& context, DatabaseId database_id, Lsn commit_lsn) {
+Task<Result<uint64_t>> close_idle_log(const TermContext& context, DatabaseId database_id,
+                                      Lsn commit_lsn) {
+  // An outage of etcd that has already begun must not keep the log closed.
+  CO_RETURN_IF_ERROR(co_await context.writer.confirm_term());
   CO_ASSIGN_OR_RETURN(const auto writer, co_await find_writer_connection(context, {database_id}));
-  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await context.call_log_leader(
-                                               GetLogStatusRequest{database_id},
-                                               context.runtime.get_time() + kMaxHandlerWait));
-  if (!writer.is_connected && log.commit_position.lsn == commit_lsn) co_return {};
-  co_return make_error(
-      ErrorCode::kConflict,
-      "database_id={} has got a writer since lsn={}; stop it, or force the deletion", database_id,
-      commit_lsn);
+  if (writer.is_connected) co_return make_new_writer_error(database_id, commit_lsn);
+  CO_ASSIGN_OR_RETURN(const WorkerId leader, context.find_log_leader(database_id));
+  const TimePoint deadline = context.runtime.get_time() + kMaxHandlerWait;
+  const CatalogServer* const server = context.catalog.find_server(leader.node_name);
+  if (server == nullptr || *server->record.node.version >= CloseIdleLogRequest::kFirstVersion) {
+    co_return co_await context.call_log_leader(CloseIdleLogRequest{database_id, commit_lsn},
+                                               deadline);
+  }
+  CO_ASSIGN_OR_RETURN(const LogStatus log,
+                      co_await context.call_log_leader(GetLogStatusRequest{database_id}, deadline));
+  if (log.commit_position.lsn != commit_lsn)
+    co_return make_new_writer_error(database_id, commit_lsn);
+  co_return log.commit_position.epoch;
 }
 
 }  // namespace pagestore

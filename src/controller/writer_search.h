@@ -11,6 +11,8 @@ Task<Result<GetWriterStatusRequest::Response>> find_writer_connection(
     const TermContext& context, GetWriterStatusRequest request);
 
 // Returns kConflict if the database has a writer, or if its log no longer ends at commit_lsn.
-Task<Status> check_log_is_idle(const TermContext& context, DatabaseId database_id, Lsn commit_lsn);
+// Otherwise returns the epoch of CloseIdleLogRequest. A leader of release 0.3.0 is only checked.
+Task<Result<uint64_t>> close_idle_log(const TermContext& context, DatabaseId database_id,
+                                      Lsn commit_lsn);
 
 }  // namespace pagestore

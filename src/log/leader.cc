@@ -11,6 +11,9 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kActivityDuration = 3s;
+// For which a closed log waits for its deletion. The log must still be polled at its end.
+constexpr Duration kMaxClosedDuration = 2s;
+static_assert(kMaxClosedDuration < kActivityDuration);
 
 constexpr Duration kSpaceProbeInterval = 500ms;
 
@@ -397,6 +400,9 @@ bool Leader::is_only_full_journal() const {
 
 bool Leader::needs_new_leader() const {
   if (is_stopped_ || !environment_.journal.is_healthy() || replica_->has_unreadable_entry()) {
+    return true;
+  }
+  if (closing_time_ && environment_.runtime.get_time() >= *closing_time_ + kMaxClosedDuration) {
     return true;
   }
   if (election_) return election_->is_isolated() || election_->is_stalled();

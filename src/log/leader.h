@@ -44,6 +44,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Result<AppendRequest::Response>> append(AppendRequest request,
                                                std::optional<ChunkPart> part = std::nullopt,
                                                CompressedAppend compressed = {});
+  // See CloseIdleLogRequest. The caller has called get_status, and has then found no writer.
+  Task<Result<uint64_t>> close_idle_log(Lsn commit_lsn);
   Task<Result<ShardMap>> change_map(MapChange change);
   Task<Result<bool>> append_finding(LogFinding finding);
   Task<Result<PrepareBranchRequest::Response>> prepare_branch(std::optional<Lsn> lsn);
@@ -132,6 +134,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Status> complete_inferred_backup();
   // Precedes each final refusal, which may depend on entries that are uncommitted or outdated.
   Task<Status> confirm_tail();
+  [[nodiscard]] Status check_log_is_open() const;
   Task<Status> wait_for_capacity(TimePoint deadline);
   Task<Status> wait_for_consumers(TimePoint deadline);
   [[nodiscard]] uint64_t get_rate_limit() const;
@@ -162,6 +165,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   PeerLinks& links_;
   uint64_t epoch_;
   bool is_stopped_ = false;
+  std::optional<TimePoint> closing_time_;  // Of the first close_idle_log that has succeeded.
   std::unique_ptr<Election> election_;
 
   // Set when the election is won.

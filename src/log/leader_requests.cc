@@ -13,6 +13,7 @@
 #include "metadata/replaced_name.h"
 #include "metadata/worker_catalog.h"
 #include "postgres/abridged_chunk.h"
+#include "protocol/deletion_messages.h"
 
 namespace pagestore {
 namespace {
@@ -174,6 +175,22 @@ Task<Status> Leader::confirm_rename() {
                        quote_text(route.name));
 }
 
+Task<Result<uint64_t>> Leader::close_idle_log(Lsn commit_lsn) {
+  const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+  CO_RETURN_IF_ERROR(check_leading());
+  if (replica_->get_last_state().tail.position.lsn != commit_lsn)
+    co_return make_new_writer_error(replica_->get_database_id(), commit_lsn);
+  if (!closing_time_) closing_time_ = environment_.runtime.get_time();
+  mark_active();
+  co_return epoch_;
+}
+
+Status Leader::check_log_is_open() const {
+  if (!closing_time_) return {};
+  return make_error(ErrorCode::kUnavailable, "database_id={} is being deleted",
+                    replica_->get_database_id());
+}
+
 Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
     std::optional<uint64_t> replaced_epoch) {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
@@ -183,6 +200,7 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
   bool is_opened = false;
   {
     const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+    CO_RETURN_IF_ERROR(check_log_is_open());
     CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
     state = replica_->get_last_state();
     is_opened = !replaced_epoch || *replaced_epoch == state.tail.writer_epoch;
@@ -296,6 +314,7 @@ Task<Result<LogPosition>> Leader::propose_append(WaitingAppend append) {
   if (has_replaced_name()) CO_RETURN_IF_ERROR(co_await confirm_rename());
   CO_ASSIGN_OR_RETURN(const bool is_repetition, is_repeated(append.received.entry));
   if (is_repetition) co_return replica_->get_last_state().tail.position;
+  CO_RETURN_IF_ERROR(check_log_is_open());
   if (is_epoch_start_due_) co_await record_epoch_start();
   CO_RETURN_IF_ERROR(co_await wait_for_consumers(deadline));
   CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));

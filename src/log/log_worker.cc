@@ -22,6 +22,7 @@
 #include "protocol/archive_messages.h"
 #include "protocol/audit_messages.h"
 #include "protocol/candidate_messages.h"
+#include "protocol/deletion_messages.h"
 #include "protocol/log_release_messages.h"
 #include "protocol/log_wait_messages.h"
 #include "protocol/record_cursors.h"
@@ -54,7 +55,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
     register_handlers<ReadLeaseRequest, ReadFindingRequest>();
     register_reader_handlers<ReadLogRequest, AwaitLogRequest, ListRecordCursorsRequest>();
-    register_handlers<AppendFindingRequest, SetFirstLogIndexRequest>();
+    register_handlers<AppendFindingRequest, SetFirstLogIndexRequest, CloseIdleLogRequest>();
     register_handlers<PrepareBranchRequest, GetRouteCopyRequest, ListSkippedDatabasesRequest>();
     register_writer_handlers<OpenWriterRequest, AnnounceWriterRequest, AppendRequest,
                              AppendPartRequest, CompressibleAppendRequest>();
@@ -250,11 +251,22 @@ class LogWorkerImpl final : public LogWorker {
     co_return co_await leader->open_writer(request.replaced_epoch);
   }
 
+  [[nodiscard]] bool has_writer(DatabaseId database_id) const {
+    const auto leader = table_.find_leader(database_id);
+    return writer_connections_.has_open_connection(database_id) ||
+           (leader && leader->has_silent_writer());
+  }
+
   Task<Result<GetWriterStatusRequest::Response>> handle(GetWriterStatusRequest request) const {
-    const auto leader = table_.find_leader(request.database_id);
-    co_return GetWriterStatusRequest::Response{
-        writer_connections_.has_open_connection(request.database_id) ||
-        (leader && leader->has_silent_writer())};
+    co_return GetWriterStatusRequest::Response{has_writer(request.database_id)};
+  }
+
+  Task<Result<uint64_t>> handle(CloseIdleLogRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    CO_RETURN_IF_ERROR(co_await leader->get_status());
+    if (has_writer(request.database_id))
+      co_return make_new_writer_error(request.database_id, request.commit_lsn);
+    co_return co_await leader->close_idle_log(request.commit_lsn);
   }
 
   Task<Result<EmptyResponse>> handle(AnnounceWriterRequest request) {

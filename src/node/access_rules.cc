@@ -143,6 +143,7 @@ AccessRules create_rules() {
             GetHotKeysRequest, ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest,
             LongTailNotice>(rules, {kNode});
   add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest, ReadBackLayersRequest>(rules, {kNode});
+  add_rules<CloseIdleLogRequest>(rules, {kNode});
   add_rules<RelayRequest, PaddedProbeRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.faults.recovering import SMALL_CLUSTER
+from tests.faults.recovering import SMALL_CLUSTER, append_pages, assert_pages_match
 from tests.support.cluster import wait_until
 from tests.support.log_servers import wait_for_log_servers
 from tests.support.sdk_driver import SdkDriver
@@ -52,3 +52,23 @@ def test_idle_cpp_writer_is_found_after_its_server_restarts(start_cluster):
         cluster.restart_node(cluster.show_database("db")["log"]["leader"])
         wait_for_log_servers(cluster)
         assert_deletion_is_refused(cluster)
+
+
+@pytest.mark.parametrize("keeps_writer", [True, False])
+def test_delayed_deletion_spares_a_new_writer_without_branches(
+    start_cluster, create_client, keeps_writer
+):
+    cluster = start_cluster(*SMALL_CLUSTER, has_hooks=True)
+    cluster.run("database", "create", "db", "--shards=1")
+    wal = WalGenerator()
+    with create_client(cluster) as client:
+        with cluster.hold_at_hook("hold.deletion.prepared"):
+            deletion = cluster.start_command("database", "delete", "db")
+            cluster.wait_for_hook("hold.deletion.prepared")
+            writer = client.open_database("db").open_writer()
+            writer.append(wal.make_chunk())
+            if not keeps_writer:
+                client.close()
+        assert deletion.wait() == 1
+    append_pages(cluster, "db", wal)
+    assert_pages_match(cluster, "db", wal)
