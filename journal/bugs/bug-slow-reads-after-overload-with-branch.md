@@ -93,7 +93,7 @@ Seeds 5000001 to 5100000 had 1,409,095 faults, 410,297 splits, 24,617 branches a
 | Seeds | Failure | State |
 |---|---|---|
 | 5005172, 5034831, 5051323, 5070019, 5071330 | Reading every key after an overload failed, or took 5 to 9 s. That is 1 in 1,000 overloads, where release 0.2.1 had 1 in 5,000 | Not traced. Seed 3012642 of an earlier commit was [the lag below 1 MB/s](bug-slow-publications-prolong-lag.md) |
-| 5036578 | The tests' comparison of a read with the layers aborted the run, before its history was checked | Both sides show an absent VM page, and `history_start_lsn` differs. That resembles [the drop of an absent fork](../rolling-restarts.md), which is exempt only for size keys. Not traced further |
+| 5036578 | The tests' comparison of a read with the layers aborted the run, before its history was checked | Both sides show an absent VM page, and `history_start_lsn` differs. That resembles [the drop of an absent fork](../rolling-restarts.md), and [has the same cause](bug-absent-key-differs-in-history-start.md). No answer was wrong |
 
 ## Seed 268
 

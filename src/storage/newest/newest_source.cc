@@ -94,10 +94,19 @@ bool are_pieces_equal(const Piece& left, const Piece& right) {
          std::ranges::equal(left.payload, right.payload);
 }
 
+bool is_absent(const Value& value) {
+  return !value.page && value.orphan_delta_lsn == Lsn{} && !value.fsm_update &&
+         !value.size.exists && value.size.block_count == 0 && value.candidate_block_count == 0;
+}
+
+// A barrier reaches a key without a version only if the router broadcasts it, which differs between
+// two replays of one log. So history_start_lsn of an absent key is unspecified.
 bool are_values_equivalent(const Value& left, const Value& right, Lsn oldest_lsn) {
   const auto get_fields = [&](const Value& value) {
-    return std::make_tuple(std::cref(value.page), value.orphan_delta_lsn, value.is_imported,
-                           std::max(value.history_start_lsn, oldest_lsn));
+    return std::make_tuple(
+        std::cref(value.page), value.orphan_delta_lsn, value.is_imported, value.size.exists,
+        value.size.block_count, value.candidate_block_count,
+        is_absent(value) ? oldest_lsn : std::max(value.history_start_lsn, oldest_lsn));
   };
   return get_fields(left) == get_fields(right);
 }
@@ -252,14 +261,7 @@ Task<Result<ValuePtr>> NewestSource::read_compared_value(const LayerSet& layers,
   const Result<ValuePtr> expected = replay_chain(key, *stored);
   if (!expected) co_return value;
   // A cached base can lack an expired barrier, if the merge that dropped it was never published.
-  Lsn min_start_lsn = std::max(layers.oldest_lsn, (*expected)->history_start_lsn);
-  // The drop of a relation reaches the size key of an absent fork only if the router broadcasts it.
-  // So a layer that is rebuilt from the log can lack a barrier that a cached base has.
-  const auto is_absent_fork = [&](const Value& size_value) {
-    return key.is_size_key() && !size_value.size.exists && size_value.size.block_count == 0 &&
-           size_value.candidate_block_count == 0;
-  };
-  if (is_absent_fork(*value) && is_absent_fork(**expected)) min_start_lsn = kMaxLsn;
+  const Lsn min_start_lsn = std::max(layers.oldest_lsn, (*expected)->history_start_lsn);
   CHECK(are_values_equivalent(*value, **expected, min_start_lsn),
         "a read with the newest-version cache differs from the layers: key={} lsn={} "
         "oldest_lsn={} page_crc={:08x} history_start_lsn={} orphan_delta_lsn={} stored={}",
