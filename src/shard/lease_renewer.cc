@@ -1,6 +1,7 @@
 #include "shard/lease_renewer.h"
 
 #include "base/metrics.h"
+#include "shard/lease_clock.h"
 
 namespace pagestore {
 namespace {
@@ -23,7 +24,7 @@ void LeaseRenewer::add_lease(ReadLease& lease) {
   const DatabaseId database_id = lease.get_route().database_id;
   DatabaseLeases& database = databases_[database_id];
   database.leases.push_back(&lease);
-  if (runtime_.get_time() < database.grant.expiry_time) {
+  if (get_lease_time(runtime_) < database.grant.expiry_time) {
     lease.accept_grant(database.grant);
   } else {
     request_grant(database_id);
@@ -68,7 +69,8 @@ Task<> LeaseRenewer::send_queued_requests() {
       continue;
     }
     entry->second.request_time = now;
-    const auto round = std::make_shared<Round>(Round{database_id, {now + kReadLeaseDuration}});
+    const auto round = std::make_shared<Round>(
+        Round{database_id, {get_lease_time(runtime_) + kReadLeaseDuration}});
     const LogPlacement& log = entry->second.leases.front()->get_route().log;
     for (const auto* members : {&log.members, &log.leaving_members}) {
       for (const LogMember& member : *members) {

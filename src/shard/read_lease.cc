@@ -4,6 +4,7 @@
 
 #include "base/error_reason.h"
 #include "base/metrics.h"
+#include "shard/lease_clock.h"
 #include "shard/lease_renewer.h"
 
 namespace pagestore {
@@ -23,19 +24,22 @@ void ReadLease::stop_renewals() {
   fetch_task_.cancel_all();
 }
 
+bool ReadLease::is_valid() const { return get_lease_time(worker_.runtime) < state_.expiry_time; }
+
 Task<Status> ReadLease::wait_until_valid(TimePoint deadline) {
   while (true) {
+    if (is_valid()) co_return {};
     const TimePoint now = worker_.runtime.get_time();
-    if (is_valid(now)) co_return {};
     if (now >= deadline) co_return make_refusal();
     renewer_.request_grant(database_.get_id());
-    co_await waiters_.wait_until(now, std::min(deadline, now + LeaseRenewer::kMinRequestInterval));
+    co_await waiters_.wait_until(get_lease_time(worker_.runtime),
+                                 std::min(deadline, now + LeaseRenewer::kMinRequestInterval));
   }
 }
 
 Status ReadLease::check_reply(const Snapshot& start) const {
   const Snapshot& lease = start.findings_version == state_.findings_version ? state_ : start;
-  if (worker_.runtime.get_time() >= lease.expiry_time) [[unlikely]]
+  if (get_lease_time(worker_.runtime) >= lease.expiry_time) [[unlikely]]
     return make_refusal();
   return {};
 }

@@ -15,9 +15,9 @@ constexpr Duration kReadLeaseDuration = 10s;
 constexpr Duration kReadLeaseExpiryWait = kReadLeaseDuration * 9 / 8;
 
 struct LeaseGrant {
-  TimePoint expiry_time = TimePoint::min();
-  std::vector<LogPosition> last_findings;  // See LeaseQuorum.
-  std::vector<Address> addresses;          // Of the log workers that have replied.
+  TimePoint expiry_time = TimePoint::min();  // Is compared with get_lease_time.
+  std::vector<LogPosition> last_findings;    // See LeaseQuorum.
+  std::vector<Address> addresses;            // Of the log workers that have replied.
   Lsn commit_lsn;
 };
 
@@ -51,7 +51,7 @@ class ReadLease {
   void start_renewals();
   void stop_renewals();
 
-  [[nodiscard]] bool is_valid(TimePoint now) const { return now < state_.expiry_time; }
+  [[nodiscard]] bool is_valid() const;
   // Returns kUnavailable at deadline.
   Task<Status> wait_until_valid(TimePoint deadline);
   [[nodiscard]] Snapshot get_snapshot() const { return state_; }

@@ -76,9 +76,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   Task<Status> wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline);
 
   [[nodiscard]] ReadLease& get_read_lease() { return read_lease_; }
-  [[nodiscard]] bool has_valid_lease() const {
-    return read_lease_.is_valid(context_.worker.runtime.get_time());
-  }
+  [[nodiscard]] bool has_valid_lease() const { return read_lease_.is_valid(); }
   // As in FindingReporter.
   [[nodiscard]] bool are_failures_final(std::optional<PageKey> key) {
     return !finding_reporter_ || finding_reporter_->are_failures_final(key);

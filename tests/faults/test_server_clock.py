@@ -18,7 +18,7 @@ CLOCK_OFFSET_SOURCE = """
 #include <time.h>
 #include <unistd.h>
 int clock_gettime(clockid_t clock_id, struct timespec* value) {
-  const int has_offset = clock_id == CLOCK_REALTIME && access(OFFSET_FILE, F_OK) == 0;
+  const int has_offset = clock_id == OFFSET_CLOCK && access(OFFSET_FILE, F_OK) == 0;
   const int result = syscall(SYS_clock_gettime, clock_id, value);
   if (has_offset) value->tv_sec += OFFSET_SECONDS;
   return result;
@@ -32,10 +32,11 @@ time_t time(time_t* output) {
 """
 
 
-def build_clock_environment(offset_path, offset_seconds):
+def build_clock_environment(offset_path, offset_seconds, clock_name="CLOCK_REALTIME"):
     """Returns variables that add offset_seconds to a program's time while offset_path exists."""
     library_path = offset_path.with_suffix(".so")
     definitions = [f'-DOFFSET_FILE="{offset_path}"', f"-DOFFSET_SECONDS={offset_seconds}"]
+    definitions.append(f"-DOFFSET_CLOCK={clock_name}")
     command = ["cc", "-shared", "-fPIC", *definitions, "-xc", "-", "-o", library_path]
     subprocess.run(command, input=CLOCK_OFFSET_SOURCE, text=True, check=True)
     return {"LD_PRELOAD": str(library_path)}
