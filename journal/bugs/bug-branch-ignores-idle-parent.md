@@ -1,6 +1,6 @@
-# A branch serves a version that the log of its idle parent contradicts
+# A branch served a version that the log of its idle parent contradicted
 
-Found by an independent test of [a related fix](bug-sealed-shard-ignores-idle-successor.md), by a model. **Open.**
+Found by an independent test of [a related fix](bug-sealed-shard-ignores-idle-successor.md), by a model. Fixed from the activation of version 8 on.
 
 ## How it showed
 
@@ -9,15 +9,25 @@ still served the version, and its `scrub` passed. A read of the parent ended it.
 
 ## Cause
 
-A closed shard replays nothing, so nobody makes the finding. A branch's lease covers only its own log.
+A closed shard replays nothing, so nobody made the finding. A branch's lease covers only its own log.
 
-## Options
+## Fix
 
-| Option | Objection |
+2 s after the log of a database with descendants has grown, the controller has its primaries check their evidence, and repeats that until every failure is final. It does the same after the creation
+of a branch and at the start of a term, because its predecessor can have missed the last growth.
+
+| Option | Why not |
 |---|---|
 | Extend the branch's lease to the logs and shards of its ancestors | Each branch stops with any of its ancestors, and thousands of branches ask one shard |
-| The controller has the shards of a database with branches check their evidence whenever its log has grown | Bounds the delay only without faults. Not built yet |
+| Wake the parent's shards from its log | The log servers do not know the branches, and a finding needs the controller anyway |
 
-## Test
+The branch serves the version [until the finding is final](bug-failed-page-is-served-until-final.md), and so for as long as no controller is active or the parent's shards are down.
 
-`test_branch_refuses_a_version_that_its_idle_parent_contradicts` in `tests/faults/test_evidence_of_ancestors.py`, an expected failure.
+## Tests
+
+`test_branch_refuses_a_version_that_its_idle_parent_contradicts` and `test_next_controller_has_the_idle_parent_check_its_evidence` in `tests/faults/test_evidence_of_ancestors.py`.
+
+## Cost
+
+While its log grows, a database with branches keeps its shards open, gets one request for each shard every 2 s, and checks its evidence without the background rate limit.
+A takeover opens the shards of every such database once, 16 databases at a time. None of this was measured.

@@ -36,7 +36,7 @@ the object store in an outage, denied the sealed shard its lease, and so all of 
 says so, and the sealed shard then asks it for the keys of each read. A list of the blocked keys in the reply would save those requests, but a successor
 that has not finished its scan does not know them.
 
-The same test found [a sibling](bug-branch-ignores-idle-parent.md), which is open.
+The same test found [a sibling](bug-branch-ignores-idle-parent.md).
 
 ## Tests
 

@@ -156,7 +156,10 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
   // The reservation of a branch's ID is no database until it is completed. A later term purges it.
   if (is_loaded_ && current.is_deleted && (previous == nullptr || previous->is_deleted)) return;
   if (previous != nullptr && previous->is_deleted) previous = nullptr;
-  if (previous == nullptr) families_.add_database(current);
+  if (previous == nullptr) {
+    families_.add_database(current);
+    ancestor_checker_.add_database(current);
+  }
   if (previous != nullptr && can_defer_route(*previous, current)) {
     publisher_.defer_route(*previous, current);
   } else if (is_loaded_) {
@@ -247,6 +250,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
     retention_.record_activity(*database, activity.commit_lsn);
     log_balancer_.record_commit_lsn(database->id, activity.commit_lsn);
     usage_.record_commit_lsn(*database, activity.commit_lsn);
+    ancestor_checker_.record_commit_lsn(database->id, activity.commit_lsn);
   }
   for (const ShardActivity& activity : response.shards) {
     const DatabaseRecord* database = find_reported_database(worker, activity.database_id);

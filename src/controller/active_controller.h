@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/ancestor_checker.h"
 #include "controller/backup_scrubber.h"
 #include "controller/branch_creator.h"
 #include "controller/busy_leader_monitor.h"
@@ -155,6 +156,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   DatabaseLifecycle lifecycle_{context_, backups_, families_, shared_objects_};
   BranchCreator branches_{context_, families_, lifecycle_};
   FindingSharer finding_sharer_{context_, families_};
+  AncestorChecker ancestor_checker_{context_};
   DatabaseValidator validator_{context_, backups_};
   SplitCoordinator splits_{context_};
   ShardMigrator migrator_{context_};

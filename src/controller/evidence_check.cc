@@ -22,7 +22,9 @@ Task<Status> check_shard(const TermContext& context, CheckEvidenceRequest reques
   // Evidence that is lost for good can contradict nothing.
   if (!response && response.error().code == ErrorCode::kCorruption) co_return {};
   std::string cause = "a finding is not final yet";
-  if (response) {
+  if (response && response->is_partial && !response->has_lost_evidence) {
+    cause = "it is still reading the layers that its evidence refers to, or awaits their repair";
+  } else if (response) {
     LogFinding& finding = response->pending_finding;
     storage::Quarantine failures{.failed_keys = std::move(finding.failed_keys),
                                  .failed_ranges = std::move(finding.failed_ranges)};
@@ -38,9 +40,11 @@ Task<Status> check_shard(const TermContext& context, CheckEvidenceRequest reques
 
 }  // namespace
 
+bool is_evidence_check_active() { return get_active_version() >= kFirstVersionWithEvidenceCheck; }
+
 Task<Status> check_all_evidence(const TermContext& context, DatabaseId database_id,
                                 Lsn shared_lsn) {
-  if (get_active_version() < kFirstVersionWithEvidenceCheck) co_return {};
+  if (!is_evidence_check_active()) co_return {};
   CO_ASSIGN_OR_RETURN(const LogStatus log,
                       co_await context.call_log_leader(GetLogStatusRequest{database_id},
                                                        context.runtime.get_time() + kLeaderWait));

@@ -49,6 +49,7 @@ struct CheckEvidenceRequest {
     LogFinding pending_finding;
     // Only without keys: some evidence cannot be checked yet, so each read has to name its keys.
     bool is_partial = false;
+    bool has_lost_evidence = false;  // The cause of is_partial is damage that nothing can repair.
   };
 
   DatabaseId database_id = DatabaseId::kNone;

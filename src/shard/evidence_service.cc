@@ -61,8 +61,11 @@ Task<Result<CheckEvidenceRequest::Response>> EvidenceService::check_evidence(
     co_return make_error(ErrorCode::kUnavailable, "the evidence of a key is not checked yet: {}",
                          status ? status->error().message : "its layers are still being read");
   }
+  const bool has_lost_evidence =
+      status && !*status && status->error().code == ErrorCode::kCorruption;
   co_return CheckEvidenceRequest::Response{replica->get_database().get_map(),
-                                           replica->make_pending_finding(), !is_complete};
+                                           replica->make_pending_finding(), !is_complete,
+                                           has_lost_evidence};
 }
 
 }  // namespace pagestore
