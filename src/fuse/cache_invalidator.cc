@@ -3,11 +3,16 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "fuse/mount_point.h"
+
 namespace pagestore::fuse {
 
 CacheInvalidator::CacheInvalidator(SystemRuntime& runtime, std::filesystem::path mount_point,
-                                   std::atomic<pid_t>& thread_id)
-    : runtime_(runtime), mount_point_(std::move(mount_point)), thread_id_(thread_id) {}
+                                   std::optional<dev_t> device_id, std::atomic<pid_t>& thread_id)
+    : runtime_(runtime),
+      mount_point_(std::move(mount_point)),
+      device_id_(device_id),
+      thread_id_(thread_id) {}
 
 Future<std::vector<bool>> CacheInvalidator::invalidate_ranges(std::vector<FileRange> ranges) {
   CHECK(promise_ == nullptr || promise_->has_value());
@@ -30,8 +35,11 @@ std::vector<bool> CacheInvalidator::punch_holes(const std::vector<FileRange>& ra
   for (auto range = ranges.begin(); range != ranges.end();) {
     const std::string& path = range->path;
     const int descriptor = ::open((mount_point_ / path).c_str(), O_WRONLY | O_NOFOLLOW);
+    // After a lazy unmount, path can be a file whose holes would be real.
+    const bool is_in_mount = device_id_ && find_device_id(descriptor, "") == device_id_;
     for (; range != ranges.end() && range->path == path; ++range) {
-      results.push_back(::fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+      results.push_back(is_in_mount &&
+                        ::fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                     range->offset, range->byte_count) == 0);
     }
     ::close(descriptor);

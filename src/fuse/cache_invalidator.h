@@ -14,9 +14,9 @@ namespace pagestore::fuse {
 // ignores.
 class CacheInvalidator {
  public:
-  // Sets thread_id to the thread that makes the requests.
+  // Sets thread_id to the thread that makes the requests. device_id is that of the mount.
   CacheInvalidator(SystemRuntime& runtime, std::filesystem::path mount_point,
-                   std::atomic<pid_t>& thread_id);
+                   std::optional<dev_t> device_id, std::atomic<pid_t>& thread_id);
 
   Future<std::vector<bool>> invalidate_ranges(std::vector<FileRange> ranges);
 
@@ -27,6 +27,7 @@ class CacheInvalidator {
 
   SystemRuntime& runtime_;
   const std::filesystem::path mount_point_;
+  const std::optional<dev_t> device_id_;
   std::atomic<pid_t>& thread_id_;
   std::shared_ptr<ResultPromise> promise_;
   std::jthread thread_;

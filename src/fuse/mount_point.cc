@@ -1,7 +1,10 @@
 #include "fuse/mount_point.h"
 
+#include <fcntl.h>
 #include <spawn.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -81,6 +84,12 @@ Result<fs::path> prepare_mount_point(const fs::path& path, std::string_view back
   if (names.empty()) return absolute_path;
   return make_error(ErrorCode::kAlreadyExists, "mount_point={} is not empty: it contains {}",
                     path.string(), names.front());
+}
+
+std::optional<dev_t> find_device_id(int descriptor, const char* path) {
+  struct statx status{};
+  if (::statx(descriptor, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0) return {};
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
 }  // namespace pagestore::fuse

@@ -4,6 +4,7 @@
 
 #include "fuse/cache_invalidator.h"
 #include "fuse/dispatcher.h"
+#include "fuse/mount_point.h"
 #include "fuse/request_threads.h"
 
 namespace pagestore::fuse {
@@ -53,6 +54,7 @@ Result<std::unique_ptr<Session>> Session::create_mount(FileSystem& file_system,
                       mount_point.string());
   }
   CHECK(::fcntl(fuse_session_fd(session->session_), F_SETFL, O_NONBLOCK) == 0);
+  session->device_id_ = find_device_id(AT_FDCWD, mount_point.c_str());
   return session;
 }
 
@@ -61,9 +63,15 @@ Session::~Session() {
   threads_ = nullptr;
   if (dispatcher_->tasks) dispatcher_->tasks->cancel_all();
   if (session_ == nullptr) return;
-  // Closes the device, which ends the system calls of invalidator_.
-  fuse_session_unmount(session_);
+  // libfuse unmounts by path. Either call closes the device, which ends the system calls of
+  // invalidator_.
+  if (!is_detached()) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
+}
+
+bool Session::is_detached() const {
+  const std::optional<dev_t> device_id = find_device_id(AT_FDCWD, mount_point_.c_str());
+  return device_id && device_id_ && device_id != device_id_;
 }
 
 // One request for each poll, so that its messages are sent before the next one is handled.
@@ -87,7 +95,7 @@ void Session::invalidate_attributes(NodeId node_id) {
 Future<std::vector<bool>> Session::invalidate_content(std::vector<FileRange> ranges) {
   CHECK(runtime_ != nullptr);
   if (invalidator_ == nullptr) {
-    invalidator_ = std::make_unique<CacheInvalidator>(*runtime_, mount_point_,
+    invalidator_ = std::make_unique<CacheInvalidator>(*runtime_, mount_point_, device_id_,
                                                       dispatcher_->invalidator_thread_id);
   }
   return invalidator_->invalidate_ranges(std::move(ranges));

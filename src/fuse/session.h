@@ -49,7 +49,10 @@ class Session {
   ~Session();
 
   // Returns false after an unmount by another process.
-  [[nodiscard]] bool is_serving() const { return is_serving_; }
+  // With an event loop, a lazy unmount also ends it, since PostgreSQL opens pg_control by path.
+  [[nodiscard]] bool is_serving() const {
+    return is_serving_ && (runtime_ == nullptr || !is_detached());
+  }
 
   // Makes the kernel call get_attributes before it next uses them, as each cached write does.
   void invalidate_attributes(NodeId node_id);
@@ -63,11 +66,14 @@ class Session {
   static Result<std::unique_ptr<Session>> create_mount(FileSystem& file_system,
                                                        const std::filesystem::path& mount_point,
                                                        MountOptions options);
+  // Returns true if mount_point_ shows another file system, as after a lazy unmount.
+  [[nodiscard]] bool is_detached() const;
   // Calls resume_polling between the read and the operation. Returns false if the mount has ended.
   bool serve_request(const std::function<void()>& resume_polling);
 
   SystemRuntime* runtime_ = nullptr;  // Null after start_blocking.
   const std::filesystem::path mount_point_;
+  std::optional<dev_t> device_id_;  // Of the mount.
   std::unique_ptr<Dispatcher> dispatcher_;
   fuse_session* session_ = nullptr;
   std::atomic<bool> is_serving_ = true;

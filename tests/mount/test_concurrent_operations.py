@@ -1,9 +1,11 @@
 """File operations of concurrent threads, with a local directory as the oracle."""
 
+import copy
 import ctypes
 import os
 import random
 import shutil
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -170,3 +172,16 @@ def test_unmount_by_another_process_ends_the_command(source, mount):
     mount.stop()  # Checks the exit status.
     mount.start()
     assert path.read_bytes().startswith(b"written")
+
+
+def test_stop_after_a_lazy_unmount_spares_the_next_mount_at_that_path(source, mount):
+    mount.start()
+    with (mount.mount_point / source.get_table_path("untouched")).open("rb"):
+        subprocess.run(["fusermount3", "-u", "-z", mount.mount_point], check=True)
+        successor = copy.copy(mount)
+        successor.overlay_directory = mount.overlay_directory.with_name("second_overlay")
+        with successor:
+            successor.start()
+            os.kill(mount.get_pid(), signal.SIGTERM)
+            os.waitid(os.P_PID, mount.get_pid(), os.WEXITED | os.WNOWAIT)
+            assert (successor.mount_point / "PG_VERSION").exists()
