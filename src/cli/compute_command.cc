@@ -62,8 +62,9 @@ class CommandHost final : public compute::ComputeHost {
                         co_await read_restore_content(*reader, postgres::ForkScope::kState));
     CO_ASSIGN_OR_RETURN(const uint64_t first_id, co_await read_first_unfinished_id(
                                                      *reader, content.state, content.state_forks));
-    CO_ASSIGN_OR_RETURN(auto repairs,
-                        co_await read_page_repairs(*reader, content, RepairScope::kLog));
+    unchecked_keys_.clear();
+    CO_ASSIGN_OR_RETURN(auto repairs, co_await read_page_repairs(
+                                          *reader, content, RepairScope::kLog, &unchecked_keys_));
     CO_ASSIGN_OR_RETURN(auto prepared_ids,
                         co_await read_prepared_ids(*reader, content.state, content.state_forks));
     CO_ASSIGN_OR_RETURN(auto directories, co_await read_orphaned_directories(*reader, content));
@@ -89,7 +90,7 @@ class CommandHost final : public compute::ComputeHost {
                                                   const postgres::DataDirectoryWriter& writer,
                                                   const RestoreContent& content,
                                                   postgres::RestorePoint point) {
-    compute::StartupState state{read_lsn};
+    compute::StartupState state{.lsn = read_lsn, .unchecked_keys = unchecked_keys_};
     CO_ASSIGN_OR_RETURN(state.fork_ids, co_await database_.list_fork_ids(
                                             read_lsn, postgres::ForkScope::kRelations));
     std::vector<postgres::SlruSegment> deferred_segments;
@@ -117,6 +118,7 @@ class CommandHost final : public compute::ComputeHost {
   ClientContext& context_;
   Database& database_;
   const compute::ComputeOptions& options_;
+  std::set<PageKey> unchecked_keys_;  // Of the last read_startup_changes.
 };
 
 class ComputeCommand : public DatabaseCommand {

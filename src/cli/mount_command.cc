@@ -198,8 +198,10 @@ class MountCommand : public DatabaseCommand {
                               OverlayDescription& description) const {
     description.major_version = content.major_version;
     remove_unlogged_content(content.relation_forks);
-    CO_ASSIGN_OR_RETURN(const auto repairs,
-                        co_await read_page_repairs(reader, content, RepairScope::kDataDirectory));
+    std::set<PageKey> unchecked_keys;  // A mount also starts with corrupt pages.
+    CO_ASSIGN_OR_RETURN(
+        const auto repairs,
+        co_await read_page_repairs(reader, content, RepairScope::kDataDirectory, &unchecked_keys));
     std::set<ForkId> repaired_forks;
     for (const postgres::PageRepair& repair : repairs)
       repaired_forks.insert(repair.key.get_fork_id());

@@ -1,7 +1,5 @@
 #include "cli/page_repairs.h"
 
-#include <set>
-
 #include "base/log.h"
 #include "cli/restore_state.h"
 #include "postgres/page_checksum.h"
@@ -21,9 +19,21 @@ constexpr size_t kConcurrentScanCount = 16;
 
 using PageConsumer = std::function<void(const PageKey&, const Page&)>;
 
-// Passes the present pages to consume_page, in the order of keys.
-Task<Status> scan_pages(SnapshotReader& reader, std::span<const PageKey> keys,
-                        const PageConsumer& consume_page, size_t batch_size = kMaxPagesPerRead) {
+struct PageScanner {
+  SnapshotReader& reader;
+  std::set<PageKey>* unchecked_keys;
+
+  [[nodiscard]] bool can_skip(const Error& error) const {
+    return unchecked_keys != nullptr && error.code == ErrorCode::kCorruption;
+  }
+  // Passes the present pages to consume_page, in the order of keys.
+  Task<Status> scan_pages(std::span<const PageKey> keys, const PageConsumer& consume_page,
+                          size_t batch_size = kMaxPagesPerRead);
+  Task<Status> scan_fork(ForkId fork_id, PageConsumer consume_page);
+};
+
+Task<Status> PageScanner::scan_pages(std::span<const PageKey> keys,
+                                     const PageConsumer& consume_page, size_t batch_size) {
   while (!keys.empty()) {
     const std::span<const PageKey> batch = keys.first(std::min(keys.size(), batch_size));
     keys = keys.subspan(batch.size());
@@ -33,35 +43,38 @@ Task<Status> scan_pages(SnapshotReader& reader, std::span<const PageKey> keys,
         const PageData& page = (*pages)[index];
         if (page.is_present) consume_page(batch[index], load<Page>(page.bytes.data()));
       }
-    } else if (pages.error().code != ErrorCode::kCorruption) {
+    } else if (!can_skip(pages.error())) {
       co_return Failure(pages.error());
     } else if (batch.size() > 1) {
-      CO_RETURN_IF_ERROR(co_await scan_pages(reader, batch, consume_page, (batch.size() + 1) / 2));
+      CO_RETURN_IF_ERROR(co_await scan_pages(batch, consume_page, (batch.size() + 1) / 2));
     } else {
       log_warning("page_not_checked", {{"key", batch.front()}, {"error", pages.error()}});
+      unchecked_keys->insert(batch.front());
     }
   }
   co_return {};
 }
 
-Task<Status> scan_fork(SnapshotReader& reader, ForkId fork_id, PageConsumer consume_page) {
+Task<Status> PageScanner::scan_fork(ForkId fork_id, PageConsumer consume_page) {
   const Result<ForkSize> size = co_await reader.get_size(fork_id);
   if (!size) {
-    if (size.error().code != ErrorCode::kCorruption) co_return Failure(size.error());
+    if (!can_skip(size.error())) co_return Failure(size.error());
     log_warning("page_not_checked", {{"key", fork_id}, {"error", size.error()}});
+    unchecked_keys->insert(make_size_key(fork_id));
     co_return {};
   }
   std::vector<PageKey> keys;
   while (keys.size() < size->block_count) keys.push_back(make_page_key(fork_id, keys.size()));
-  co_return co_await scan_pages(reader, keys, consume_page);
+  co_return co_await scan_pages(keys, consume_page);
 }
 
 // Finds the repairs of one database.
 class DatabaseCheck {
  public:
-  DatabaseCheck(SnapshotReader& reader, const RestoreContent& content, RepairScope scope,
+  DatabaseCheck(PageScanner& scanner, const RestoreContent& content, RepairScope scope,
                 Lsn first_unlogged_lsn, const DirectoryId& directory)
-      : reader_(reader),
+      : scanner_(scanner),
+        reader_(scanner.reader),
         content_(content),
         scope_(scope),
         first_unlogged_lsn_(first_unlogged_lsn),
@@ -98,6 +111,7 @@ class DatabaseCheck {
   Task<Status> repair_sequences();
   Task<Status> repair_index(postgres::IndexRepair& index);
 
+  PageScanner& scanner_;
   SnapshotReader& reader_;
   const RestoreContent& content_;
   const RepairScope scope_;
@@ -119,7 +133,7 @@ Task<Status> DatabaseCheck::read_class_catalog() {
   std::optional<ForkId> fork_id = postgres::find_shared_catalog(map, postgres::kClassCatalogOid);
   if (!fork_id) co_return {};
   fork_id->relation.directory = directory_;
-  co_return co_await scan_fork(reader_, *fork_id, [this](const PageKey& key, Page page) {
+  co_return co_await scanner_.scan_fork(*fork_id, [this](const PageKey& key, Page page) {
     add_catalog_page(key, page);
     std::ranges::copy(postgres::parse_class_rows(page, directory_, content_.major_version),
                       std::back_inserter(class_rows_));
@@ -147,7 +161,7 @@ Task<Status> DatabaseCheck::read_first_pages() {
     if (const auto metapage = postgres::include_metadata_in_images(page))
       add_repair(key, *metapage);
   };
-  co_return co_await scan_pages(reader_, keys, check_page);
+  co_return co_await scanner_.scan_pages(keys, check_page);
 }
 
 void DatabaseCheck::add_catalog_page(const PageKey& key, Page page) {
@@ -167,13 +181,13 @@ Task<Status> DatabaseCheck::check_catalog_maps() {
   }
   for (const ForkId& fork_id : fork_ids) {
     const std::array keys{make_page_key(fork_id, 0)};
-    CO_RETURN_IF_ERROR(co_await scan_pages(
-        reader_, keys, std::bind_front(&DatabaseCheck::add_catalog_page, this)));
+    CO_RETURN_IF_ERROR(co_await scanner_.scan_pages(
+        keys, std::bind_front(&DatabaseCheck::add_catalog_page, this)));
   }
   std::vector<PageKey> map_keys;
   map_keys.reserve(all_visible_blocks_.size());
   for (const auto& [key, blocks] : all_visible_blocks_) map_keys.push_back(key);
-  co_return co_await scan_pages(reader_, map_keys, [this](const PageKey& key, Page page) {
+  co_return co_await scanner_.scan_pages(map_keys, [this](const PageKey& key, Page page) {
     const Page stored_page = page;
     for (const BlockNumber block : all_visible_blocks_.at(key))
       postgres::set_vm_bits(page, block, postgres::kVmAllVisible);
@@ -227,7 +241,7 @@ Task<Status> DatabaseCheck::repair_sequences() {
   std::map<ForkId, std::vector<SequenceRow>> catalogs;  // An aborted rewrite can leave a second.
   for (const ForkId& catalog_id : catalog_ids) {
     CO_RETURN_IF_ERROR(
-        co_await scan_fork(reader_, catalog_id, [&](const PageKey& /*key*/, const Page& page) {
+        co_await scanner_.scan_fork(catalog_id, [&](const PageKey& /*key*/, const Page& page) {
           for (const SequenceRow& row : postgres::parse_sequence_rows(page)) {
             if (oids.contains(row.oid)) catalogs[catalog_id].push_back(row);
           }
@@ -271,8 +285,8 @@ Task<Status> DatabaseCheck::repair_sequences() {
 }
 
 Task<Status> DatabaseCheck::repair_index(postgres::IndexRepair& index) {
-  CO_RETURN_IF_ERROR(co_await scan_fork(
-      reader_, index.get_fork_id(),
+  CO_RETURN_IF_ERROR(co_await scanner_.scan_fork(
+      index.get_fork_id(),
       [&](const PageKey& key, const Page& page) { index.add_page(key.block, page); }));
   if (scope_ == RepairScope::kLog)
     std::ranges::copy(index.get_posting_pages(), std::back_inserter(repairs_));
@@ -300,11 +314,11 @@ Task<Status> add_database_repairs(DatabaseCheck check, std::vector<PageRepair>& 
 // A standby can have the bits that were not logged, and this server would never log their clearing.
 // The keys of catalog_map_repairs are database OIDs. Those pages are last, since they end the
 // repair.
-Task<Status> add_visibility_maps(SnapshotReader& reader,
+Task<Status> add_visibility_maps(PageScanner& scanner,
                                  const std::multimap<uint32_t, PageRepair>& catalog_map_repairs,
                                  std::vector<PageRepair>& repairs) {
   CO_ASSIGN_OR_RETURN(std::vector<ForkId> fork_ids,
-                      co_await reader.list_fork_ids(postgres::ForkScope::kRelations));
+                      co_await scanner.reader.list_fork_ids(postgres::ForkScope::kRelations));
   std::erase_if(fork_ids, [&](const ForkId& fork_id) {
     return fork_id.fork != Fork::kVm ||
            !catalog_map_repairs.contains(fork_id.relation.directory.database_oid);
@@ -313,8 +327,8 @@ Task<Status> add_visibility_maps(SnapshotReader& reader,
     if (!postgres::is_page_new(page)) repairs.push_back({key, Buffer::copy_from(page)});
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(
-      reader.get_scheduler(), fork_ids.size(), kConcurrentScanCount,
-      [&](size_t index) { return scan_fork(reader, fork_ids[index], add_page); }));
+      scanner.reader.get_scheduler(), fork_ids.size(), kConcurrentScanCount,
+      [&](size_t index) { return scanner.scan_fork(fork_ids[index], add_page); }));
   for (const auto& [database_oid, repair] : catalog_map_repairs) repairs.push_back(repair);
   co_return {};
 }
@@ -323,7 +337,9 @@ Task<Status> add_visibility_maps(SnapshotReader& reader,
 
 Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
                                                         const RestoreContent& content,
-                                                        RepairScope scope) {
+                                                        RepairScope scope,
+                                                        std::set<PageKey>* unchecked_keys) {
+  PageScanner scanner{reader, unchecked_keys};
   // A primary's backup has each sequence as of its checkpoint, after which nextval writes WAL.
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(content.state));
   const Lsn first_unlogged_lsn =
@@ -337,13 +353,13 @@ Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
   std::vector<PageRepair> repairs;
   std::multimap<uint32_t, PageRepair> catalog_map_repairs;
   const auto check_database = [&](size_t index) {
-    return add_database_repairs({reader, content, scope, first_unlogged_lsn, directories[index]},
+    return add_database_repairs({scanner, content, scope, first_unlogged_lsn, directories[index]},
                                 repairs, catalog_map_repairs);
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(reader.get_scheduler(), directories.size(),
                                                kConcurrentScanCount, check_database));
   if (!catalog_map_repairs.empty())
-    CO_RETURN_IF_ERROR(co_await add_visibility_maps(reader, catalog_map_repairs, repairs));
+    CO_RETURN_IF_ERROR(co_await add_visibility_maps(scanner, catalog_map_repairs, repairs));
   co_return repairs;
 }
 

@@ -1,6 +1,8 @@
 // Finds the pages that must be replaced before a primary starts. See postgres/page-repairs.md.
 #pragma once
 
+#include <set>
+
 #include "cli/restore_content.h"
 #include "postgres/page_repair.h"
 
@@ -12,10 +14,11 @@ enum class RepairScope : uint8_t {
 };
 
 // Uses content.state_forks. After any prefix of the result is applied, another call completes it.
-// A page that fails with kCorruption is skipped with a warning, since no server can read it either.
-Task<Result<std::vector<postgres::PageRepair>>> read_page_repairs(SnapshotReader& reader,
-                                                                  const RestoreContent& content,
-                                                                  RepairScope scope);
+// A page or size that fails with kCorruption is skipped with a warning, and added to
+// unchecked_keys. If that is null, the call fails instead.
+Task<Result<std::vector<postgres::PageRepair>>> read_page_repairs(
+    SnapshotReader& reader, const RestoreContent& content, RepairScope scope,
+    std::set<PageKey>* unchecked_keys);
 
 // Overwrites the pages in forks that have been written. Does not sync.
 Status write_page_repairs(const postgres::DataDirectoryWriter& writer,

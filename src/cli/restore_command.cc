@@ -52,7 +52,8 @@ class RestoreCommand : public DatabaseCommand {
                                                 const RestoreContent& content,
                                                 const postgres::RestorePoint& point) {
     CO_ASSIGN_OR_RETURN(const auto repairs,
-                        co_await read_page_repairs(reader, content, RepairScope::kDataDirectory));
+                        co_await read_page_repairs(reader, content, RepairScope::kDataDirectory,
+                                                   /*unchecked_keys=*/nullptr));
     CO_ASSIGN_OR_RETURN(const Bytes control_file,
                         co_await write_restore_content(reader, writer, content, point));
     CO_RETURN_IF_ERROR(write_page_repairs(writer, repairs, content.checksums.has_value()));

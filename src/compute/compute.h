@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 
 #include "client/client.h"
 #include "compute/recovery_start.h"
@@ -47,6 +48,8 @@ struct StartupState {
   std::vector<ForkId> fork_ids;  // A superset of the relations' forks.
   std::vector<DeferredFile> deferred_files;
   ChecksumSetter set_checksum;
+  // The pages, and the size keys of the forks, that read_startup_changes could not read.
+  std::set<PageKey> unchecked_keys;
 };
 
 // What a primary appends before its server starts.

@@ -25,8 +25,21 @@ auto DatabaseStore::retry_read(Read read) {
   return retry(scheduler_, {.deadline = deadline}, std::bind_front(std::move(read), deadline));
 }
 
+Status DatabaseStore::check_repaired(const PageKey& key) const {
+  if (!unchecked_keys_.contains(key) && !unchecked_keys_.contains(make_size_key(key.get_fork_id())))
+    return {};
+  Failure failure =
+      make_error(ErrorCode::kCorruption,
+                 "key={} was corrupt at this server's start, and so has not been checked for "
+                 "unlogged changes; restart the compute once the page is repaired",
+                 key);
+  report_failure(key, failure.value());
+  return failure;
+}
+
 Task<Result<std::vector<Buffer>>> DatabaseStore::read_pages(std::vector<PageKey> keys, Lsn lsn,
                                                             Lsn not_modified_since) {
+  for (const PageKey& key : keys) CO_RETURN_IF_ERROR(check_repaired(key));
   auto stored_pages = co_await retry_read([&](TimePoint deadline) {
     return database_.get_pages(keys, lsn, not_modified_since, deadline);
   });

@@ -12,11 +12,12 @@ namespace pagestore::compute {
 class DatabaseStore final : public Store {
  public:
   DatabaseStore(Scheduler& scheduler, Database& database, const ServerWal& wal,
-                ChecksumSetter set_checksum, Duration timeout)
+                const StartupState& state, Duration timeout)
       : scheduler_(scheduler),
         database_(database),
         wal_(wal),
-        set_checksum_(std::move(set_checksum)),
+        set_checksum_(state.set_checksum),
+        unchecked_keys_(state.unchecked_keys),
         timeout_(timeout),
         start_lsn_(wal.get_read_lsn()) {}
 
@@ -31,11 +32,14 @@ class DatabaseStore final : public Store {
  private:
   template <typename Read>
   auto retry_read(Read read);
+  // Refuses a page that may lack its repair, even if the store can read it again.
+  Status check_repaired(const PageKey& key) const;
 
   Scheduler& scheduler_;
   Database& database_;
   const ServerWal& wal_;
   const ChecksumSetter set_checksum_;
+  const std::set<PageKey> unchecked_keys_;
   const Duration timeout_;
   const Lsn start_lsn_;
 };

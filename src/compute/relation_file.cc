@@ -187,8 +187,12 @@ Task<> RelationFile::run_fetch([[maybe_unused]] std::shared_ptr<RelationFile> se
   const auto& pages = fetch->pages.emplace(
       co_await cache_.fetch_pages(get_key(range.first), range.end - range.first));
   fetch->finished.notify_all();
-  if (!pages && is_transient(pages.error().code))
+  if (!pages && is_transient(pages.error().code)) {
     co_await sleep_for(cache_.get_context().scheduler, kFailureValidity);
+  } else if (!pages) {
+    // A refusal can need no request. The caller of start_fetches then still needs the entries.
+    co_await yield_to_io(cache_.get_context().scheduler);
+  }
   for (BlockNumber block = range.first; block < range.end; ++block) {
     CacheEntry* entry = find_entry(block, fetch);
     if (entry == nullptr) continue;

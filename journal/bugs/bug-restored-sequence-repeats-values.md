@@ -1,0 +1,30 @@
+# A sequence that was corrupt at a start repeated values after its page was restored
+
+Found by an independent test of [page repairs](bug-sequence-repeats-values-after-restart.md), by a model's reading, and reproduced on real processes. Fixed for computes and restores, and **open** for mounts.
+
+## How it showed
+
+A sequence had unlogged values, and the layer with its page was damaged beyond repair. A compute started, and logged `page_not_checked`. The object was then restored, and `nextval` returned 9 less than its last value.
+
+## Cause
+
+The repairs skipped a corrupt page on the assumption that no server can read it either. But a restored object, or the rebuild of a quarantined key, makes it readable.
+
+## Fix
+
+A compute refuses every page that its start has skipped, with an error that asks for a restart. That includes the pages of catalogs and indexes. `restore` now fails at such a page, as it would when it copies it.
+Refusing the compute's start would have made one lost page stop the whole cluster.
+My first version aborted the compute: the page cache assumed that every read of the store suspends, and removed the entries of a refused fetch before their reader had seen them.
+
+## What remains
+
+A mount makes its repairs once, when it creates the overlay, and later fetches the restored page without them. Refusing the creation would take away the way to read a damaged database without writing to it.
+The overlay would have to store the skipped keys, which changes its format; that was not built.
+
+## Tests
+
+`tests/compute/test_unchecked_pages.py`, whose test of a mount is expected to fail.
+
+## Cost
+
+A page that was corrupt at a compute's start stays unreadable there until the next start.
