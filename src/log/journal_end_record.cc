@@ -47,10 +47,12 @@ Task<> publish_journal_ends(const WorkerContext& context, Journal& journal, Jour
                             bool can_be_rolled_back,
                             absl::AnyInvocable<std::vector<DatabaseId>()> list_incomplete_ids) {
   JournalEndRecord record;
+  // Without a copy, no earlier state of the disk is known to have all of a log.
+  const bool has_copy = loaded.end != SegmentEnd{};
   for (const DatabaseId id : list_incomplete_ids())
-    record.stopped_logs.push_back({id, loaded.get_end(id)});
+    record.stopped_logs.push_back({id, has_copy ? loaded.get_end(id) : journal.get_durable_end()});
   // From then on, only the checkpoints say which replicas the rollback has made incomplete.
-  if (can_be_rolled_back && loaded.end != SegmentEnd{}) {
+  if (can_be_rolled_back && has_copy) {
     co_await journal.wait_until_durable(journal.get_last_ticket());
     journal.skip_segments(loaded.end.sequence + kSkippedSegmentCount);
   }

@@ -170,6 +170,30 @@ TEST_P(RollbackTest, FormerDisksCountAsRolledBackBesideAStoppedLog) {
   EXPECT_FALSE(log_.call(GetLogStatusRequest{other_id}));
 }
 
+TEST_P(RollbackTest, LogThatWasStoppedBeforeTheFirstCopyRefusesOlderDisks) {
+  const std::vector<DiskSnapshot> oldest_snapshots = take_snapshots();
+  log_.separate(2);
+  log_.append(GetParam());
+  snapshots_ = take_snapshots();
+  append_and_crash();
+  roll_back_disk(0);
+  roll_back_disk(1);
+  EXPECT_FALSE(restart_log());
+  for (LogServer& server : log_.servers) server.crash();
+  // As after an upgrade, or a recovery of the metadata.
+  std::erase_if(log_.simulator.get_metadata_store_state().entries,
+                [](const auto& entry) { return entry.first.starts_with(kJournalEndPrefix); });
+  EXPECT_FALSE(restart_log());
+  const DatabaseId other_id{2};
+  log_.publish(log_.make_first_route(other_id));
+  write_other_log(other_id);
+  for (LogServer& server : log_.servers) server.crash();
+  snapshots_ = oldest_snapshots;
+  roll_back_disk(0);
+  roll_back_disk(1);
+  EXPECT_FALSE(restart_log());
+}
+
 TEST_P(RollbackTest, FormerDiskAboveTheCopyCountsAsRolledBack) {
   append_and_crash();
   ASSERT_TRUE(restart_log());
