@@ -170,6 +170,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Independent tests of 0.2.0 and of the fixes of 0.2.1](independent-tests.md)
 - [Independent tests of the fixes after 0.3.0](independent-tests-of-fixes.md)
 - [Suspected bugs](suspected-bugs.md)
+- [Outcome of the losses that were known at 0.3.0](outcome-of-known-losses.md)
 - [An independent test of the core of 0.3.0](independent-test-of-core.md)
 - [A second independent test of the core](independent-test-of-core-2.md)
 - [An independent test of the operator's tools of 0.3.0](independent-test-of-operations.md)

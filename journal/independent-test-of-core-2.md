@@ -51,6 +51,6 @@ clocks of different rates, the fixes without a test, and the read-back's leads. 
 
 ## New leads, by reading
 
-- A replica that is incomplete when etcd has no record, as after `metadata recover` or an upgrade, gets the end 0. Any older copy of its disk then passes for that log.
+- A replica that is incomplete when etcd has no record, as after `metadata recover` or an upgrade, gets the end 0. Any older copy of its disk then passes for that log. It is [fixed](bugs/bug-stopped-log-without-copy-accepts-old-disk.md).
 - Beside a stopped log, a rollback within one segment leaves no damage in the journal. A kill between the first checkpoints and `load_routes` then forgets the rollback for logs that the disk lacks.
 - `find_writer_connection` ignores log servers that do not answer. A library writer that is partitioned together with its former leader is probably [missed](bugs/bug-delete-guard-misses-idle-writer.md).

@@ -28,7 +28,6 @@ What repeated:
 - A log follower that restarts before the activation, and then gets no entry, has no end in etcd.
 - Inherited evidence no longer reaches a sibling that branched before it, once the parent is deleted. Sealed reads while a successor lags by over 2 s under full load.
 - Page repairs after a wraparound, with a standby's backup as the import, with quarantined catalogs, after a real `pg_upgrade`, and with thousands of databases.
-  A page that fails with `corruption` during that check is skipped, so its sequence is not advanced if it is repaired while the server runs.
 - Two recoveries from copies of one store probably get the same ID, and so the same timeline. `pg_receivewal` may be taken for a standby after a reconnection.
 - A reader that takes WAL in reads of one page still gets zeros for bytes that the log lacks.
 - A paused recovery that resumes after a second one writes objects without a marker. A log with three rolled-back disks makes `--from-archive` refuse the whole cluster.

@@ -66,6 +66,7 @@ These are counts. The effect on latency was not measured.
 
 Until a finding is final, another replica can serve the version, and a cached FSM leaf is served until the verifier reaches the evidence. A sealed shard no longer
 makes its successors check their queued evidence, and a restarted replica serves old LSNs before it has replayed later evidence. The fault model states this.
+[No fix is possible](bugs/bug-failed-page-is-served-until-final.md) for the first.
 
 ## Tests
 

@@ -1,16 +1,15 @@
 # Suspected bugs
 
 Ways to break a promise that were read in the code or seen once, and that nobody has reproduced. The README has the [known issues](../README.md#known-issues).
-The rows come from a review of the project's documents at release 0.3.0, by a model.
+The rows come from a review of the project's documents at release 0.3.0, by a model. [A table](outcome-of-known-losses.md) says which leads to a loss have been tried since.
 
 ## Leads to a loss or a wrong answer
 
 | What happens | Evidence | Source |
 |---|---|---|
-| In simulator seed 5036578, a read with the newest-version cache and the layers disagree on where the history of an absent VM page starts. The run aborted before its history was checked, and is not traced. A real load without VM pages gave no wrong answer. | seen once | journal/bugs/bug-slow-reads-after-overload-with-branch.md, journal/independent-test-of-core-2.md |
 | A long tail whose shard cannot flush has the archive as its only copy, because followers keep no unflushed tail. Damage after its read-back loses acknowledged records that no layer has. | by reading | journal/independent-tests.md (Leads) |
 | `node wait` may return before the controller has noticed a replaced disk. An operator who then replaces the next disk leaves a log with one copy. It did not show in 27 replacements. | by reading | journal/independent-tests.md (Leads), journal/independent-test-of-core-2.md |
-| A replica that is incomplete when etcd has no record of its journal's end, as after `metadata recover` or an upgrade, gets the end 0. Any older copy of its disk then passes for that log. Two servers that were stopped across the activation did not detect a rollback, but their log stopped. | by reading | journal/independent-test-of-core-2.md |
+| Two servers that were stopped across the activation did not detect a rollback, but their log stopped. | seen once | journal/independent-test-of-core-2.md |
 | Beside a stopped log, a rollback within one segment leaves no damage in the journal. A kill between the first checkpoints and `load_routes` then forgets the rollback for logs that the disk lacks. | by reading | journal/independent-test-of-core-2.md |
 | A manifest that is rebuilt from an older backup forgets later rebuilds of keys, so a stripe of the newest-version cache from before such a repair could be served. A second reading speaks against it. | by reading | journal/newest-version-cache.md (Independent test) |
 | A compute's halves of pages, written back out of order, gave wrong rows in several ways, now fixed. Their model test lacks index pages, pruning, checksums and truncation, which were only read. | by reading | journal/compute-independent-test.md |

@@ -19,6 +19,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`mount --copy` stopped a file at its first corrupt page](bug-copy-stops-at-corrupt-page.md)
 - [A fenced compute whose server crashes fences a slow successor](bug-crashed-compute-fences-slow-successor.md)
 - [A dead mount behind a symbolic link was not removed](bug-dead-mount-behind-link.md)
+- [After a lazy unmount, a compute changed the files at its mount point](bug-detached-mount-changes-foreign-files.md)
 - [`export` and reads ignore a tablespace that the base backup lacks](bug-export-omits-missing-tablespace.md)
 - [After a rename with a failed sync, the old name led to the renamed file](bug-failed-rename-keeps-old-names.md)
 - [A briefly full disk disabled a mount](bug-full-disk-disables-mount.md)
@@ -60,12 +61,13 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`restore` succeeded although writes had failed](bug-restore-misses-write-error.md)
 - [`restore` and `export` needed a quorum of the log](bug-restore-needs-log-quorum.md)
 - [`restore` requires a segment of `pg_commit_ts` that `VACUUM` has removed](bug-restore-needs-truncated-commit-timestamps.md)
+- [A sequence that was corrupt at a start repeated values after its page was restored](bug-restored-sequence-repeats-values.md)
 - [A restored server created its socket in the source's data directory](bug-restored-socket-in-source-directory.md)
 - [Two histories can still share a timeline](bug-root-database-shares-timeline.md)
 - [A sequence repeated committed values after a clean restart](bug-sequence-repeats-values-after-restart.md)
 - [Each read of a slot ends the server once the slots' snapshots exceed 1 MiB](bug-slot-snapshots-end-server.md)
-- [A saved logical slot omitted rows after another server had been the writer](bug-stale-slot-skips-changes.md)
 - [PostgreSQL could not create its socket in a mount](bug-socket-in-mount.md)
+- [A saved logical slot omitted rows after another server had been the writer](bug-stale-slot-skips-changes.md)
 - [An export lost its lease while its output disk stalled](bug-stalled-export-loses-lease.md)
 - [A standby cannot pass a WAL record above 16 MiB](bug-standby-cannot-pass-large-record.md)
 - [A stock standby kept all-frozen bits on pages with locked rows](bug-standby-keeps-frozen-bits-after-restart.md)
@@ -286,7 +288,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`audit` exited with status 0 although a page was unreadable](bug-audit-ignores-unreadable-key.md)
 - [`audit` passed for a page that every read refused](bug-audit-omits-page-without-value.md)
 - [`audit` skipped a window whose start had expired](bug-audit-skips-window.md)
-- [A branch serves a version that the log of its idle parent contradicts](bug-branch-ignores-idle-parent.md)
+- [A branch served a version that the log of its idle parent contradicted](bug-branch-ignores-idle-parent.md)
 - [The writer of a branch made pages of its parent and siblings unreadable](bug-branch-writer-quarantines-parent.md)
 - [A split's child kept the quarantine entries of its sibling](bug-child-keeps-quarantine-of-sibling.md)
 - [A reopened shard answered before it had ingested new evidence](bug-closed-shard-misses-evidence.md)
@@ -294,9 +296,11 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A database copy of a quarantined page was served](bug-copy-of-quarantined-page.md)
 - [After a split, a damaged earlier version fails the copy of an intact page](bug-damaged-version-fails-database-copy.md)
 - [A damaged earlier version made a page with an intact image unreadable](bug-damaged-version-fails-later-image.md)
+- [The deletion of a parent did not wait for a slow check of its evidence](bug-deletion-ignores-incomplete-check.md)
 - [A quarantine that a truncation had ended returned in a second copy](bug-ended-quarantine-returns-in-copy.md)
 - [A quarantine that a truncation had ended returned](bug-ended-quarantine-returns.md)
 - [A version that failed in a database copy was served by its source](bug-evidence-in-database-copy.md)
+- [Another replica serves a failed page until the finding is final](bug-failed-page-is-served-until-final.md)
 - [An FSM leaf stays quarantined after its heap page has passed the recheck](bug-fsm-entry-outlasts-heap-entry.md)
 - [An FSM read checked versions from which no slot came](bug-fsm-read-checks-unused-version.md)
 - [An FSM read skips queued evidence against layers without FSM entries](bug-fsm-read-skips-evidence-in-old-layers.md)
@@ -311,7 +315,9 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A sealed shard that is cut off served a failed page for up to a second](bug-quarantine-delivery-delay.md)
 - [The runbook's remedy cleared neither the alert nor `scrub`'s failure](bug-quarantine-outlives-its-remedy.md)
 - [Without etcd, a child's quarantine made its parent's healthy pages unreadable](bug-quarantine-recheck-needs-etcd.md)
+- [A quarantine stays pending beside an unrepairable layer](bug-quarantine-stays-pending-beside-damage.md)
 - [A restart cleared the quarantine's gauge](bug-quarantine-unreported-after-restart.md)
+- [A read lease outlasted the suspension of its machine](bug-read-lease-outlasts-suspension.md)
 - [A read skipped its pending evidence while a layer was damaged](bug-read-skips-evidence-in-damaged-layer.md)
 - [A manifest that was rebuilt from the log lost the findings of audits](bug-rebuilt-manifest-loses-findings.md)
 - [A repair from the log discarded the FSM images of retention](bug-repair-loses-fsm-images.md)
@@ -332,11 +338,10 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [An upgrade dropped the images that awaited verification](bug-upgrade-drops-pending-evidence.md)
 - [After an upgrade, a sealed shard serves a page that 0.2.1 had failed just before a kill](bug-upgrade-serves-page-failed-before-kill.md)
 - [`VACUUM` does not always end the quarantine of an FSM leaf](bug-vacuum-keeps-fsm-quarantine.md)
-- [`verify` exceeded its memory limit with many databases](bug-verify-exceeds-memory.md)
 - [`verify` needed memory for the whole of its largest relation](bug-verify-exceeds-memory-for-large-relation.md)
+- [`verify` exceeded its memory limit with many databases](bug-verify-exceeds-memory.md)
 - [`verify` and `audit` failed when the log's start was released](bug-verify-loses-log-start.md)
 - [A warm replica served a page that its primary had quarantined](bug-warm-replica-misses-quarantine.md)
-- [A quarantine stays pending beside an unrepairable layer](bug-quarantine-stays-pending-beside-damage.md)
 
 ## Corruption, scrub and repair
 
@@ -526,6 +531,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [Small appends left a log worker full for good](bug-entry-limit-stops-log-worker.md)
 - [An entry never expired after a series of copies was dropped](bug-entry-of-dropped-copies.md)
 - [The first read of an imported database needs the control page or the log's leader](bug-first-read-needs-control-page-or-leader.md)
+- [A former disk passed as current after a detected rollback](bug-former-disk-passes-as-current.md)
 - [A full link caused elections, and streams moved back and forth](bug-full-link-causes-elections.md)
 - [`wal_fuzz` did not test the log's validation](bug-fuzzer-skipped-log-validation.md)
 - [An idle shard serves no page without a current log replica](bug-idle-shard-needs-log-replica.md)
@@ -540,7 +546,6 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A restarted leader dropped the tail of a shard that was down](bug-restarted-leader-drops-unreported-tail.md)
 - [A log with one server down waits after its leader restarts](bug-restarted-leader-needs-third-replica.md)
 - [Restarts on a full disk used up the journal's reserve](bug-restarts-use-up-journal-reserve.md)
-- [A former disk passed as current after a detected rollback](bug-former-disk-passes-as-current.md)
 - [A rolled-back and a lost disk shortened a log without an error](bug-rollback-shortens-log.md)
 - [A rolled-back log leader made a shard serve a failed page](bug-rolled-back-leader-reports-empty-tail.md)
 - [A second `node mark-lost` ends a log whose three disks are intact](bug-second-mark-lost-stops-log.md)
@@ -548,6 +553,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [Leaders rotate if all disks of a log are very slow](bug-slow-disks-rotate-leaders.md)
 - [A candidate that could not win its election was never replaced](bug-stalled-election-is-never-replaced.md)
 - [Every node was ready while a log had stopped for good](bug-stopped-log-is-not-reported.md)
+- [A log that had stopped before the first copy of its journal's end accepted any older disk](bug-stopped-log-without-copy-accepts-old-disk.md)
 - [A superseded leader refused valid appends with a final error](bug-superseded-leader-refuses-valid-append.md)
 - [A journal dropped an unflushed tail after 10 minutes of an outage](bug-tail-pin-expires.md)
 - [A controller's stop ends a log server's wait for its peer](bug-takeover-ends-wait-for-log-peer.md)
@@ -598,6 +604,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Reads and layers
 
+- [Two replays disagreed on where the history of an absent page starts](bug-absent-key-differs-in-history-start.md)
 - [A compaction deleted cached layers before their replacement was published](bug-compaction-evicts-published-layers.md)
 - [Restarts in a dense fleet fail reads](bug-dense-restart-fails-reads.md)
 - [Retention was slow for a minute after write errors of the cache disk](bug-disk-cache-stays-empty-after-errors.md)

@@ -32,9 +32,13 @@ Reads and flushes check what they use, and end the process. The cost is 2 bytes 
 
 A flip between the check of one checksum and the computation of the next gets a valid checksum, as in a
 [log entry that is being routed](../log-checksums.md). Wherever bytes are transformed, the output exists before its checksum does, so
-another check only moves that window. `test_no_read_returns_a_wrong_page` shows it, and is expected to fail: its hook changes a byte after redo
-and before the page's CRC. Hash tables, search indexes and the list of database copies have no checksum either, and a flipped LSN can hide an entry from a search. All of these need ECC memory.
+another check only moves that window. `test_no_read_returns_a_bit_that_flipped_before_the_checksum` shows it, and is expected to fail: its hook flips a bit
+before the page's CRC. Hash tables, search indexes and the list of database copies have no checksum either, and a flipped LSN can hide an entry from a search. All of these need ECC memory.
 
 A test of a flip in an index would need a hook that changes it inside a running server.
+
+No program can end the class. Take the last instruction that computes a byte of a page, and flip that byte before any other instruction reads it. The memory then equals that of a run whose redo
+yields the other byte, and [the log need not contradict it](bug-replay-errors-without-evidence.md). Computing each page twice would detect one flip, at twice the cost of every replay, but not two, nor one in the code that compares.
+So the window can be narrowed, and was not.
 
 The [fault model](../../docs/architecture.md#fault-model) therefore assumes ECC memory and correct CPUs.

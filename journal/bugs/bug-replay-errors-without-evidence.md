@@ -27,9 +27,11 @@ check, because insertions renumber their items, and splits and deduplication rew
 No check can precede the next image. Take a correct redo function and one with a bug, and a log that ends before any further image of the
 page. Both pass every comparison that the log allows, so a store that serves the first must serve the second.
 
+A second model has checked that argument. It holds for one redo function: a second, independent one, as in the table, would detect every bug that the two do not share.
+
 The writer can supply the evidence: digests, `wal_consistency_checking`, or in part `wal_log_hints`.
 
 ## Outcome
 
-No program can pass a test of this, so the [fault model](../../docs/architecture.md#assumptions) now assumes correct redo, and the expected failure
-`test_no_read_returns_a_wrong_page` is deleted. `tests/cluster/test_replay_verification.py` tests the detection where evidence exists.
+No program can pass a test of this, so the [fault model](../../docs/architecture.md#assumptions) assumes correct redo. Release 0.3.0 deleted the expected failure
+`test_no_read_returns_a_wrong_page`; it is back, with a fixed log in place of a timed workload. `tests/cluster/test_replay_verification.py` tests the detection where evidence exists.

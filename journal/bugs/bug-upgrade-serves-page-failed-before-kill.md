@@ -30,6 +30,9 @@ That needs the commit LSN in a grant, and a request that nodes of 0.3.0 do not k
 The time until one lease after the activation. A check at version 7 would have to refuse every sealed shard whose successor or log replica still runs
 0.3.0, or to skip those. The second would close this case, where all nodes have the new program, and was not built.
 
+A second look found no way within version 7 either. Until the activation, nodes may exchange only the messages of 0.3.0, since any of them can be rolled back. Of those, a read of the same key at the log's end makes a successor check its
+evidence. That needs the leader and the successor for each read, which is [the bug](bug-sealed-shard-needs-successors.md) that read leases ended. And a sealed shard that still runs 0.3.0 serves the page in any case.
+
 ## Tests
 
 `tests/compatibility/test_sealed_shard_after_upgrade.py` starts the stored cluster of 0.2.1, and leaves evidence in the log of closed children alone.
