@@ -8,7 +8,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | What happens | Evidence | Source |
 |---|---|---|
 | A long tail whose shard cannot flush has the archive as its only copy, because followers keep no unflushed tail. Damage after its read-back loses acknowledged records that no layer has. | by reading | journal/independent-tests.md (Leads) |
-| `node wait` may return before the controller has noticed a replaced disk. An operator who then replaces the next disk leaves a log with one copy. It did not show in 27 replacements. | by reading | journal/independent-tests.md (Leads), journal/independent-test-of-core-2.md |
+| `node wait` may return before the controller has noticed a replaced disk. An operator who then replaces the next disk leaves a log with one copy. It did not show in 27 and in 15 replacements. | by reading | journal/independent-tests.md (Leads), journal/independent-test-of-core-2.md, journal/independent-test-of-operations-2.md |
 | Two servers that were stopped across the activation did not detect a rollback, but their log stopped. | seen once | journal/independent-test-of-core-2.md |
 | Beside a stopped log, a rollback within one segment leaves no damage in the journal. A kill between the first checkpoints and `load_routes` then forgets the rollback for logs that the disk lacks. | by reading | journal/independent-test-of-core-2.md |
 | A manifest that is rebuilt from an older backup forgets later rebuilds of keys, so a stripe of the newest-version cache from before such a repair could be served. A second reading speaks against it. | by reading | journal/newest-version-cache.md (Independent test) |
@@ -19,11 +19,12 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | The chains that background jobs load through the newest-version cache are not compared with the layers by their final value. The cache has had several wrong-page bugs, and a key's rebuild followed by a merge was only read. | by reading | journal/newest-version-cache.md, journal/delta-runs.md |
 | A store that is replaced twice within the requests of one marker's advance passes as the cluster's. A directory store may also answer a read-back from the kernel's cache. | by reading | journal/bugs/bug-marker-requests-grow-with-workers.md, journal/read-back.md |
 | After an upgrade on a full disk, damage to the former release's last journal frame counts as a torn write until `durable-end` exists. | by reading | journal/bugs/bug-upgraded-journal-on-full-disk.md |
-| `metadata recover --lost` accepts a server that is still replaying its journals, whose disk then never counts again. | by reading | journal/bugs/bug-recovery-refuses-lost-server.md |
-| A late hand-over is not ordered with later commands, so it can undo a migration that has reported success. | by reading | journal/independent-tests.md (Leads) |
+| `metadata recover --lost` accepts a server that is still replaying its journals, whose disk then never counts again. | seen once, without a loss | journal/bugs/bug-recovery-refuses-lost-server.md, journal/independent-test-of-operations-2.md |
+| A late hand-over is not ordered with later commands, so it can undo a migration that has reported success. | by reading; not reproduced in 4 rounds | journal/independent-test-of-operations-2.md |
+| A recovery from an older copy drops a later database without naming it, if only one copy of its log is left. A successor whose import is archived without its WAL stays `pending`, without a warning. | by reading | journal/independent-test-of-operations-2.md |
 | For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` stayed null, and `audit` ignores its unreadable pages. A copy of a local cluster that 0.2.0 saved last is not recognized as a copy, and may reach its original. | seen once | journal/independent-tests.md (Leads), journal/bugs/bug-audit-fails-without-backup-manifest.md |
 | A shard server that is paused or cut off for over a minute during the deletion of a database can upload a layer afterwards, which stays in the object store. | by reading | journal/bugs/bug-late-upload-survives-deletion.md |
-| Never tried: relations above 1 GB on a compute or in a backup that spans a `FILE_COPY`, `file_copy_method = clone`, a power loss of a source, `--from-archive` on S3 or with more failures than one finding holds, and a finding that starts in a branch. | by reading | journal/independent-tests.md, journal/compute-independent-test.md, journal/postgres-versions.md, journal/proven-wal-end.md, journal/recovery-from-archive.md, journal/branches.md |
+| Never tried: relations above 1 GB on a compute or in a backup that spans a `FILE_COPY`, `file_copy_method = clone`, and a power loss of a source. | by reading | journal/independent-tests.md, journal/compute-independent-test.md, journal/postgres-versions.md, journal/proven-wal-end.md |
 
 ## Crashes and memory
 

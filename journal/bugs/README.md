@@ -83,13 +83,16 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 - [After a revert, archive objects of the abandoned history passed as present ones](bug-abandoned-archive-objects-are-trusted.md)
 - [The documented cleanup after `--abandon` destroyed the branches of that database](bug-abandoned-parent-takes-branch-data.md)
+- [`--from-archive` gave no warning if the store lacked the end of an archive](bug-archive-ends-below-layers.md)
 - [`--from-archive` changed `pd_lsn` of pages of release 0.1.0](bug-archive-recovery-changes-old-pages.md)
+- [After `--from-archive`, `scrub` passed a parent whose branch contradicted its page](bug-archive-recovery-forgets-unshared-finding.md)
 - [`--from-archive` omitted a database, and exited with 0](bug-archive-recovery-omits-database.md)
 - [One database of an earlier release failed `--from-archive` for the whole cluster](bug-archive-recovery-refuses-old-log.md)
 - [After a revert, `--from-archive` can return the abandoned history](bug-archive-recovery-returns-abandoned-history.md)
 - [`--from-archive` revived an ended quarantine in a branch](bug-archive-recovery-revives-quarantine.md)
 - [`--from-archive` left a log with a lost and a damaged disk stopped](bug-archive-recovery-skips-damaged-log.md)
 - [`--from-archive` left a log with two voters, one of them lost, stopped](bug-archive-recovery-skips-log-with-two-voters.md)
+- [`--from-archive` skipped a former `NAME-lost-ID` that was back in use](bug-archive-recovery-skips-resumed-database.md)
 - [`--from-archive` returned to a layer that a scrub had replaced](bug-archive-recovery-undoes-repair.md)
 - [`--from-archive` refused three log servers of which one was draining](bug-archive-recovery-waits-for-drained-server.md)
 - [A copied local cluster read and wrote the log of its running original](bug-copied-cluster-reaches-original.md)
@@ -119,6 +122,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After `--from-archive`, a branch served a page that its parent had quarantined](bug-recovered-branch-misses-finding.md)
 - [With nodes of 0.3.0, a recovered database is not a copy](bug-recovered-database-is-no-copy-before-upgrade.md)
 - [`metadata recover` accepted a copy of the store that left a gap in a log](bug-recovery-accepts-log-gap.md)
+- [`metadata recover` accepted a merged shard without layers](bug-recovery-accepts-merge-without-layers.md)
 - [After a revert, a recovery adopts a publication of the abandoned history](bug-recovery-adopts-abandoned-publication.md)
 - [A recovery adopted a pointer copy of replaced log entries](bug-recovery-adopts-copy-of-replaced-entries.md)
 - [`metadata recover` adopted a pointer whose layers had been overwritten](bug-recovery-adopts-overwritten-layers.md)
@@ -126,6 +130,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [One recovery attempt with an outdated store blocked all later ones](bug-recovery-bound-to-first-store.md)
 - [A recovery called a current backup outdated](bug-recovery-calls-current-backup-outdated.md)
 - [Several lost disks of one log server blocked `metadata recover`](bug-recovery-counts-disks-of-one-server.md)
+- [A recovery counted a voter without the log's first entry as a lost disk](bug-recovery-counts-lagging-voter-as-lost.md)
 - [A recovery deleted a database because another had its name](bug-recovery-deletes-database-by-name.md)
 - [A new server with a removed name was draining after a recovery](bug-recovery-drains-reused-name.md)
 - [Returning disks dropped a moved log if their servers had run without them](bug-recovery-forgets-absent-disks.md)
@@ -154,7 +159,9 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [One stopped log made `--from-archive` refuse the whole cluster](bug-stopped-log-blocks-archive-recovery.md)
 - [A copy of the store from before a recovery could not be recovered](bug-store-copy-predates-recovery.md)
 - [A recovered database got no leader on a server with a damaged journal](bug-successor-elects-no-leader.md)
+- [`--from-archive` returned a branch without its inherited pages](bug-successor-lacks-merged-shard.md)
 - [A takeover releases the log during the scrub after a recovery](bug-takeover-abandons-recovery-scrub.md)
+- [After `--from-archive`, an open writer committed to `NAME-lost-ID`](bug-writer-commits-to-replaced-database.md)
 - [One unreadable sector in a backup of the metadata stopped all backups](bug-unreadable-backup-stops-backups.md)
 
 ## Client libraries
