@@ -11,9 +11,9 @@ struct LogReader {
   TimePoint deadline;
 };
 
-// If the reply to request has a large entry of the journal, waits for a permit of
-// LogEnvironment::large_reply_bytes. Returns kOverloaded if reader no longer waits by then.
-// The permit lasts until the result is destroyed, and the channel has then sent its queue.
+// If the reply to request has a large entry of the journal, waits for a permit of the log and one
+// of the worker. Returns kOverloaded if reader no longer waits by then. They last until the result
+// is destroyed and the channel has sent its queue; the worker's lasts at most 1 s of that transfer.
 Task<Result<std::shared_ptr<void>>> reserve_large_reply(ReplicaPtr replica, ReadLogRequest request,
                                                         LogReader reader);
 

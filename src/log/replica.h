@@ -19,6 +19,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   [[nodiscard]] LogEnvironment& get_environment() const { return environment_; }
   [[nodiscard]] DatabaseId get_database_id() const { return database_id_; }
+  [[nodiscard]] ByteSemaphore& get_large_reply_bytes() { return large_reply_bytes_; }
 
   // Null unless the worker is a member. Its map is kept only while the log has none.
   [[nodiscard]] const DatabaseRoute* find_route() const { return route_.get(); }
@@ -180,6 +181,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   LogState status_state_;
   Listeners listeners_;
   Semaphore archive_mutex_;
+  ByteSemaphore large_reply_bytes_{environment_.runtime,
+                                   environment_.options.max_large_reply_bytes};
 };
 
 using ReplicaPtr = std::shared_ptr<Replica>;

@@ -61,6 +61,8 @@ class ClientQuota {
                                               : reserve_large_frame(frame_type, frame_bytes);
   }
 
+  [[nodiscard]] bool has_partial_frame() const { return reserved_bytes_ > 0; }
+
   void set_unsent_bytes(size_t byte_count);
   // Returns true if the worker's unsent replies have reached their limit, and this database has at
   // least an equal share of it.

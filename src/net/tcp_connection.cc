@@ -15,6 +15,8 @@ namespace {
 constexpr int kUserTimeoutMs = 10'000;
 constexpr int kKeepaliveIntervalSeconds = 3;
 constexpr uint32_t kMaxStallMs = 1000;
+// The kernel of a paused client answers keepalive probes, so kUserTimeoutMs does not apply.
+constexpr Duration kPartialFrameTimeout = 10s;
 // See compute_read_deadline.
 constexpr int kReadSliceDivisor = 4;
 constexpr Duration kMinReadSlice = 500us;
@@ -128,6 +130,13 @@ void TcpConnection::refuse(Error error) {
 }
 
 void TcpConnection::fail_if_stalled() {
+  // Unread bytes can have closed the receive window.
+  if (int unread_bytes = 0; quota_ != nullptr && quota_->has_partial_frame() &&
+                            !is_reading_paused_ &&
+                            ::ioctl(socket_.native_handle(), FIONREAD, &unread_bytes) == 0 &&
+                            unread_bytes == 0 && !has_received_within(kPartialFrameTimeout)) {
+    return fail({ErrorCode::kUnavailable, "the client has stopped sending within a frame"});
+  }
   if (!is_write_blocked_ || !exceeds_reply_limit()) return;
   tcp_info info{};
   socklen_t size = sizeof(info);

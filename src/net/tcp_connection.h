@@ -43,7 +43,8 @@ class TcpConnection final : public Connection,
   void fail(Error error);
   // As fail, and tells the peer.
   void refuse(Error error);
-  // Fails a connection that exceeds_reply_limit if its peer has stopped reading.
+  // Fails a client's connection if the peer has stopped sending within a frame that counts towards
+  // its quota, or has stopped reading while exceeds_reply_limit.
   void fail_if_stalled();
   // Called by the network for each connection that has requested it.
   void run_scheduled_flush();

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from pagestore import Credentials
@@ -78,3 +79,38 @@ def test_readers_of_a_large_record_fit_the_budget(start_cluster, create_client):
         reply_sizes = list(executor.map(receive_frame_size, files))
     check_peak_memory(cluster, "log-server")
     assert min(reply_sizes) > record_bytes
+
+
+def test_slow_reader_of_a_large_record_does_not_block_other_databases(start_cluster, create_client):
+    cluster = start_cluster(*SIZE_OPTIONS, "--log-server-options=memory-mib=384")
+    client, names_by_leader = create_client(cluster, 120), {}
+    for name in "abcd":
+        cluster.run("database", "create", name, "--shards=1")
+        leader_name = client.open_database(name).get_route().log.leader_name
+        if (other_name := names_by_leader.setdefault(leader_name, name)) != name:
+            break
+    client.open_database(other_name).open_writer().append(WalGenerator().make_chunk(1700))
+    database, wal = client.open_database(name), WalGenerator()
+    wal.append_main_data(XLOG_MANAGER, XLOG_NOOP, random.Random(1).randbytes(60 << 20))
+    database.open_writer().append(wal.take_chunk())
+    route, index = database.get_route(), database.get_log_status().commit_position.index
+    token = cluster.run_json("token", "create", "--scope=read", f"--database={name}")["token"]
+    pool = ConnectionPool(Credentials(cluster.directory / "credentials/ca.crt", token))
+    stop_event = threading.Event()
+
+    def read_slowly(reader):
+        with contextlib.suppress(OSError):
+            while not stop_event.wait(0.025) and reader.recv(16384):
+                pass
+
+    with (
+        pool.open_connection(cluster.get_node(leader_name).address) as reader,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        reader.sendall(wire.make_frame(AWAIT_LOG, wire.encode(route.database_id, index, 1)))
+        assert reader.recv(1)
+        executor.submit(read_slowly, reader)
+        try:
+            cluster.verify_database(other_name)
+        finally:
+            stop_event.set()

@@ -127,3 +127,16 @@ def test_limits_on_connections_follow_the_budget(small_cluster):
     with pytest.raises(wire.RemoteError, match="the worker has too many connections: limit=1024"):
         small_cluster.connect_to_address(address, small_cluster.create_token("monitor"))
     check_peak_memory(small_cluster.cluster, "shard-server")
+
+
+def test_stalled_frames_do_not_block_other_databases(small_cluster, create_client):
+    database = create_client(small_cluster.cluster, 60).open_database("b")
+    address = small_cluster.cluster.get_node(database.get_route().log.leader_name).address
+    writer, wal = database.open_writer(), WalGenerator()
+    # Each is a writer that was paused in an append. Together they exhaust the worker's 68 MiB.
+    for name in "cd":
+        small_cluster.cluster.run("database", "create", name, "--shards=1")
+        token = small_cluster.create_token("write", name)
+        for connection in connect_concurrently(small_cluster, address, token, 2):
+            connection.socket.sendall(wire.make_header(APPEND, 16 << 20) + bytes(15 << 20))
+    assert writer.append(wal.make_chunk(1000)) == wal.end_lsn
