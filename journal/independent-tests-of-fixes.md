@@ -14,6 +14,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | Stale computes, FSM leaves, and the corrections above | 4, of which 2 regressions | No stale answer after kills or 14 handovers between releases; 19,067 checked reads through a split and a restart; no release missed a damaged branch |
 | The corrections for copies, recovery, large chunks and the journal's end | 2, both in the last | Chunks of 51 MiB through replicas, `wal serve` and the archive, also beside 0.3.0; 44 kills during a failover |
 | Authentication defaults, access rules, links in backups, usage errors, tokens and TLS | 4, of which 1 regression | The demo and the README's first recipe; the installation beside nodes of 0.3.0; `--initdb` of versions 15, 16 and 18; 6 imports with linked tablespaces and includes; a token after its name was reused |
+| Memory budgets, damaged spill files, the journal's skip | 2 regressions | Spill damage before a split, a merge, retention and `verify`; listings of 512 shards on one worker; 305 checked appends of up to 10 MB through 5 kills; `verify` with a full `TMPDIR`; two rollbacks of one journal |
 
 The corrections of the finds from the row of stale computes on have had no independent test.
 
@@ -35,3 +36,6 @@ What repeated:
 - The read-back with a passing `EIO`, on S3, after a rollback, and while a descendant moves.
 - On an overloaded machine, `test_report_covers_every_read_class_a_split_and_a_fault` twice saw no commit above 100 ms during the leader's pause, once with release 0.3.0. The pause may have begun at the end of the run.
 - A real import of 0.2.1 with its certificates in the data directory, which by the code now gets `ssl = off`. The packages under systemd with the shipped credentials path. `include_dir` in the `pg_hba.conf` of version 16 or later, with links.
+- The search for a branch point's timed record reads up to 64 archived entries in turn. It may exceed its 20 s on a slow store, and a damaged earlier object probably fails the branch.
+- Catch-ups from the archive on a slow store, of which a small budget runs about two at a time. Retention that holds an image permit while another shard is down.
+- A replica whose `AwaitLog` gets `overloaded` beside a slow reader of a large record, if both have a token of the same database or both have one of the cluster.

@@ -23,6 +23,14 @@ With one database's token and a budget of 128 MiB:
   Pausing a connection instead of closing it would let a stopped writer block its successor.
 - A worker admits one client connection for each 128 KiB of its budget, and half of those for one database, up to the former limits.
 
+## Paused writers blocked other databases
+
+A regression of this fix, found by an independent test of it, by a model. The kernel of a paused process keeps its connections open, so an incomplete frame kept its share
+without a time limit. Five writers that were paused within appends of 13 MB filled the 68 MiB of a worker with 256 MiB, and an append of 8 MB to another database failed after its 30 s.
+The former limit was 1 GiB.
+
+A connection that sends nothing for 10 s within a counted frame is now closed. Other large appends can wait that long, and writers that keep sending slowly still hold their share.
+
 ## Tests
 
 `tests/security/test_connection_memory.py`, with fewer connections than above.

@@ -18,8 +18,19 @@ message, and released readers would not use it.
 
 ## Cost and limits
 
-Readers of large entries take turns, so one on a slow link delays the others. Only the archive knows the size of its entries, so it has the same limit on their fetches,
-and the [limit on unread replies](bug-unread-replies-exceed-memory-budget.md) bounds the rest. The case with real replicas was not repeated.
+Readers of large entries take turns, so one on a slow link delays the others of its database. Each database with such a reader can add one reply. Only the archive knows the size of its entries, so it has the same limit on their fetches,
+and the [limit on unread replies](bug-unread-replies-exceed-memory-budget.md) bounds the rest.
+
+With four replicas, two `pg_receivewal` and a message of 100 MB, a leader with 512 MiB peaked at 2.07 times its budget without the fix (one run), and still at 1.31 to 1.39 with it (three runs).
+The budget excludes large records.
+
+## A slow reader blocked other databases
+
+A regression of this fix, found by an independent test of it, by a model. The worker's permit lasted for the whole transfer. While one client read an entry of 60 MiB at 4 Mbit/s,
+`verify` of another database with an entry of 14 MB failed after 30 s.
+
+A reply now takes a permit of its log until it is sent, and that of the worker for at most 1 s of the transfer.
+Test: `test_slow_reader_of_a_large_record_does_not_block_other_databases`.
 
 ## Related finds of that test
 
