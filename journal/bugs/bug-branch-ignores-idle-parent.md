@@ -26,6 +26,7 @@ The branch serves the version [until the finding is final](bug-failed-page-is-se
 ## Tests
 
 `test_branch_refuses_a_version_that_its_idle_parent_contradicts` and `test_next_controller_has_the_idle_parent_check_its_evidence` in `tests/faults/test_evidence_of_ancestors.py`.
+The three tests of [a parent's deletion](bug-deletion-drops-unchecked-evidence.md) now hold this check with a hook, since it would otherwise race with the one that they test.
 
 ## Cost
 

@@ -35,6 +35,7 @@ void AncestorChecker::queue_check(DatabaseId database_id) {
 Task<> AncestorChecker::run_checks() {
   do {
     co_await sleep_for(context_.runtime, kCheckInterval);
+    co_await context_.hold_at_hook("hold.ancestor_check");
     if (!is_evidence_check_active()) continue;
     const std::vector<DatabaseId> ids(queued_ids_.begin(), queued_ids_.end());
     std::ignore =

@@ -65,6 +65,7 @@ def test_archive_of_a_replaced_database_repairs_its_successor(start_cluster, del
 def delete_parent_with_evidence(database, inject_fault=contextlib.nullcontext):
     """Returns the state of the contradicted page in the branch."""
     cluster = database.cluster
+    cluster.activate_hook("hold.ancestor_check")  # Only the deletion may check the evidence.
     lsn = database.append_altered_record()
     branch_id = cluster.run_json("database", "branch", "copy", "--from=db")["id"]
     wait_until(
@@ -79,7 +80,8 @@ def delete_parent_with_evidence(database, inject_fault=contextlib.nullcontext):
 
 
 def test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch(create_database):
-    assert delete_parent_with_evidence(create_database(FAST_CLOSE_OPTION)) == "quarantined"
+    database = create_database(FAST_CLOSE_OPTION, has_hooks=True)
+    assert delete_parent_with_evidence(database) == "quarantined"
 
 
 def test_deletion_on_a_full_store_checks_the_evidence(disks, create_database):
@@ -90,7 +92,9 @@ def test_deletion_on_a_full_store_checks_the_evidence(disks, create_database):
         (store_directory / "filler").unlink()
 
     store_directory = disks.mount_ext4("objects", 96)
-    database = create_database(FAST_CLOSE_OPTION, f"--object-store={store_directory}")
+    database = create_database(
+        FAST_CLOSE_OPTION, f"--object-store={store_directory}", has_hooks=True
+    )
     assert delete_parent_with_evidence(database, fill_store) == "quarantined"
 
 
@@ -102,7 +106,7 @@ def test_forced_deletion_without_a_leader_checks_the_evidence(create_database):
         yield
         database.cluster.start()
 
-    database = create_database(FAST_CLOSE_OPTION)
+    database = create_database(FAST_CLOSE_OPTION, has_hooks=True)
     state = delete_parent_with_evidence(database, stop_log_servers)
     check_promise(state == "quarantined", f"the page is {state}")
 

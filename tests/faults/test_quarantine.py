@@ -35,9 +35,10 @@ def source():
 
 @pytest.fixture
 def create_database(source, start_cluster):
-    def create(*options, server_count=1, shard_count=1, holds_verifier=False):
+    def create(*options, server_count=1, shard_count=1, holds_verifier=False, has_hooks=False):
         sizes = ["--controllers=1", f"--shard-servers={server_count}", "--workers=1"]
-        cluster = start_cluster(*sizes, "--memory-mib=512", *options, has_hooks=holds_verifier)
+        has_hooks |= holds_verifier
+        cluster = start_cluster(*sizes, "--memory-mib=512", *options, has_hooks=has_hooks)
         if holds_verifier:
             cluster.activate_hook(VERIFIER_HOOK)
         return AlteredDatabase(source, cluster, shard_count)
