@@ -56,7 +56,7 @@ The attempts on leads were made by three independent tests, by models, on the un
 | Lead | The cache's chains for background jobs are not compared by their value | Not tried. A load with that cache had 1.17 million right answers | [test](independent-test-of-core-2.md) |
 | Lead | A store is replaced twice within one marker; a read-back comes from the kernel's cache | Not tried. By the code, a directory store does read through that cache | [bug](bugs/bug-marker-requests-grow-with-workers.md) |
 | Lead | After an upgrade on a full disk, a damaged last frame counts as torn | Not tried. It needs a journal of 0.2.0 or earlier, which has no record of its end | [bug](bugs/bug-upgraded-journal-on-full-disk.md) |
-| Lead | `--lost` accepts a server that is still replaying | Open after an attempt: accepted in one of three runs, without a loss | [leads](suspected-bugs.md) |
-| Lead | A late hand-over undoes a migration | Open after an attempt that did not reproduce it. By the code, it marks a restarted server as stopping, which moves primaries and changes no data | [leads](suspected-bugs.md) |
+| Lead | `--lost` accepts a server that is still replaying | Open after an attempt: accepted in one of three runs, without a loss | [test](independent-test-of-operations-2.md), [leads](suspected-bugs.md) |
+| Lead | A late hand-over undoes a migration | Open after an attempt that did not reproduce it. By the code, it marks a restarted server as stopping, which moves primaries and changes no data | [test](independent-test-of-operations-2.md), [leads](suspected-bugs.md) |
 | Lead | Imports and local clusters of 0.2.0 lack `consistent_lsn`, or the mark of a copy | Not tried | [leads](suspected-bugs.md) |
-| Lead | Relations above 1 GB, a source's power loss, `--from-archive` on S3, and a finding in a branch had never run | Refuted for the first three. The last found [a false success of `scrub`](bugs/bug-archive-recovery-forgets-unshared-finding.md). A backup that spans such a `FILE_COPY`, and `file_copy_method = clone`, were not tried | [leads](suspected-bugs.md) |
+| Lead | Relations above 1 GB, a source's power loss, `--from-archive` on S3, and a finding in a branch had never run | Refuted for the first three. The last found [a false success of `scrub`](bugs/bug-archive-recovery-forgets-unshared-finding.md). A backup that spans such a `FILE_COPY`, and `file_copy_method = clone`, were not tried | [test](independent-test-of-operations-2.md), [leads](suspected-bugs.md) |
