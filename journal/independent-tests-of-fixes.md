@@ -15,6 +15,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | The corrections for copies, recovery, large chunks and the journal's end | 2, both in the last | Chunks of 51 MiB through replicas, `wal serve` and the archive, also beside 0.3.0; 44 kills during a failover |
 | Authentication defaults, access rules, links in backups, usage errors, tokens and TLS | 4, of which 1 regression | The demo and the README's first recipe; the installation beside nodes of 0.3.0; `--initdb` of versions 15, 16 and 18; 6 imports with linked tablespaces and includes; a token after its name was reused |
 | Memory budgets, damaged spill files, the journal's skip | 2 regressions | Spill damage before a split, a merge, retention and `verify`; listings of 512 shards on one worker; 305 checked appends of up to 10 MB through 5 kills; `verify` with a full `TMPDIR`; two rollbacks of one journal |
+| Leases, saved slots, the start of replicas, checks before the fencing | 2 regressions: a slot after a rollback, and backups of a replica with a tablespace | 125 replica starts under DDL and overflowed snapshots on PostgreSQL 15 to 18; 6 kills with slots at an earlier restart LSN, with copies, two-phase decoding and catalog rewrites; 112 moving clients of `wal serve`; a retention window of 0, also with nodes of 0.3.0 |
 
 The corrections of the finds from the row of stale computes on have had no independent test.
 
@@ -39,3 +40,5 @@ What repeated:
 - The search for a branch point's timed record reads up to 64 archived entries in turn. It may exceed its 20 s on a slow store, and a damaged earlier object probably fails the branch.
 - Catch-ups from the archive on a slow store, of which a small budget runs about two at a time. Retention that holds an image permit while another shard is down.
 - A replica whose `AwaitLog` gets `overloaded` beside a slow reader of a large record, if both have a token of the same database or both have one of the cluster.
+- With 35 idle clients, one `wal serve` takes 2 s to start each further stream, as in 0.3.0. The cause is unknown. The pacing of retention has been read, but not run under FSM load.
+- A compute of 0.3.0 that saves a slot whose `restart_lsn` precedes a newer compute's timeline switch probably makes the next upgrade invalidate the slots.

@@ -18,7 +18,7 @@ Beside valid slots, a compute saves `pg_wal/slot_owner`: its writer epoch, and t
 entry with WAL. If that is of another epoch, and the log has grown, it invalidates the slots. It saves the outcome with its own epoch, so a failed start hides nothing.
 That covers followers, `wal append` and the libraries, of any release.
 
-A compute of 0.3.0 saves no owner, and removes the file. Its slots are invalidated if the log has changed its timeline since their lowest `restart_lsn`, as each promotion does.
+A compute of 0.3.0 saves no owner, and removes the file with its first save. Its slots are invalidated if the log has changed its timeline since their lowest `restart_lsn`, as each promotion does.
 That misses a foreign server that continues the same timeline, and it invalidates all slots if one is that old.
 
 | Rejected | Why |
@@ -37,3 +37,13 @@ The slot still retains the log while the other server writes, until a compute st
 ## Cost
 
 With valid slots, a compute's start makes one binary search of the log and one more save.
+
+## Independent test
+
+A model that had not written the fix found a regression. After a rollback of the compute to 0.3.0 and another upgrade, all slots were invalid
+unless that compute had saved a file: it had left the earlier owner in place, and so counted as a server without the slots.
+
+The check now goes back through the writer epochs after the owner's. One whose WAL starts with a no-op record is a compute of 0.3.0, because PostgreSQL
+writes none. Any other invalidates the slots, also if such a compute has followed it. Each of those epochs costs a nested binary search of the log.
+
+`test_slot_is_kept_after_computes_that_save_no_owner` imitates 0.3.0 with a hook. Both outcomes were also run with the program of 0.3.0.

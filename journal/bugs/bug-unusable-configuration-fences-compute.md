@@ -16,4 +16,6 @@ first, and the others must suffice for the log, the saved slots and `pg_twophase
 
 ## Still open
 
-By the code, a syntax error in `hba_file`, or unusable TLS files, still end both computes. PostgreSQL parses those only in a running server.
+A syntax error in `hba_file` still ends both computes, because PostgreSQL parses that file only in a running server.
+`test_compute_with_an_unparsable_file_fences_nobody` is expected to fail for it. Its case of an unusable TLS certificate passes: PostgreSQL
+loads that before it answers `-C shared_memory_size`.

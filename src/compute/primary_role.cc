@@ -13,7 +13,6 @@
 namespace pagestore::compute {
 namespace {
 
-constexpr uint8_t kXlogNoOperation = 0x20;
 constexpr size_t kRepairChunkSize = 512 * kKiB;
 constexpr Duration kPredecessorPollInterval = 5ms;
 constexpr Duration kExitReportTimeout = 2s;

@@ -74,6 +74,7 @@ class ReplicaRole final : public Role {
     if (!control) co_return {};  // The loss of the file has been reported.
     wal_->advance_restart_lsn(control->checkpoint.redo_lsn);
     wal_->advance_min_recovery_lsn(control->min_recovery_lsn);
+    update_backup_guard(directory.get_tree(), start_, control->checkpoint.redo_lsn);
     // PostgreSQL pauses its recovery for good if a limit of the primary exceeds its own.
     if (std::ranges::equal(control->parameters.limits, parameters_.limits, std::less_equal()))
       co_return {};

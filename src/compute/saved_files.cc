@@ -1,6 +1,7 @@
 #include "compute/saved_files.h"
 
 #include "base/log.h"
+#include "base/test_hook.h"
 #include "client/follower_mark.h"
 #include "compute/archive_mode.h"
 #include "compute/path_rules.h"
@@ -154,6 +155,10 @@ Lsn SavedFiles::get_restart_lsn() const { return find_restart_lsn(saved_.files);
 
 Task<Status> SavedFiles::adopt_slots(postgres::WalCursor log_end) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
+  if (is_test_hook_active("defect.compute.keep_slot_owner")) {  // As release 0.3.0 does.
+    slot_owner_ = SlotOwner::find_in_files(saved_.files).value_or(SlotOwner{});
+    co_return {};
+  }
   slot_owner_ = {writer_epoch_, log_end.end_lsn};
   CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await retry(scheduler_, {}, [&] {
                         return has_wal_of_other_server(database_, saved_.files, log_end);

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "postgres/redo/resource_manager.h"
 #include "wal_server/log_reader.h"
 
 namespace pagestore::compute {
@@ -15,6 +16,36 @@ Task<Result<LogEntry>> read_entry_at(Database& database, Lsn lsn) {
   co_return make_error(ErrorCode::kUnavailable, "the log has not committed index={}", index);
 }
 
+uint64_t get_writer_epoch(const LogEntry& entry) {
+  const auto* append = std::get_if<AppendEntry>(&entry.body);
+  return append != nullptr ? append->writer_epoch : 0;
+}
+
+// Returns the first entry with WAL after min_lsn that has the writer epoch of entry.
+Task<Result<LogEntry>> find_first_append(Database& database, Lsn min_lsn, LogEntry entry) {
+  while (min_lsn < entry.start_cursor.end_lsn) {
+    const Lsn lsn = min_lsn + (entry.start_cursor.end_lsn - min_lsn) / 2;
+    CO_ASSIGN_OR_RETURN(LogEntry earlier, co_await read_entry_at(database, lsn));
+    if (get_writer_epoch(earlier) == get_writer_epoch(entry)) {
+      entry = std::move(earlier);
+    } else {
+      min_lsn = earlier.position.lsn;
+    }
+  }
+  co_return entry;
+}
+
+bool starts_with_no_operation(const LogEntry& entry) {
+  const WalChunk* chunk = entry.find_content<WalChunk>();
+  if (chunk == nullptr) return false;
+  postgres::WalDecoder decoder(postgres::WalDecoder::CrcCheck::kSkip);
+  decoder.start_chunk(entry.start_cursor, chunk->bytes);
+  const auto decoded = decoder.read_record();
+  return decoded && *decoded != nullptr &&
+         (*decoded)->record.resource_manager == postgres::kXlogId &&
+         (*decoded)->record.info == kXlogNoOperation;
+}
+
 }  // namespace
 
 std::optional<SlotOwner> SlotOwner::find_in_files(const FileList& files) {
@@ -24,7 +55,7 @@ std::optional<SlotOwner> SlotOwner::find_in_files(const FileList& files) {
   SlotOwner owner;
   if (!absl::SimpleAtoi(fields.first, &owner.writer_epoch) ||
       !absl::SimpleAtoi(fields.second, &owner.start_lsn.value)) {
-    return SlotOwner{};  // Matches no log.
+    return SlotOwner{.start_lsn = kMaxLsn};  // Matches no log.
   }
   return owner;
 }
@@ -43,10 +74,17 @@ Task<Result<bool>> has_wal_of_other_server(Database& database, const FileList& f
     CO_ASSIGN_OR_RETURN(const LogEntry entry, co_await read_entry_at(database, restart_lsn));
     co_return entry.start_cursor.timeline != log_end.timeline;
   }
-  if (owner->start_lsn == log_end.end_lsn) co_return false;
-  CO_ASSIGN_OR_RETURN(const LogEntry entry, co_await read_entry_at(database, log_end.end_lsn - 1));
-  const auto* append = std::get_if<AppendEntry>(&entry.body);
-  co_return append == nullptr || append->writer_epoch != owner->writer_epoch;
+  if (owner->start_lsn > log_end.end_lsn) co_return true;
+  // A compute of release 0.3.0 leaves the owner unchanged until it saves a file.
+  const Lsn min_lsn = std::max(owner->start_lsn, restart_lsn);
+  for (Lsn end_lsn = log_end.end_lsn; end_lsn > min_lsn;) {
+    CO_ASSIGN_OR_RETURN(LogEntry entry, co_await read_entry_at(database, end_lsn - 1));
+    if (get_writer_epoch(entry) == owner->writer_epoch) break;
+    CO_ASSIGN_OR_RETURN(entry, co_await find_first_append(database, min_lsn, std::move(entry)));
+    if (!starts_with_no_operation(entry)) co_return true;
+    end_lsn = entry.start_cursor.end_lsn;
+  }
+  co_return false;
 }
 
 }  // namespace pagestore::compute

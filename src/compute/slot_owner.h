@@ -8,8 +8,11 @@
 namespace pagestore::compute {
 
 // The entry of a log's ComputeFiles that names the last compute with the saved slots. A compute of
-// release 0.3.0 removes it.
+// release 0.3.0 removes it with its first save.
 constexpr std::string_view kSlotOwnerPath = "pg_wal/slot_owner";
+
+// The first record of each compute of release 0.3.0. PostgreSQL writes none.
+constexpr uint8_t kXlogNoOperation = 0x20;
 
 struct SlotOwner {
   [[nodiscard]] static std::optional<SlotOwner> find_in_files(const FileList& files);

@@ -1,6 +1,7 @@
 #include "compute/standby_files.h"
 
 #include "base/blocking_file.h"
+#include "base/log.h"
 #include "compute/path_rules.h"
 #include "postgres/state/detached_configuration.h"
 #include "postgres/state/origin_file.h"
@@ -14,6 +15,35 @@ using namespace postgres;
 
 constexpr size_t kSegmentBytes = kSlruPagesPerSegment * kPageSize;
 constexpr size_t kSpareOriginCount = 1024;
+// Is the first entry that a backup reads, and appears in its error.
+constexpr const char* kBackupGuardName = "BACKUP_NEEDS_LATER_CHECKPOINT";
+
+class BackupGuard final : public FileContent {
+ public:
+  BackupGuard() : FileContent(0) {}
+
+  [[nodiscard]] bool needs_direct_writes() const override { return true; }
+  Task<Reply<>> write_bytes(uint64_t /*offset*/, Buffer /*bytes*/) override {
+    co_return ErrorReply(std::errc::operation_not_permitted);
+  }
+  Task<Reply<>> set_size(uint64_t /*size*/) override {
+    co_return ErrorReply(std::errc::operation_not_permitted);
+  }
+
+ private:
+  Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber /*first_block*/,
+                                                BlockNumber /*block_count*/) override {
+    co_return std::vector<Buffer>();
+  }
+};
+
+Status append_setting(const DataDirectoryWriter& writer, std::string_view name,
+                      std::string_view value) {
+  ASSIGN_OR_RETURN(const Bytes content,
+                   read_whole_file(writer.get_directory() / kAutomaticSettingsPath));
+  return writer.write_file(kAutomaticSettingsPath,
+                           to_bytes(fmt::format("\n{} = {}\n", name, value)), content.size());
+}
 
 // The WAL does not record the primary's limit of replication origins.
 Status raise_origin_limit(const DataDirectoryWriter& writer) {
@@ -26,10 +56,7 @@ Status raise_origin_limit(const DataDirectoryWriter& writer) {
       entry != settings.values.end() && std::strtoull(entry->second.c_str(), nullptr, 0) >= limit) {
     return {};
   }
-  ASSIGN_OR_RETURN(const Bytes content,
-                   read_whole_file(writer.get_directory() / kAutomaticSettingsPath));
-  return writer.write_file(kAutomaticSettingsPath,
-                           to_bytes(fmt::format("\n{} = {}\n", name, limit)), content.size());
+  return append_setting(writer, name, std::to_string(limit));
 }
 
 Task<Result<Bytes>> load_padded_segment(DeferredFile file) {
@@ -72,7 +99,24 @@ Status complete_standby_files(const DataDirectoryWriter& writer, const RecoveryS
                                       to_bytes(format_version_file(major_version))));
   }
   RETURN_IF_ERROR(raise_origin_limit(writer));
+  // A base backup of the replica needs it too.
+  if (!start.patches.empty())
+    RETURN_IF_ERROR(append_setting(writer, "allow_in_place_tablespaces", "on"));
   return pad_multixact_segments(writer, state.deferred_files);
+}
+
+void update_backup_guard(FileTree& tree, const RecoveryStart& start, Lsn restart_lsn) {
+  const bool is_needed = start.patches.lower_bound(restart_lsn) != start.patches.end();
+  if (is_needed == (tree.find_node(kBackupGuardName) != nullptr)) return;
+  if (is_needed) {
+    tree.add_file(kBackupGuardName, std::make_shared<BackupGuard>());
+    tree.find_node(kBackupGuardName)->mode = S_IFREG;  // The kernel refuses to open it.
+    log_warning("backups_refused",
+                {{"cause", "a backup could not replay a CREATE TABLESPACE with a location"},
+                 {"remedy", "run CHECKPOINT on the primary, and then on the replica"}});
+  } else {
+    tree.remove_entry(tree.get_node(fuse::kRootNodeId), kBackupGuardName);
+  }
 }
 
 }  // namespace pagestore::compute

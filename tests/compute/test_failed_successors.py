@@ -3,10 +3,12 @@
 import os
 import signal
 
+import psycopg2
 import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.compute import Compute
+from tests.support.open_bugs import check_promise, open_bug
 
 
 @pytest.mark.parametrize(
@@ -30,23 +32,60 @@ def test_compute_with_an_unusable_configuration_fences_nobody(
     compute.run_sql("create table item ()")
 
 
+@pytest.mark.parametrize(
+    "setting_name",
+    [
+        pytest.param("hba_file", marks=open_bug("bug-unusable-configuration-fences-compute")),
+        "ssl_cert_file",
+    ],
+)
+def test_compute_with_an_unparsable_file_fences_nobody(
+    create_database, start_compute, scratch_directory, setting_name
+):
+    create_database()
+    compute = start_compute()
+    path = scratch_directory / "unparsable"
+    path.write_text("unparsable\n")
+    path.chmod(0o644)
+    with pytest.raises(RuntimeError, match="unparsable"):
+        start_compute(**{setting_name: path, "ssl": setting_name == "ssl_cert_file"})
+    try:
+        compute.run_sql("create table item ()")
+    except psycopg2.Error as error:
+        check_promise(False, f"the running compute has ended: {error}")
+
+
+@pytest.mark.parametrize(
+    "has_log_failover",
+    [
+        False,
+        # The first request of the replacement must precede the election.
+        pytest.param(
+            True, marks=open_bug("bug-crashed-compute-fences-slow-successor", is_race=True)
+        ),
+    ],
+)
 def test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_first_append(
-    start_cluster, create_client, scratch_directory
+    start_cluster, create_client, scratch_directory, has_log_failover
 ):
     """A writer that does not append represents a successor with a slow link to the log."""
     cluster = start_cluster("--shard-servers=1", "--workers=1", has_hooks=True)
     cluster.run("database", "create", "db", "--shards=1", "--initdb")
     database = create_client(cluster).open_database("db")
+    killed_names = [node.name for node in cluster.list_nodes("log-server") if has_log_failover]
     with Compute(cluster, "db", scratch_directory / "compute") as compute:
         compute.start()
         with cluster.hold_at_hook("hold.compute.before_reopen"):
             os.kill(compute.get_postmaster_pid(), signal.SIGKILL)
             cluster.wait_for_hook("hold.compute.before_reopen")
             database.open_writer()
+            cluster.kill_node(*killed_names)
+        for name in killed_names:
+            cluster.start_node(name)
         wait_until(
             lambda: not compute.is_running() or compute.read_log().count("server_ready") > 1,
             "the compute has exited or replaced its server",
             120,
         )
-        assert not compute.is_running(), "the compute has fenced the later writer"
+        check_promise(not compute.is_running(), "the compute has fenced the later writer")
         assert compute.wait_for_exit() == 1

@@ -13,6 +13,7 @@ from tests.support.cluster import wait_until
 from tests.support.compute import Compute
 
 MAX_LEASED_LSN_COUNT = 256
+BACKUP_GUARD_NAME = "BACKUP_NEEDS_LATER_CHECKPOINT"
 # A later checkpoint would let the replica start after the records under test.
 SETTINGS = {"autovacuum": "off", "checkpoint_timeout": "1d"}
 
@@ -82,6 +83,36 @@ def test_replica_replays_a_linked_tablespace(
     else:
         replica.start("--read-only")
     assert replica.run_sql("table item") == [(1,)]
+
+
+def test_backup_of_a_replica_after_a_linked_tablespace_is_refused_or_starts(
+    cluster, start_server, replica, scratch_directory
+):
+    source = start_server(SETTINGS | {"allow_in_place_tablespaces": "off"})
+    cluster.run("database", "create", "db", "--shards=2", f"--source={source.conninfo}")
+    location = scratch_directory / "space"
+    location.mkdir()
+    postgres.grant_to_server_user(location)
+    source.run_sql(
+        f"checkpoint; create tablespace space location '{location}';"
+        "create table item tablespace space as select 1"
+    )
+    append_wal(cluster, source)
+    replica.start("--read-only")
+    backup_directory = scratch_directory / "backup"
+    with pytest.raises(RuntimeError, match=BACKUP_GUARD_NAME):
+        replica.run_client("pg_basebackup", "-cfast", "-D", scratch_directory / "refused")
+    source.run_sql("checkpoint; insert into item values (2)")
+    append_wal(cluster, source)
+    wait_until(lambda: len(replica.run_sql("table item")) == 2, "the checkpoint is replayed")
+    replica.run_sql("checkpoint")
+    wait_until(
+        lambda: BACKUP_GUARD_NAME not in os.listdir(replica.mount_point), "backups are permitted"
+    )
+    replica.run_client("pg_basebackup", "-cfast", "--no-sync", "-D", backup_directory)
+    with postgres.PostgresServer(backup_directory) as standby:
+        standby.start("--listen_addresses=", ready_message="read-only connections")
+        assert standby.run_sql("table item limit 1") == "1"
 
 
 def test_replica_replays_more_origins_than_the_default_limit(

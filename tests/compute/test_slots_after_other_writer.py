@@ -7,6 +7,7 @@ from tests.compute.test_saved_files import CREATE_SLOT, decode_rows
 from tests.compute.test_wal_serve import format_conninfo, password_path, start_wal_server
 from tests.faults.recovering import open_client
 from tests.oracle.sources import promote_server, wait_for_replay
+from tests.support.compute import Compute
 from tests.support.postgres import PostgresServer
 
 __all__ = ["password_path", "start_wal_server"]
@@ -55,3 +56,21 @@ def test_slot_is_kept_after_a_writer_that_has_appended_nothing(
     with open_client(cluster) as client:
         client.open_database("db").open_writer()
     assert decode_rows(start_compute()) == ["id[integer]:1"]
+
+
+def test_slot_is_kept_after_computes_that_save_no_owner(start_cluster, scratch_directory):
+    """A compute of release 0.3.0 has the slots, and leaves their saved files unchanged."""
+    cluster = start_cluster("--shard-servers=1", "--workers=1", has_hooks=True)
+    cluster.run("database", "create", "db", "--shards=1", "--initdb", "--", "--auth=trust")
+    with Compute(cluster, "db", scratch_directory / "compute") as compute:
+        compute.start(settings={"wal_level": "logical"})
+        compute.run_sql("create table t(id int)", CREATE_SLOT.format("s", False))
+        compute.stop()
+        cluster.activate_hook("defect.compute.keep_slot_owner")
+        for row_id in (1, 2):
+            compute.start()
+            compute.run_sql(f"insert into t values ({row_id})")
+            compute.stop()
+        cluster.deactivate_hook("defect.compute.keep_slot_owner")
+        compute.start()
+        assert decode_rows(compute) == ["id[integer]:1", "id[integer]:2"]
