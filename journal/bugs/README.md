@@ -176,12 +176,14 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A damaged record length ended Python's WAL chunks silently](bug-python-chunker-ignores-continuation-length.md)
 - [The Python chunker reported a false gap in a recycled segment](bug-python-chunker-lacks-timeline.md)
 - [The Python chunker continued into a former timeline's page](bug-python-chunks-include-former-timeline.md)
+- [The Python client needs its credential files again after `close` or `fork`](bug-python-client-needs-credential-files.md)
 - [The Python client failed if all nodes were distant](bug-python-fails-at-long-round-trip.md)
 - [The Python client could not connect at a round trip of 1 s](bug-python-handshake-exceeds-silence-limit.md)
 - [The Python client missed a failover if the controller was distant](bug-python-misses-failover-at-distant-controller.md)
 - [The Python client kept reading from a replaced server](bug-python-read-ignores-failover.md)
 - [A timed-out Python read delayed or failed later calls](bug-python-refresh-delays-healthy-calls.md)
 - [One node that refused the credentials failed a Python call](bug-python-stops-at-refusing-seed.md)
+- [A library's read waits for its retry timeout, and not for at most 5 s](bug-read-waits-for-retry-timeout.md)
 - [`sdk::Writer::append` returned success for WAL that it dropped](bug-sdk-append-drops-wal.md)
 - [Six small differences between the clients and their documents](bug-small-client-contract-violations.md)
 - [The only writer was fenced by its own abandoned request](bug-writer-fences-itself.md)
@@ -485,6 +487,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 - [A shard server that lost etcd during ingest kept its shards](bug-attached-shard-without-etcd.md)
 - [A directory store that blocked stopped appends, cached reads and restarts](bug-blocked-directory-store.md)
+- [Nothing fails over without etcd or a controller](bug-control-plane-outage-blocks-calls.md)
 - [An active controller that could read from S3, but not upload, kept its term](bug-controller-cannot-upload.md)
 - [An active controller that alone lacked the object store, or all servers of a role, kept its term](bug-controller-without-object-store.md)
 - [Lost replies of etcd made a creation time out](bug-creation-outlasts-lost-etcd-replies.md)
@@ -547,6 +550,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A long tail left the journals up to a minute before its flush](bug-long-tail-expires-before-flush.md)
 - [The probe of a leader with a full link delayed the move of a stream](bug-probe-of-full-leader-delays-move.md)
 - [One failed read of `durable-end` made an intact journal count as lost](bug-read-error-of-durable-end.md)
+- [Reads of cached pages stop when their log has no majority](bug-reads-need-log-majority.md)
 - [A dead log follower slowed a sealed shard's relayed reads to one a second](bug-relay-returns-to-broken-link.md)
 - [Removed log servers delayed the relay around a broken link](bug-relay-tries-removed-log-servers.md)
 - [A restart reset the deadline of the archive](bug-restart-postpones-archiving.md)
@@ -580,6 +584,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A fault of all shard servers removed the only replica that could serve](bug-failover-between-cut-off-servers.md)
 - [An idle database did not reclaim a dropped relation](bug-idle-shard-keeps-dropped-relation.md)
 - [A refused split aborted a running merge](bug-invalid-split-cancels-merge.md)
+- [A shard server stays primary if its large packets are lost only on the path to clients](bug-large-packets-lost-only-to-clients.md)
 - [A log leader whose replies became late gradually was not replaced](bug-late-server-is-not-suspected.md)
 - [Load did not return to a server that was degraded or cut off](bug-load-stays-off-recovered-server.md)
 - [Load did not return to a restarted server](bug-load-stays-off-restarted-server.md)

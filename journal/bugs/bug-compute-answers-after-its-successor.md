@@ -49,6 +49,7 @@ Each start and each clean stop commit one more entry.
 - A compute of release 0.3.0 saves no record, so its successor waits as that release did.
 - If the watchdog is frozen together with PostgreSQL, as in a paused or suspended virtual machine, a query can be answered between the
   thaw and the termination. Unmodified PostgreSQL answers from its buffers without a call that could be refused.
+  `test_resumed_machine_answers_no_query_from_before_its_successor` in `tests/compute/test_paused_predecessors.py` pauses the compute and its watchdog, and is expected to fail.
 - Two machines that were cloned from one memory image have one boot ID, so the socket proves nothing between them.
 - For 250 ms after a failover, the leader can miss a running writer that is not a compute, which a compute then fences without `--replace-writer`.
   That writer gets `fenced`, and loses no acknowledged append. A follower is protected by the check that the log ends with its source's shutdown checkpoint.
@@ -56,4 +57,6 @@ Each start and each clean stop commit one more entry.
 ## An open delay
 
 An independent test of this fix, by a model, started two computes within 0.2 s beside a running one. The winner waited 23 s for a server that had exited. By the code, the loser reports
-an ID that no record has, which replaces the real report in the leader's single entry (`src/log/writer_connections.h`). Keeping the last few IDs should end it. It has no test.
+an ID that no record has, which replaces the real report in the leader's single entry (`src/log/writer_connections.h`). Keeping the last few IDs should end it.
+`test_report_of_a_fenced_successor_keeps_that_of_the_predecessor` orders these steps with pauses, and is expected to fail. A loser that is fenced during its wait reports nothing, so it must
+find the exit before the fencing.

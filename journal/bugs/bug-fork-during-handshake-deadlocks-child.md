@@ -10,4 +10,5 @@ no prepare step, so the child inherits locks of OpenSSL without their owners.
 
 **Proposed fix.** Hold a shared lock during each call into OpenSSL, and take it exclusively in a prepare handler. Or use a new `OSSL_LIB_CTX` after `fork`.
 
-**Test.** None. The `fork` must fall within a critical section of OpenSSL, which no hook can hold.
+**Test.** `tests/clients/test_fork_during_handshake.py` is expected to fail. A preloaded library delays a handshake thread within its first write lock, and the program forks meanwhile.
+Without the delay, the child connects.

@@ -43,3 +43,4 @@ when the freed memory is used again.
 ## Tests
 
 `tests/faults/test_large_record_memory.py`. Its prepared transaction of 140 MiB is expected to fail. `AbridgedChunkTest.KeepsOnlyWhatEffectsNeed` fails if the operands copy the record.
+`tests/security/test_large_record_of_tenant.py` sends such a record with the `write` token of one database, and is expected to fail too.

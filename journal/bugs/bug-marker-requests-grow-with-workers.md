@@ -49,6 +49,7 @@ In the simulator, which has no receipts, one upload takes 14 calls alone, 14.5 w
 An upload that shares nothing needs the PUT, three requests for its receipt, four for the worker's marker and the lookup, and the checks around them. Each closes a loss that a test reproduces:
 [a foreign server](bug-upload-to-foreign-s3-server.md), or [a copy that replaces the store](bug-nodes-on-two-copies-of-the-store.md). I found no way to three that keeps them.
 `SlowDatabaseTest` counts 323 calls without its markers, so its limit of 250 with every request counted is not restored either. Not built: one receipt for all concurrent uploads under a prefix, and a HEAD in place of the last listing.
+`test_upload_takes_at_most_three_requests` in `tests/faults/test_s3_request_rates.py` is expected to fail. It counts only the requests of one worker with 64 shards, which are about 6 for each upload.
 
 ## Independent test
 

@@ -29,3 +29,4 @@ such records at once can still exceed it.
 A chunk of incompressible page images has nothing to omit, so it was stored twice, and two tests of a nearly full log disk timed out. The log now stores such a chunk raw.
 
 **What remains.** [Readers multiply the memory](bug-readers-of-large-record-exceed-memory.md). A chunk that would exceed that limit with its trailer is stored without it, as are those that a log server of 0.3.0 or earlier has received. Readers get an error there.
+`tests/compute/test_record_without_raw_wal.py` shows that for a slot, with 36 MiB of random bytes and a budget of 128 MiB, and is expected to fail. It passes with 20 MiB.
