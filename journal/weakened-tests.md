@@ -104,9 +104,9 @@ For each change, a model that had not written it compared the test with its form
 | `test_abandoned_branch_survives_the_deletion_of_its_parent`, `test_abandoned_history_is_not_recovered_without_a_warning` | Were expected failures. The first waits for the erasure instead of 30 s, and reads the branch; the second waits for the leader's upload, and has a case without it | Stricter. Not yet reviewed |
 | `test_manual.py` | Finds the known issues in the README | As strict |
 | `simulated_seeds` | Omitted [seed 268](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) | Restored |
-| `test_standby_and_replica_follow_timeline_2` | Expects the compute's own timeline instead of 2, and is renamed | Awaits a second reader. The first compute of an import now switches |
-| `compute_file_checksums` of stored overlays | Omits the exact overrides that a mount now appends to `postgresql.conf`, which one test requires | Awaits a second reader |
-| `test_new_follower_of_a_branch_refuses_the_slot_of_the_parent` | Passes `--database-id`, without which an earlier check refuses the branch | Awaits a second reader |
+| `test_standby_and_replica_follow_timeline_2` | Expects the compute's own timeline instead of 2, and is renamed | As strict. The first compute of an import now switches, and the standby and the replica must still follow it |
+| `compute_file_checksums` of stored overlays | Omits the exact overrides that a mount now appends to `postgresql.conf`, which one test requires | As strict: only that exact suffix is omitted, and the same test asserts it |
+| `test_new_follower_of_a_branch_refuses_the_slot_of_the_parent` | Passes `--database-id`, without which an earlier check refuses the branch | Same assertions on the slot. Another test requires the refusal without the option |
 | `test_rules_that_hba_file_replaces_stay_inactive` | The source also sets `data_directory` | As strict, by a second reader: same assertions. Without that setting it required [the guess that was the bug](bugs/bug-import-stores-inactive-hba.md); a new test requires that such rules are withheld |
 | `test_example_file_loads`, `test_unit_starts_the_program_with_a_valid_configuration` | Pass `--credentials` | As strict, by a second reader: same assertions, and `test_example_file_requires_credentials` checks the overridden key. The shipped files now name a directory that only an installation has |
 | `DisablesOnlyActiveDataDirectoryLines` | Removed with its function | A restore now has only files that the server reads. `detach_configuration` disables the setting in those, as `test_included_data_directory_is_not_used` requires. A second reader found the name in mixed case without `=` uncovered, so that test now has this form too |

@@ -12,10 +12,17 @@ exist. `remove_entry` in `src/compute/data_directory.cc` sees the removal, but n
 `CREATE DATABASE` has left. A wrong drop would lose a database, so a row with a multixact counts as visible, and a corrupt or absent page skips the step.
 
 **Sibling.** Before that start, `CREATE DATABASE` with the same `OID` wrote over the store's former relations. The records of `STRATEGY WAL_LOG` do not clear the directory, so the longer
-catalogs of the dropped database returned at the next start: 137 rows of `pg_class`, in a run of 0.3.0 with a removal by hand. A compute now refuses to create `PG_VERSION` in an empty directory whose relation map the store still has.
+catalogs of the dropped database returned at the next start: 137 rows of `pg_class`, in a run of 0.3.0 with a removal by hand. A compute now refuses the first relation of such a directory while the store has its former ones. That failure logs the removal.
 A followed source can still do that, with the same result as on its stock standbys.
+
+**Regressions,** found by an independent test of the fix, by a model, and fixed:
+
+- A source whose last page of `pg_database` was zeroed or cut off lost the intact files of the databases in that page at the first compute's start. The step is now skipped if `pg_database_oid_index` has an entry
+  without a line pointer. Damage that leaves the index consistent, such as a changed `xmin`, still looks like a drop; the files then remain until retention passes that start.
+- The refusal was at the creation of `PG_VERSION`, when the removal that a failed `CREATE DATABASE` has logged can still be in the WAL buffers. So 29 of 30 immediate repetitions with the same `OID` failed.
+  PostgreSQL flushes the WAL with the relation map, before the first relation, so the decision is made there. It lists the store's relations, but only if the former map was present at `PG_VERSION`.
 
 **Tests.** `test_repeated_drop_of_a_database_removes_it_from_the_store` in `tests/versions/test_compute_on_later_versions.py`, and `tests/compute/test_orphaned_databases.py`.
 
-**Cost.** A start reads `pg_database`, and `CREATE DATABASE` one size. Until the next start, the store keeps the dropped data. [A cancelled move](bug-cancelled-database-move-reappears.md) is not covered,
+**Cost.** A start reads `pg_database` and one of its indexes, and `CREATE DATABASE` one size. Until the next start, the store keeps the dropped data. [A cancelled move](bug-cancelled-database-move-reappears.md) is not covered,
 because its database has a row.

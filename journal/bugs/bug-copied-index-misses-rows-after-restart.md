@@ -35,3 +35,7 @@ The test is `test_posting_trees_of_version_9_3_are_copied_whole_or_unreadable`; 
 No fix can cover a followed source. Its WAL lacks the bytes, and does not name the template, so two templates that differ only in those bytes give the same log. Nothing detects the loss either:
 a standard page has the same image. Stock standbys lose them too. A compute sees the written page, but most standard pages have stale bytes there, and it can append an image only while no server runs,
 so a kill would still lose them. `test_copy_keeps_data_between_the_bounds_of_a_page` is expected to fail.
+
+**Second reading, by a model.** The argument holds for a followed source. For a compute it excludes only a repair after the copy. A refusal remains possible: a compute could fail `STRATEGY WAL_LOG` at its `PG_VERSION` while any database has
+a relation of an extension's access method with bytes between the bounds. It does not know the template, so that would also refuse harmless copies, and it is not built. The test uses a heap page, which no such rule can tell from one with stale bytes.
+A clean stop appends those pages of an unknown layout that the compute has evicted and compared, but no others.

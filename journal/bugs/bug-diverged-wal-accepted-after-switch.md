@@ -27,6 +27,8 @@ If the source has removed the segment with both records, as its shutdown checkpo
 
 The remaining segments of two such histories can be equal byte for byte, so no check of that input can tell them apart. A source that is followed with a slot keeps the segment.
 
+**Second reading, by a model.** The argument holds. A later page image of the other history can still contradict the store's version, but only after the append.
+
 ## Tests
 
 `test_branch_after_a_switch_refuses_a_diverged_source` in `tests/oracle/test_similar_histories.py`, and `src/log/branch_point_test.cc` for the archive.

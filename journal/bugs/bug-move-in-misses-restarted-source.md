@@ -26,6 +26,8 @@ The same holds for a writer without a mark. A library or `wal append` stores WAL
 
 The missing commits stay on the source, and were never acknowledged by the cluster. The two histories [no longer share a timeline](bug-root-database-shares-timeline.md).
 
+**Second reading, by a model.** The proof holds for every compute that must accept the documented move-in.
+
 ## Test
 
 `test_compute_has_the_commits_of_a_source_that_has_run_again` in `tests/compute/test_move_in.py` is expected to fail.

@@ -15,4 +15,6 @@ It either keeps the LSN of both forever, so that one discarded clone of any `rea
 | Copy all pages before the first write | That is `restore` |
 | A branch for each overlay | It keeps only one state, but also forever, and needs `cluster-admin` |
 
+**Second reading, by a model.** The proof holds, as long as a clone may be discarded without a command and retention must be bounded.
+
 **Test.** `test_overlay_mounts_after_expiry_of_lease` in `tests/mount/test_lost_history.py` is expected to fail. `test_local_pages_are_readable_after_expiry_of_lease` checks the errors.

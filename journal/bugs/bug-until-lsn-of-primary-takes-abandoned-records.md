@@ -17,4 +17,7 @@ crashed standby updates that only when it writes a page. The command has the sam
 | `minRecoveryPoint` of a stopped standby | It can be below the replayed LSN after a clean shutdown too, and `pg_rewind` sets it beyond the copied WAL |
 | Never append the last page on a later timeline | Withholds the newest commits of every healthy standby after a promotion |
 
+**Second reading, by a model.** The proof holds: no check of the directory is complete. Its two inputs need equal commit times to the microsecond, so it does not exclude a check that finds most real cases,
+such as a commit whose time precedes the timeline's end-of-recovery record. A step of the clock would make that check refuse valid WAL.
+
 **Test.** `test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby` in `tests/oracle/test_abandoned_records_in_standby_wal.py` is expected to fail. A record of the background writer can hide the bug.

@@ -25,12 +25,16 @@ has had its name. The service refuses every branch, as before. A database that t
 | A field in the route | It is absent until `version activate`, and would not show the former names of other databases |
 | Open the parent's ID under the branch's name | A branch's token may not, and a deleted parent looks like one that never had the name |
 
+An independent test of the fix, by a model, found that a follower asked the controller before it knew the source's timeline. So a branch that continues a diverged source could not be followed while the controllers were down.
+It now asks only after the source has shown the same timeline (`test_follower_of_a_diverged_source_needs_no_controller`).
+
 ## Tests
 
 `test_restarted_commands_need_the_id_of_a_renamed_branch` and `test_commands_need_the_id_of_a_branch_with_the_former_name_of_a_recovered_parent` in `tests/oracle/test_reused_database_name.py`.
 
 ## Cost
 
-The first append to a branch by name needs a controller and etcd. With nodes of 0.3.0, which refuse the request, every branch needs `--database-id` for it.
+The first append to a branch by name, from a source on its timeline, needs a controller and etcd. With nodes of 0.3.0, which refuse the request, every branch needs `--database-id` for it.
+Plaintext nodes of 0.3.0 answer `not leader` instead, so the command fails after its timeout with that message.
 
 A library appends the bytes that its caller gives it, and has no such check. Neither has a command for a branch that is created under the name of a database whose record has been erased.

@@ -78,8 +78,8 @@ class WalFollower {
   SystemRuntime& runtime_;
   Client& client_;
   std::string database_name_;
-  DatabaseId database_id_;  // As for Client::open_database.
-  const GuardedBranches guarded_branches_;
+  DatabaseId database_id_;            // As for Client::open_database.
+  GuardedBranches guarded_branches_;  // kNone once database_ has passed the check.
   wal_source::WalReceiver::Options source_;
   ProgressHandler on_progress_;
 

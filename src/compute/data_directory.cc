@@ -114,20 +114,27 @@ Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
         "create tablespaces with allow_in_place_tablespaces = on and LOCATION ''");
   }
   if (const Reply<> reply = check_change(path); !reply) co_return ErrorReply(reply.error());
+  const auto segment = postgres::parse_segment_path(path, get_major_version());
+  if (segment && !S_ISREG(mode)) co_return ErrorReply(std::errc::operation_not_permitted);
   // Only CREATE DATABASE with STRATEGY WAL_LOG starts with this file. Unlike the record of a file
   // copy, its records keep the store's former content of the directory.
   if (name.name == "PG_VERSION" && directory.children.empty() && parts_.saved_files != nullptr) {
     const Result<bool> is_stored = co_await parts_.catalog.has_stored_database(directory.path);
     if (!is_stored) co_return ErrorReply(std::errc::io_error);
+    if (*is_stored) reused_directory_paths_.insert(directory.path);
+  }
+  // The statement flushes the WAL before its first relation, and so any record of the removal.
+  if (segment && reused_directory_paths_.erase(directory.path) != 0) {
+    const Result<bool> is_stored =
+        co_await parts_.catalog.has_stored_relations(segment->fork_id.relation.directory);
+    if (!is_stored) co_return ErrorReply(std::errc::io_error);
     if (*is_stored) {
       co_return refuse_change(
           fmt::format("the reuse of {} after an interrupted statement has removed it",
                       directory.path),
-          "use another OID, or restart the compute");
+          "repeat the statement, since its failure logs the removal");
     }
   }
-  const auto segment = postgres::parse_segment_path(path, get_major_version());
-  if (segment && !S_ISREG(mode)) co_return ErrorReply(std::errc::operation_not_permitted);
   Node& node = tree_.create_node(mode, S_ISREG(mode) ? create_content(path) : nullptr);
   tree_.add_entry(directory, name.name, node);
   if (segment) mark_unlogged_files(*segment);

@@ -76,6 +76,9 @@ class DataDirectory final : public fuse::FileSystem {
   FileTree& tree_;
   pid_t postmaster_id_ = -1;
   absl::flat_hash_set<fuse::NodeId> open_node_ids_;
+  // Of databases in creation whose former relation map was in the store, until their first
+  // relation.
+  absl::flat_hash_set<std::string> reused_directory_paths_;
   Lsn slot_restart_lsn_ = kMaxLsn;  // Includes temporary slots, and those that are being created.
   Semaphore slot_mutex_;
 };

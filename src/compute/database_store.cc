@@ -82,4 +82,10 @@ Task<Result<ForkSize>> DatabaseStore::read_current_size(ForkId fork_id) {
   });
 }
 
+Task<Result<std::vector<ForkId>>> DatabaseStore::list_current_fork_ids() {
+  co_return co_await retry_read([&](TimePoint /*deadline*/) {
+    return database_.list_fork_ids(get_read_lsn(), postgres::ForkScope::kRelations);
+  });
+}
+
 }  // namespace pagestore::compute

@@ -28,6 +28,8 @@ class DatabaseStore final : public Store {
   // Returns those of fork_ids that exist. PostgreSQL must not have opened their relations yet.
   Task<Result<std::vector<ForkListing>>> read_initial_sizes(std::vector<ForkId> fork_ids);
   Task<Result<ForkSize>> read_current_size(ForkId fork_id);
+  // Returns a superset of the existing forks of all relations.
+  Task<Result<std::vector<ForkId>>> list_current_fork_ids();
 
  private:
   template <typename Read>

@@ -113,4 +113,14 @@ Task<Result<bool>> RelationCatalog::has_stored_database(std::string directory_pa
   co_return size.exists;
 }
 
+Task<Result<bool>> RelationCatalog::has_stored_relations(DirectoryId directory) {
+  CO_ASSIGN_OR_RETURN(const auto fork_ids, co_await store_.list_current_fork_ids());
+  for (const ForkId& fork_id : fork_ids) {
+    if (fork_id.relation.directory != directory) continue;
+    CO_ASSIGN_OR_RETURN(const ForkSize size, co_await store_.read_current_size(fork_id));
+    if (size.exists) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace pagestore::compute

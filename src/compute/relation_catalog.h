@@ -25,6 +25,8 @@ class RelationCatalog {
   Task<Status> load_directory(std::string directory_path);
   // Returns true if directory_path is that of a database whose relation map is in the store.
   Task<Result<bool>> has_stored_database(std::string directory_path);
+  // Lists all relations of the store.
+  Task<Result<bool>> has_stored_relations(DirectoryId directory);
 
  private:
   // Loads all forks of the first unloaded relations in the inclusive range. Returns false if it has

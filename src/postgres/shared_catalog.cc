@@ -4,6 +4,7 @@
 #include "base/quote.h"
 #include "postgres/data_directory.h"
 #include "postgres/page.h"
+#include "postgres/redo/btree_posting.h"
 #include "postgres/state/slru_segments.h"
 
 namespace pagestore::postgres {
@@ -75,6 +76,28 @@ std::vector<CatalogTuple> list_catalog_tuples(Page& page) {
       tuples.push_back({header, tuple.subspan(header.data_offset)});
   }
   return tuples;
+}
+
+bool has_dangling_entry(Page index_page, std::span<Page> catalog_pages) {
+  constexpr size_t kRightSiblingOffset = kPageSize - 12;
+  constexpr size_t kFlagsOffset = kPageSize - 4;
+  constexpr uint16_t kLeaf = 0x01;
+  constexpr uint16_t kDeleted = 0x04;
+  PageView index(index_page);
+  if ((index.read<uint16_t>(kFlagsOffset) & (kLeaf | kDeleted)) != kLeaf) return false;
+  const bool has_high_key = index.read<BlockNumber>(kRightSiblingOffset) != 0;
+  for (size_t number = has_high_key ? 2 : 1; number <= index.get_item_count(); ++number) {
+    const index_redo::LeafTuple tuple = index_redo::parse_leaf_tuple(index, number);
+    for (size_t offset = 0; offset < tuple.tuple_ids.size();
+         offset += sizeof(index_redo::TupleId)) {
+      const auto id = load<index_redo::TupleId>(&tuple.tuple_ids[offset]);
+      const BlockNumber block = id.block.unpack();
+      if (block >= catalog_pages.size() ||
+          id.item > PageView(catalog_pages[block]).get_item_count())
+        return true;
+    }
+  }
+  return false;
 }
 
 CatalogRows parse_catalog_rows(Page page, const CommitPredicate& is_committed) {

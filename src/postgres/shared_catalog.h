@@ -18,6 +18,7 @@ constexpr uint32_t kFirstUserOid = 16384;
 constexpr DirectoryId kSharedCatalogDirectory{.tablespace_oid = 1664};  // global
 constexpr uint32_t kTablespaceCatalogOid = 1213;
 constexpr uint32_t kDatabaseCatalogOid = 1262;
+constexpr uint32_t kDatabaseOidIndexOid = 2672;
 
 struct CatalogRow {
   std::string name;
@@ -40,6 +41,10 @@ struct CatalogTuple {
 
 // Returns every version of every row in a page of any catalog.
 [[nodiscard]] std::vector<CatalogTuple> list_catalog_tuples(Page& page);
+
+// Returns true if a page of a catalog's B-tree has an entry for a line pointer that catalog_pages
+// lack, which shows that the catalog has lost rows.
+[[nodiscard]] bool has_dangling_entry(Page index_page, std::span<Page> catalog_pages);
 
 using CommitPredicate = std::function<bool(uint32_t transaction_id)>;
 [[nodiscard]] bool is_row_visible(const CommitPredicate& is_committed,

@@ -1,7 +1,17 @@
 """A start drops the directories of databases without a row in pg_database, and no others."""
 
+import shutil
+
+import psycopg2
+import pytest
+
 from tests.compute.test_cancelled_statements import CREATE_TABLESPACE
+from tests.oracle.conftest import sources
+from tests.oracle.sources import DATABASE_NAME, insert_note
 from tests.support.cluster import wait_until
+from tests.support.compute import Compute
+
+__all__ = ["sources"]
 
 DELETION = "delete from pg_database where datname = '{}'"
 
@@ -40,3 +50,42 @@ def test_start_drops_only_the_database_without_a_row(cluster, create_database, s
     compute.run_sql("rollback prepared 'first'", "create database again oid 30000")
     compute.stop()
     cluster.verify_database("db")
+
+
+@pytest.mark.parametrize("last_page", [bytes(8192), b""], ids=["zeroed", "truncated"])
+def test_start_keeps_a_database_whose_row_is_lost(sources, scratch_directory, last_page):
+    primary = sources.start_primary({"autovacuum": "off"})
+    primary.run_sql("create database tenant oid 30000")
+    primary.run_sql("begin;" + "alter database tenant connection limit 9;" * 100 + "commit")
+    assert primary.run_sql("select count(*) from pg_database where ctid >= '(1,1)'") == "1"
+    primary.stop()
+    path = primary.data_directory / "global/1262"
+    path.write_bytes(path.read_bytes()[:-8192] + last_page)
+    primary.start()
+    assert primary.run_sql("select count(*) from pg_database") == "3"
+    sources.import_server(primary)
+    sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'last')}")
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        compute.start()
+        assert (compute.mount_point / "base/30000/1259").exists()
+        assert "databases_not_checked" in compute.read_log()
+
+
+def test_oid_is_refused_only_until_a_failed_creation_has_logged_the_removal(
+    create_database, start_compute
+):
+    create_database()
+    # The second creation starts before the first one's records are flushed.
+    compute = start_compute(autovacuum="off", wal_writer_delay="10s", wal_writer_flush_after="1GB")
+    creation = "create database shop oid 30000"
+    compute.run_sql(creation)
+    compute.run_sql("create table item ()", database="shop")
+    compute.run_sql("checkpoint", DELETION.format("shop"))
+    shutil.rmtree(compute.mount_point / "base/30000")
+    with compute.open_session() as session:
+        with pytest.raises(psycopg2.Error, match="Operation not supported"):
+            session.run_sql(creation)
+        session.run_sql(creation)
+    compute.kill()
+    query = "select from pg_class where relname = 'item'"
+    assert start_compute().run_sql(query, database="shop") == []

@@ -6,7 +6,9 @@ from tests.oracle.sources import (
     DATABASE_NAME,
     get_flush_lsn,
     insert_note,
+    promote_server,
     read_failure,
+    wait_for_replay,
     wait_for_result,
 )
 from tests.support.cluster import wait_until
@@ -125,6 +127,28 @@ def test_commands_need_the_id_of_a_branch_with_the_former_name_of_a_recovered_pa
     cluster.start()
     cluster.run("database", "branch", DATABASE_NAME, "--from=old", f"--lsn={lsn}")
     check_commands_need_the_id(sources, primary)
+
+
+def test_follower_of_a_diverged_source_needs_no_controller(sources):
+    cluster = sources.cluster
+    primary = sources.start_primary()
+    standby = sources.start_standby(sources.take_backup(primary), primary)
+    sources.import_server(primary)
+    lsn = insert_note(primary, "kept")
+    wait_for_replay(standby, lsn)
+    promote_server(standby)
+    switch_lsn = (standby.wal_directory / "00000002.history").read_text().split()[1]
+    sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'undone')}")
+    cluster.run("database", "branch", "new", f"--from={DATABASE_NAME}", f"--lsn={switch_lsn}")
+    cluster.run("page", "get", "new", "--relation=1664/0/1262", "--block=0")
+    lsn = insert_note(standby, "later")
+    cluster.kill_node(*(node.name for node in cluster.list_nodes() if node.role == "controller"))
+    follower = cluster.start_command("wal", "follow", "new", f"--source={standby.conninfo}")
+    query = f"SELECT flush_lsn >= '{lsn}' FROM pg_stat_replication"
+    wait_until(
+        lambda: follower.poll() is not None or standby.run_sql(query) == "t", "the log has the note"
+    )
+    assert follower.poll() is None, follower.communicate()
 
 
 @pytest.mark.parametrize("is_slot_active", [True, False])
