@@ -34,7 +34,8 @@ restarts gets a new epoch anyway. `--force` skips the first two steps and the co
 
 ## What remains
 
-- The command of 0.3.0 sends the same request with and without `--force`, and repeats it without any state. A controller that refused it under a writer would refuse `--force` too, so only an upgrade of the command helps.
+- The command of 0.3.0 sends the same request with and without `--force`, and repeats it without any state. A controller that refused it under a writer would refuse `--force` too.
+  Only the unforced command sends `GetWriterStatusRequest` first, so a controller could recognize it on the same connection, but not after a reconnection or a change of the controller. That partial guard was not built.
 - A leader of 0.3.0 is only checked, after the first step. An outage that begins between that check and the transaction still has the effect.
 - Before version 8 is active, the command sends the old request beside a controller of 0.3.0, or with a token of one database.
 
@@ -44,5 +45,5 @@ restarts gets a new epoch anyway. `--force` skips the first two steps and the co
 
 ## Cost
 
-An unforced deletion takes one more transaction and one more search for writers, which waits for a paused log server. If etcd or all controllers fail between the last two steps, the database accepts no
+An unforced deletion takes one more transaction and one more search for writers, which waits for a paused log server. If etcd fails after the first step, or all controllers fail after the second, the database accepts no
 writer until they return. If the deletion has then not taken effect, the log changes its leader.

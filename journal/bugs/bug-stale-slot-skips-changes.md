@@ -32,7 +32,15 @@ The slot still retains the log while the other server writes, until a compute st
 
 ## Tests
 
-`tests/compute/test_slots_after_other_writer.py`. The case without an owner was run by hand with the program of 0.3.0, and has no test.
+`tests/compute/test_slots_after_other_writer.py`. The author of the fix ran nothing with the program of 0.3.0, although this file said so. A later independent test,
+by a model, ran it with servers of this release before the activation:
+
+| Computes | Result |
+|---|---|
+| 0.3.0 creates the slot, and this release follows | The slot is valid, and returns every row |
+| 0.3.0 creates the slot, a promoted standby writes, and this release follows | The slot is invalid |
+| This release creates the slot, a promoted standby writes, and 0.3.0 and this release follow | The slot is invalid |
+| Four rollbacks to 0.3.0 and upgrades, with stops, kills, `ALTER SYSTEM` and a consumer | Three invalidated the slot before the correction below. With it, the slot returns every row after each |
 
 ## Cost
 
