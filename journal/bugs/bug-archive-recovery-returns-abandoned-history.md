@@ -24,12 +24,17 @@ The [adoption of publications](bug-recovery-adopts-abandoned-publication.md) use
 | Archive the journal before the first append | That can be 1.5 GiB |
 | Compare the workers' markers in the store with those on their disks | A revert of `metadata/` hides it, and it does not tell where the histories part |
 
+## A leader without appends
+
+An independent test, by a model, killed the leader after the revert and before the first append. Its successor had a current majority and stored nothing, so the abandoned history was returned without a warning, in 3 of 3 runs.
+Each leader now also stores the starts of the epochs since the log's last append, up to 15. The log does not record which election followed a restart, so two ordinary changes of an idle log's leader have the same cost.
+
 ## What remains
 
 The append waits for at most 2.5 s, and the leader then retries until its epoch ends. If the store takes no upload from the revert until the loss of all disks, the abandoned history is returned as before.
 
 No fix exists for that while appends continue in an outage of the store, as the fault model promises. Take one cluster that loses all disks at the time of the revert, and another that is reverted,
-commits during the outage and then loses them. Their stores are equal, and nothing else is left. The first must get its archived commits, so the second gets the same.
+commits during the outage and then loses them. Their stores are equal, and nothing else is left. The first must get its archived commits, so the second gets the same. The second reader agreed.
 
 ## Tests
 
@@ -37,4 +42,4 @@ commits during the outage and then loses them. Their stores are equal, and nothi
 
 ## Cost
 
-After a restart of most replicas of a log, its first append waits for one upload, and for 2.5 s in an outage of the store. The object stays until the database is deleted.
+After a restart of most replicas of a log, or two changes of its leader without an append, its first append waits for one upload, and for 2.5 s in an outage of the store. The object stays until the database is deleted.

@@ -21,7 +21,7 @@ That deletion needs the parent's primaries, and takes 11 s more after a finding.
 
 ## Second fix
 
-The check was omitted if the log could not be archived, as on a full store. It needs no upload, so it now runs there too. A parent whose shards cannot replay its log on a full store stays until there is space, or until its branches are deleted.
+The check was omitted if the log could not be archived, as on a full store. It needs no upload, so it now runs there too. A parent whose shards cannot replay its log on a full store [stays](bug-full-store-blocks-deletion-of-parent.md) until there is space, or until its branches are deleted.
 
 ## What remains
 

@@ -113,3 +113,5 @@ The trim does not wait for that marker, because a follower that is cut off from 
 
 The copy is still accepted if no disk with such a marker returns, and etcd has no later one. The case `trims` of `test_journals_restore_the_uploads_that_an_accepted_copy_of_the_store_lacks` is expected to fail.
 No check can tell that: the copy, etcd and the remaining disks then have no trace of the uploads.
+The second reader agreed only if every log disk that has trimmed is lost. The test keeps the journals and removes only their marker files, as a crash between a trim and its marker would on one server. A journal's base is then beyond the
+copy's archive, so a start could compare the two. It could not tell an older copy from lost objects, which `scrub` already reports.

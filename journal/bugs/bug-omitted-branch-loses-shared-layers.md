@@ -28,7 +28,7 @@ A controller of 0.3.0 ignores the list, and a recovery by 0.3.0 has written none
 ## Tests
 
 `test_abandoned_branch_survives_the_deletion_of_its_parent`, with and without the backup, and `test_deletion_of_an_abandoned_branch_frees_what_it_has_inherited`, in `tests/faults/test_repeated_recovery.py`.
-The collection has no test of its own.
+`test_abandoned_branch_survives_the_collection_of_its_parent` covers the collection.
 
 ## Cost
 

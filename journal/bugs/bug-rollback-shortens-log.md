@@ -48,6 +48,8 @@ before those entries. All disks, etcd and the object store are equal in both, an
 durable copy before the acknowledgement tells them apart, which is a commit that waits for etcd or for all three replicas. The same holds if etcd is reverted
 with the disks, and within an outage of etcd, where commits must continue with two replicas and without the store.
 
+Another reader noted that the last case needs the store to be down too. While only etcd is, a worker could write its durable end to the store, which would reduce the undetected lag from the whole outage to a second. That was not built.
+
 ## Tests
 
 `src/log/rollback_test.cc`, and `tests/faults/test_rolled_back_log_disks.py`, where `test_rollback_within_an_outage_of_etcd_does_not_shorten_the_log` is expected to fail.

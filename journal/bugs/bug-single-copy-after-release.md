@@ -25,7 +25,7 @@ No check can restore bytes without redundancy. These options were compared by re
 | Correct one flipped bit by the block's CRC-32C | Other damage of a 64 KiB block has the syndrome of one bit once in about 8,000 cases, and the file's CRC, with the same polynomial, then agrees. That would invent bytes |
 
 No fix covers the class. With k copies or parity objects, damage of all k loses the same pages: two databases that differ only in those pages then have equal stores and disks. Redundancy only raises k,
-as the object store does itself. The loss is detected, and the reads fail.
+as the object store does itself. The loss is detected, and the reads fail. The second reader agreed for the class. For one damaged object a second copy is a fix, and only its cost is against it.
 
 ## Test
 

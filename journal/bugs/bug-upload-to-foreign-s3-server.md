@@ -108,4 +108,7 @@ S3 may cut a page before its first key, and a continuation token is opaque. Such
 two keys A and C, and one with an object B there, behind a balancer that gives that page to a foreign store with the former content. The client gets equal responses from both, also for any repetition that the balancer treats alike.
 A receipt cannot confirm the page, since the server may cut it before the receipt too. So a client either believes the second listing, or fails the first, and with it every versioned bucket with many delete markers.
 
+The second reader agreed only for a server that may cut any page. If only long runs of delete markers cut one, a fix exists: after a page without a key, list each longer prefix by itself, with its own
+receipt, and follow no token. That was not built.
+
 `test_foreign_page_with_an_accepted_token_is_not_believed` in `tests/faults/test_s3_receipts.py` is expected to fail. With MinIO, whose token is an encoded key, `scrub` reports an intact object as lost.

@@ -1,6 +1,7 @@
 // What follows a revert of all disks, or a restart that can be one.
 #include "controller/testing/cluster_fixture.h"
 #include "log/archive.h"
+#include "log/epoch_starts.h"
 #include "protocol/retention_messages.h"
 
 namespace pagestore {
@@ -35,6 +36,24 @@ TEST_F(RevertTest, EpochStartPrecedesTheFirstAppendAfterARestartOfTheMajority) {
   restart_log_servers();
   append_log();
   EXPECT_EQ(count_epoch_starts(), 1);
+}
+
+TEST_F(RevertTest, LaterLeaderStoresTheStartOfAnEpochWithoutAppends) {
+  start_cluster();
+  create_database(1);
+  append_log();
+  const LogPosition next_position = {get_log_status().commit_position.epoch,
+                                     get_log_status().commit_position.index + 1};
+  restart_log_servers();
+  simulator_.run_for(10s);
+  ASSERT_GT(get_log_status().commit_position.epoch, next_position.epoch);
+  kill_node(read_database().log.leader_name);
+  append_log();
+
+  const auto starts =
+      simulator_.run_task(EpochStarts::load_starts(node_.get_object_store(), get_database_id()));
+  EXPECT_EQ(get_error_code(starts.value().check_position(next_position)), ErrorCode::kCorruption);
+  EXPECT_SUCCESS(starts.value().check_position({next_position.epoch, next_position.index - 1}));
 }
 
 TEST_F(RevertTest, AppendsContinueWhileTheEpochStartCannotBeStored) {

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "log/replica.h"
+
 namespace pagestore {
 namespace {
 
@@ -16,6 +18,18 @@ std::string make_epoch_start_name(DatabaseId database_id, const LogPosition& pos
 }
 
 }  // namespace
+
+std::vector<LogPosition> list_idle_epoch_starts(const Replica& replica) {
+  const std::vector<LogOutline::EpochEnd> ends = replica.make_outline().epochs;
+  const Lsn last_lsn = replica.get_last_state().tail.position.lsn;
+  std::vector<LogPosition> starts;
+  for (size_t index = 1; index < ends.size(); ++index) {
+    const LogPosition previous_end = replica.get_state(ends[index].last_index).tail.position;
+    if (previous_end.epoch == 0 || previous_end.lsn != last_lsn) break;
+    starts.push_back({ends[index - 1].epoch, previous_end.index + 1});
+  }
+  return starts;
+}
 
 Task<Status> store_epoch_start(ObjectStore& object_store, DatabaseId database_id,
                                LogPosition position) {

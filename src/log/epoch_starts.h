@@ -3,12 +3,19 @@
 //
 // Every such revert restarts a majority of the replicas. The leader that they elect stores the
 // position of its first committed entry, as the empty object databases/<id>/epochs/<epoch>-<index>.
+// That precedes the next append, so a later leader stores it if this one has received none.
 #pragma once
 
 #include "object_store/object_store.h"
 #include "protocol/log_entry.h"
 
 namespace pagestore {
+
+class Replica;
+
+// Returns the starts of the epochs in replica's journal that have not advanced its LSN, from the
+// last one backwards. The log's first epoch is omitted, because no history precedes it.
+[[nodiscard]] std::vector<LogPosition> list_idle_epoch_starts(const Replica& replica);
 
 // position is that of a committed entry. Its LSN is not stored.
 Task<Status> store_epoch_start(ObjectStore& object_store, DatabaseId database_id,

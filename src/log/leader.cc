@@ -5,6 +5,7 @@
 
 #include "base/trace.h"
 #include "log/backlog_archiver.h"
+#include "log/epoch_starts.h"
 #include "log/follower.h"
 
 namespace pagestore {
@@ -80,7 +81,11 @@ Task<> Leader::take_office([[maybe_unused]] std::shared_ptr<Leader> self) {
   const bool starts_with_import = election_->starts_with_import();
   const std::optional<BranchPoint> branch_point = election_->get_branch_point();
   const std::optional<LogTail> archive_tail = election_->get_archive_tail();
-  is_epoch_start_due_ = !election_->has_current_majority() && replica_->get_last_index() != 0;
+  epoch_starts_ = list_idle_epoch_starts(*replica_);
+  if (!election_->has_current_majority() && replica_->get_last_index() != 0) {
+    epoch_starts_.push_back({epoch_, replica_->get_last_index() + 1});
+  }
+  is_epoch_start_due_ = !epoch_starts_.empty();
   election_ = nullptr;
   if (!voters || is_stopped_) {
     stop();

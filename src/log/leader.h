@@ -127,7 +127,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
 
   // leader_requests.cc
   Task<Status> wait_until_ready();
-  // Stores the object of epoch_starts.h. Waits briefly, because appends must continue in an outage
+  // Stores the objects of epoch_starts.h. Waits briefly, because appends must continue in an outage
   // of the object store.
   Task<> record_epoch_start();
   Task<> upload_epoch_start(std::shared_ptr<Leader> self);
@@ -173,7 +173,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   uint64_t first_own_index_ = 0;
   uint64_t ready_index_ = 0;  // Clients are served once this is committed.
   uint64_t membership_index_ = 0;
-  bool is_epoch_start_due_ = false;  // The first append records it.
+  std::vector<LogPosition> epoch_starts_;  // Of its own epoch and of earlier ones.
+  bool is_epoch_start_due_ = false;        // The first append records them.
   std::vector<std::shared_ptr<FollowerStream>> streams_;
 
   std::vector<Buffer> unsent_payloads_;

@@ -14,6 +14,7 @@
 #include "metadata/worker_catalog.h"
 #include "postgres/abridged_chunk.h"
 #include "protocol/deletion_messages.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
@@ -65,8 +66,11 @@ Task<> Leader::record_epoch_start() {
 Task<> Leader::upload_epoch_start([[maybe_unused]] std::shared_ptr<Leader> self) {
   const DatabaseId database_id = replica_->get_database_id();
   for (Backoff backoff(environment_.runtime, 1s, 1min); !is_stopped_; co_await backoff.sleep()) {
-    const Status status = co_await store_epoch_start(environment_.context.object_store, database_id,
-                                                     {epoch_, first_own_index_});
+    const Status status = co_await run_concurrently(
+        environment_.runtime, epoch_starts_.size(), epoch_starts_.size(), [&](size_t index) {
+          return store_epoch_start(environment_.context.object_store, database_id,
+                                   epoch_starts_[index]);
+        });
     is_epoch_start_due_ = false;
     election_signal_.notify_all();
     if (status) break;

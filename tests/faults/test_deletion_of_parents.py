@@ -21,7 +21,8 @@ from tests.faults.recovering import (
     recover_from_archive,
 )
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.log_servers import move_data_directory
+from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
 from tests.support.stored_objects import flip_bit
 from tests.support.wal_generator import make_key
 
@@ -138,3 +139,23 @@ def test_lost_parent_is_deleted_after_its_successor(start_cluster):
     cluster.start()
     result = cluster.run("database", "delete", "db-lost-1", "--force", check=False)
     check_promise(result.returncode == 0, result.stderr.decode())
+
+
+@open_bug("bug-full-store-blocks-deletion-of-parent")
+def test_parent_is_deleted_on_a_full_store_after_its_shard_has_filled_its_disk(
+    disks, start_cluster
+):
+    store_directory = disks.mount_ext4("objects", 96)
+    cluster = start_cluster(*OPTIONS, f"--object-store={store_directory}")
+    for name in ("shard-1", "shard-2"):
+        move_data_directory(cluster, name, disks.mount_ext4(name, 64))
+    wal = create_loaded_database(cluster, "db")
+    cluster.run("database", "branch", "copy", "--from=db")
+    cluster.stop()
+    fill_file_system(store_directory, 96)
+    cluster.start()
+    cluster.kill_node("shard-1", "shard-2")
+    append_new_pages(cluster, "db", wal, 320)  # Over twice the size of a shard server's disk.
+    cluster.start()
+    deletion = cluster.start_command("database", "delete", "db", "--force")
+    wait_for_promise(lambda: deletion.poll() == 0, "the parent is deleted", 15)

@@ -1,5 +1,6 @@
 """A run of `metadata recover` keeps what a later run needs: objects, backups and warnings."""
 
+import copy
 import json
 
 import pytest
@@ -19,6 +20,7 @@ from tests.faults.test_archive_recovery import save_directories
 from tests.faults.test_recovery_outcomes import archive_logs, list_object_paths, remove_backups
 from tests.faults.test_recovery_sources import lose_etcd
 from tests.support.cluster import wait_until
+from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import WalGenerator
 
 RECOVERY_ARGUMENTS = ("metadata", "recover", "--force", "--from-archive")
@@ -144,6 +146,38 @@ def test_abandoned_branch_survives_the_deletion_of_its_parent(start_cluster, has
         path.write_bytes(content)
     assert recover_from_archive(cluster)["child"]["warning"] == ""
     assert_pages_match(cluster, "child", wal)
+
+
+def test_abandoned_branch_survives_the_collection_of_its_parent(start_cluster):
+    def list_layer_paths():
+        return set(cluster.directory.glob("objects/databases/1/shards/*.layer"))
+
+    def replace_pages():
+        """Returns true if the collector has removed a layer that followed the branch."""
+        append_pages(cluster, "parent", wal)
+        wait_until(
+            lambda: parse_lsn(cluster.show_database("parent")["retention_lsn"]) >= wal.end_lsn,
+            "retention reaches the commit LSN",
+        )
+        later_paths.update(list_layer_paths() - inherited_paths)
+        return not later_paths <= list_layer_paths()
+
+    cluster = start_cluster(*SMALL_CLUSTER, "--controller-options=collection-interval=0.5")
+    wal = create_loaded_database(cluster, "parent", "--retention=0")
+    branch_options = ["--from=parent", "--retention=3600"]
+    child_id = cluster.run_json("database", "branch", "child", *branch_options)["id"]
+    child_wal, inherited_paths, later_paths = copy.deepcopy(wal), list_layer_paths(), set()
+    lose_etcd(cluster)
+    cluster.run("metadata", "recover", f"--abandon={child_id}")
+    for lease in cluster.run_json("database", "retention", "parent")["leases"]:
+        lease_options = [f"--lsn={lease['lsn']}", f"--holder={lease['holder']}"]
+        cluster.run("database", "release-lease", "parent", *lease_options)
+    wait_until(replace_pages, "the parent's replaced layers are collected")
+
+    erase_all_disks(cluster)
+    # The parent has no retention window, so its own recovery can fail.
+    cluster.run("metadata", "recover", "--from-archive", check=False)
+    assert_pages_match(cluster, "child", child_wal)
 
 
 def test_outdated_marker_in_a_copy_of_the_store_erases_no_successor(start_cluster):
