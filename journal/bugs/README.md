@@ -420,6 +420,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [The first transaction after an idle retention window gets no lease](bug-first-transaction-gets-no-lease.md)
 - [A controller that was paused across a recovery deleted recovered layers](bug-former-controller-collects.md)
 - [Two FSM reads a second stop retention under steady writes](bug-fsm-reads-stall-retention.md)
+- [On a full store, a parent cannot be deleted once its shard has filled its disk](bug-full-store-blocks-deletion-of-parent.md)
 - [On a full store, the deletion of a parent can free nothing](bug-full-store-keeps-deleted-parent.md)
 - [A clock that was ahead for 3 s stopped retention](bug-future-sample-stops-retention.md)
 - [A slot that PostgreSQL 18 has invalidated as idle stops retention](bug-idle-invalidated-slot-stops-retention.md)
