@@ -18,6 +18,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | Leases, saved slots, the start of replicas, checks before the fencing | 2 regressions: a slot after a rollback, and backups of a replica with a tablespace | 125 replica starts under DDL and overflowed snapshots on PostgreSQL 15 to 18; 6 kills with slots at an earlier restart LSN, with copies, two-phase decoding and catalog rewrites; 112 moving clients of `wal serve`; a retention window of 0, also with nodes of 0.3.0 |
 | The guard of renamed branches, the timeline of a move-in, orphaned directories, the images at a clean stop | 3 regressions | 10 kills during database DDL, with a replica and a standby; two wraparounds; rewrites of `pg_database`; 12 kills at a first start; a source's standbys; no finding from the images, with every kind of index; nodes and computes of 0.3.0 |
 | Omitted branches, epoch starts, releases and late uploads | 2, of which 1 regression, which is open | 45 random recoveries, 18 of them in an upgrade from 0.3.0; 2 restarts of 150 logs in an outage of S3; 4 kinds of damage to a released object; 9 late uploads across two restarts of the controller |
+| The closing of a log before its deletion, and slots of 0.3.0 | None in the deletion. The slot after a rollback again; its correction passed | 234 deletions that raced with writers and first branches, under 8 kinds of faults; 4 abandoned deletions; 20 beside nodes of 0.3.0; 60 at once; 2 on a full store; 4 rollbacks of a compute with a slot |
 
 The corrections of the finds from the row of stale computes on have had no independent test.
 
@@ -46,3 +47,4 @@ What repeated:
 - A compute of 0.3.0 that saves a slot whose `restart_lsn` precedes a newer compute's timeline switch probably makes the next upgrade invalidate the slots.
 - The reuse of a dropped database's `OID` on PostgreSQL 16 to 18. Internal posting pages of GIN indexes of 9.3. A clean stop with mismatched pages during an outage. `restore --time` on a backup of a delayed standby.
 - A revert that includes `metadata/` repeats epochs, so a stored start of the abandoned history can make a recovery reject the present one. A release whose last entry is very large, or gives `EIO`, which the controller now reads.
+- By the code, a log that an abandoned deletion has closed stays closed while the controller reaches only its leader. A deletion probably fails once if a leader of 0.3.0 takes over during its last check. Deletions with a slow etcd, and unforced ones on S3.
