@@ -23,12 +23,18 @@ of a branch and at the start of a term, because its predecessor can have missed 
 
 The branch serves the version [until the finding is final](bug-failed-page-is-served-until-final.md), and so for as long as no controller is active or the parent's shards are down.
 
+## A controller that missed the growth
+
+An independent test of this fix, by a model, paused the controller for 3.2 s, which did not end its term. The branch then served the version until the test ended, 20 s later.
+A leader reports its log for only 3 s after a commit, so no later ping showed the growth. After 1.5 s without a reply of a log worker, the controller now checks each database with descendants
+whose log that worker leads. Repeating a report until it is acknowledged would have changed a message.
+
 ## Tests
 
-`test_branch_refuses_a_version_that_its_idle_parent_contradicts` and `test_next_controller_has_the_idle_parent_check_its_evidence` in `tests/faults/test_evidence_of_ancestors.py`.
+`test_branch_refuses_a_version_that_its_idle_parent_contradicts`, `test_paused_controller_has_the_idle_parent_check_its_evidence` and `test_next_controller_has_the_idle_parent_check_its_evidence` in `tests/faults/test_evidence_of_ancestors.py`.
 The three tests of [a parent's deletion](bug-deletion-drops-unchecked-evidence.md) now hold this check with a hook, since it would otherwise race with the one that they test.
 
 ## Cost
 
 While its log grows, a database with branches keeps its shards open, gets one request for each shard every 2 s, and checks its evidence without the background rate limit.
-A takeover opens the shards of every such database once, 16 databases at a time. None of this was measured.
+A takeover opens the shards of every such database once, 16 databases at a time, and a gap in a log worker's replies opens those of the databases that it leads. None of this was measured.

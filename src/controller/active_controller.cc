@@ -238,6 +238,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
                                         const PingRequest::Response& response) {
   publisher_.resume_worker(worker);
   usage_.record_reads(worker, response);
+  ancestor_checker_.record_report(worker);
   for (const LogActivity& activity : response.logs) {
     const DatabaseRecord* database = find_reported_database(worker, activity.database_id);
     if (database == nullptr) continue;

@@ -8,6 +8,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kCheckInterval = 2s;
+// A leader reports its log for only 3 s after a commit. The other half allows for a late reply.
+constexpr Duration kMaxReportInterval = 1500ms;
 constexpr size_t kConcurrentCheckCount = 16;
 
 }  // namespace
@@ -25,6 +27,16 @@ void AncestorChecker::record_commit_lsn(DatabaseId database_id, Lsn commit_lsn) 
   if (entry == ancestors_.end() || commit_lsn <= entry->second.commit_lsn) return;
   entry->second.commit_lsn = commit_lsn;
   queue_check(database_id);
+}
+
+void AncestorChecker::record_report(const WorkerId& worker) {
+  const TimePoint now = context_.runtime.get_time();
+  const auto [entry, is_first] = report_times_.try_emplace(worker, now);
+  if (!is_first && now - std::exchange(entry->second, now) < kMaxReportInterval) return;
+  for (const auto& [database_id, ancestor] : ancestors_) {
+    const DatabaseRecord* const database = context_.catalog.find_database(database_id);
+    if (database != nullptr && database->log.is_leader(worker)) queue_check(database_id);
+  }
 }
 
 void AncestorChecker::queue_check(DatabaseId database_id) {

@@ -17,6 +17,8 @@ class AncestorChecker {
   // controller may have missed the last growth.
   void add_database(const DatabaseRecord& database);
   void record_commit_lsn(DatabaseId database_id, Lsn commit_lsn);
+  // Call it for each reply to a ping. After a gap, the worker's logs can have grown unreported.
+  void record_report(const WorkerId& worker);
 
  private:
   struct Ancestor {
@@ -31,6 +33,7 @@ class AncestorChecker {
   const TermContext& context_;
   std::map<DatabaseId, Ancestor> ancestors_;
   std::set<DatabaseId> queued_ids_;
+  std::map<WorkerId, TimePoint> report_times_;
   TaskGroup tasks_;
 };
 

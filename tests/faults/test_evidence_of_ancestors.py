@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import signal
 import subprocess
+import time
 
 import pytest
 from pagestore import PagestoreError
@@ -15,6 +16,7 @@ from tests.support.stored_objects import list_objects
 from tests.support.wal_generator import WalGenerator, make_key
 
 KEY = make_key(0)
+LOG_ACTIVITY_SECONDS = 3  # For which a leader reports its log after a commit.
 
 
 class Family:
@@ -77,6 +79,15 @@ def test_next_controller_has_the_idle_parent_check_its_evidence(family):
     family.cluster.kill_all_nodes()
     family.cluster.start()
     wait_until(lambda: family.is_refused(family.child), "the branch refuses the version")
+
+
+def test_paused_controller_has_the_idle_parent_check_its_evidence(family):
+    time.sleep(LOG_ACTIVITY_SECONDS)  # The check after the branch's creation is due earlier.
+    family.cluster.pause_node("controller-1")
+    family.append_evidence()
+    time.sleep(LOG_ACTIVITY_SECONDS + 0.2)
+    family.cluster.resume_node("controller-1")
+    wait_until(lambda: family.is_refused(family.child), "the branch refuses the version", 30)
 
 
 def test_deletion_waits_for_a_check_whose_layers_are_slow(family):
