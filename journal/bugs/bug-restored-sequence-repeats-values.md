@@ -16,6 +16,9 @@ A compute refuses every page that its start has skipped, with an error that asks
 Refusing the compute's start would have made one lost page stop the whole cluster.
 My first version aborted the compute: the page cache assumed that every read of the store suspends, and removed the entries of a refused fetch before their reader had seen them.
 
+An independent test, by a model, found that `restore` then also failed at the page of a dropped sequence, which it does not copy: the repairs read the files of every row version of `pg_class`.
+It now fails only at a fork that exists.
+
 ## What remains
 
 A mount makes its repairs once, when it creates the overlay, and later fetches the restored page without them. Refusing the creation would take away the way to read a damaged database without writing to it.

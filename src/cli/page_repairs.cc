@@ -21,10 +21,19 @@ using PageConsumer = std::function<void(const PageKey&, const Page&)>;
 
 struct PageScanner {
   SnapshotReader& reader;
+  const RestoreContent& content;
   std::set<PageKey>* unchecked_keys;
 
-  [[nodiscard]] bool can_skip(const Error& error) const {
-    return unchecked_keys != nullptr && error.code == ErrorCode::kCorruption;
+  // Returns the error unless key can be skipped. The catalog's old rows name dropped forks too.
+  [[nodiscard]] Status skip_corrupt_key(const PageKey& key, const Error& error) const {
+    if (unchecked_keys != nullptr) {
+      log_warning("page_not_checked", {{"key", key}, {"error", error}});
+      unchecked_keys->insert(key);
+    } else if (std::ranges::count(content.relation_forks, key.get_fork_id(),
+                                  &ForkListing::fork_id) > 0) {
+      return Failure(error);
+    }
+    return {};
   }
   // Passes the present pages to consume_page, in the order of keys.
   Task<Status> scan_pages(std::span<const PageKey> keys, const PageConsumer& consume_page,
@@ -43,13 +52,12 @@ Task<Status> PageScanner::scan_pages(std::span<const PageKey> keys,
         const PageData& page = (*pages)[index];
         if (page.is_present) consume_page(batch[index], load<Page>(page.bytes.data()));
       }
-    } else if (!can_skip(pages.error())) {
+    } else if (pages.error().code != ErrorCode::kCorruption) {
       co_return Failure(pages.error());
     } else if (batch.size() > 1) {
       CO_RETURN_IF_ERROR(co_await scan_pages(batch, consume_page, (batch.size() + 1) / 2));
     } else {
-      log_warning("page_not_checked", {{"key", batch.front()}, {"error", pages.error()}});
-      unchecked_keys->insert(batch.front());
+      CO_RETURN_IF_ERROR(skip_corrupt_key(batch.front(), pages.error()));
     }
   }
   co_return {};
@@ -58,10 +66,8 @@ Task<Status> PageScanner::scan_pages(std::span<const PageKey> keys,
 Task<Status> PageScanner::scan_fork(ForkId fork_id, PageConsumer consume_page) {
   const Result<ForkSize> size = co_await reader.get_size(fork_id);
   if (!size) {
-    if (!can_skip(size.error())) co_return Failure(size.error());
-    log_warning("page_not_checked", {{"key", fork_id}, {"error", size.error()}});
-    unchecked_keys->insert(make_size_key(fork_id));
-    co_return {};
+    if (size.error().code != ErrorCode::kCorruption) co_return Failure(size.error());
+    co_return skip_corrupt_key(make_size_key(fork_id), size.error());
   }
   std::vector<PageKey> keys;
   while (keys.size() < size->block_count) keys.push_back(make_page_key(fork_id, keys.size()));
@@ -339,7 +345,7 @@ Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
                                                         const RestoreContent& content,
                                                         RepairScope scope,
                                                         std::set<PageKey>* unchecked_keys) {
-  PageScanner scanner{reader, unchecked_keys};
+  PageScanner scanner{reader, content, unchecked_keys};
   // A primary's backup has each sequence as of its checkpoint, after which nextval writes WAL.
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(content.state));
   const Lsn first_unlogged_lsn =

@@ -15,7 +15,8 @@ enum class RepairScope : uint8_t {
 
 // Uses content.state_forks. After any prefix of the result is applied, another call completes it.
 // A page or size that fails with kCorruption is skipped with a warning, and added to
-// unchecked_keys. If that is null, the call fails instead.
+// unchecked_keys. If that is null, the call fails instead, unless content.relation_forks lacks its
+// fork.
 Task<Result<std::vector<postgres::PageRepair>>> read_page_repairs(
     SnapshotReader& reader, const RestoreContent& content, RepairScope scope,
     std::set<PageKey>* unchecked_keys);

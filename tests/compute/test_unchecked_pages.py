@@ -27,6 +27,18 @@ def replace_in_layers(cluster, original, replacement):
     cluster.start()
 
 
+def damage_marked_page(cluster):
+    # No log can repair the layers that a branch has inherited from a deleted parent.
+    cluster.run("database", "branch", "copy", "--from=db")
+    cluster.run("database", "delete", "db", "--force")
+    cluster.run("database", "rename", "copy", "db")
+    wait_until(
+        lambda: not list(cluster.directory.glob("objects/databases/1/log/*/*")),
+        "the parent's archive is erased",
+    )
+    replace_in_layers(cluster, INTACT_BYTES, DAMAGED_BYTES)
+
+
 @pytest.fixture
 def sequence(cluster, create_database, start_compute):
     """The sequence s, whose last values are not logged, and whose stored page is damaged."""
@@ -41,15 +53,7 @@ def sequence(cluster, create_database, start_compute):
         "select max(nextval('s')), pg_relation_filepath('s') from generate_series(1, 10)"
     )
     compute.stop()
-    # No log can repair the layers that a branch has inherited from a deleted parent.
-    cluster.run("database", "branch", "copy", "--from=db")
-    cluster.run("database", "delete", "db", "--force")
-    cluster.run("database", "rename", "copy", "db")
-    wait_until(
-        lambda: not list(cluster.directory.glob("objects/databases/1/log/*/*")),
-        "the parent's archive is erased",
-    )
-    replace_in_layers(cluster, INTACT_BYTES, DAMAGED_BYTES)
+    damage_marked_page(cluster)
     return SimpleNamespace(last_value=last_value, path=path)
 
 
@@ -62,6 +66,24 @@ def test_compute_repeats_no_value_of_a_restored_sequence(cluster, sequence, star
     assert "restart the compute" in compute.read_log()
     compute.stop()
     assert start_compute().run_sql("select nextval('s')")[0][0] > sequence.last_value
+
+
+def test_restore_ignores_the_page_of_a_dropped_sequence(
+    cluster, create_database, start_compute, scratch_directory
+):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    value = int.from_bytes(b"\0" + INTACT_BYTES, "little")
+    compute.run_sql("create sequence s", f"select setval('s', {value})")
+    ((number,),) = compute.run_sql("select pg_relation_filenode('s')")
+    compute.run_sql("drop sequence s")
+    compute.stop()
+    damage_marked_page(cluster)
+    output_option = f"--output-directory={scratch_directory / 'restored'}"
+    result = cluster.run("restore", "db", output_option, check=False)
+    # The damaged block of the layer can also have a key that the restore needs.
+    assert result.returncode == 0 or b"corruption" in result.stderr
+    assert f"/{number}:main:0".encode() not in result.stderr
 
 
 @open_bug("bug-restored-sequence-repeats-values")
