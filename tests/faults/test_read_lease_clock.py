@@ -70,4 +70,5 @@ def test_lease_ends_on_a_slow_clock(start_cluster, create_client, tmp_path):
     slow_path.touch()
     cluster.kill_node("log-1", "log-2", "log-3")
     time.sleep(LEASE_EXPIRY_WAIT_SECONDS)
-    check_promise(not is_served(), "the page is served after the lease has ended on other clocks")
+    has_served = any(is_served() for _ in range(5))  # One read can time out on a loaded machine.
+    check_promise(not has_served, "the page is served after the lease has ended on other clocks")
