@@ -19,6 +19,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | The guard of renamed branches, the timeline of a move-in, orphaned directories, the images at a clean stop | 3 regressions | 10 kills during database DDL, with a replica and a standby; two wraparounds; rewrites of `pg_database`; 12 kills at a first start; a source's standbys; no finding from the images, with every kind of index; nodes and computes of 0.3.0 |
 | Omitted branches, epoch starts, releases and late uploads | 2, of which 1 regression, which is open | 45 random recoveries, 18 of them in an upgrade from 0.3.0; 2 restarts of 150 logs in an outage of S3; 4 kinds of damage to a released object; 9 late uploads across two restarts of the controller |
 | The closing of a log before its deletion, and slots of 0.3.0 | None in the deletion. The slot after a rollback again; its correction passed | 234 deletions that raced with writers and first branches, under 8 kinds of faults; 4 abandoned deletions; 20 beside nodes of 0.3.0; 60 at once; 2 on a full store; 4 rollbacks of a compute with a slot |
+| Idle parents, read leases, lazy unmounts, unchecked pages | 2, of which 1 regression | 160 shards of 40 parents and their branches close again after a takeover; 3 deletions of a parent with lost evidence; an upgrade from 0.3.0 with unchecked evidence; 2 mounts on top of a compute |
 
 The corrections of the finds from the row of stale computes on have had no independent test.
 
@@ -48,3 +49,5 @@ What repeated:
 - The reuse of a dropped database's `OID` on PostgreSQL 16 to 18. Internal posting pages of GIN indexes of 9.3. A clean stop with mismatched pages during an outage. `restore --time` on a backup of a delayed standby.
 - A revert that includes `metadata/` repeats epochs, so a stored start of the abandoned history can make a recovery reject the present one. A release whose last entry is very large, or gives `EIO`, which the controller now reads.
 - By the code, a log that an abandoned deletion has closed stays closed while the controller reaches only its leader. A deletion probably fails once if a leader of 0.3.0 takes over during its last check. Deletions with a slow etcd, and unforced ones on S3.
+- A parent's check ends at the first lost layer of its scan, so its deletion probably omits the evidence in later layers. A takeover with thousands of parents. A suspension in a time namespace whose boot clock is behind its monotonic one.
+- A compute under another mount leaves its dead mount there. It probably refuses an unchecked page also after a truncation has replaced it.

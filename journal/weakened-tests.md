@@ -111,6 +111,7 @@ For each change, a model that had not written it compared the test with its form
 | `test_example_file_loads`, `test_unit_starts_the_program_with_a_valid_configuration` | Pass `--credentials` | As strict, by a second reader: same assertions, and `test_example_file_requires_credentials` checks the overridden key. The shipped files now name a directory that only an installation has |
 | `DisablesOnlyActiveDataDirectoryLines` | Removed with its function | A restore now has only files that the server reads. `detach_configuration` disables the setting in those, as `test_included_data_directory_is_not_used` requires. A second reader found the name in mixed case without `=` uncovered, so that test now has this form too |
 | `test_replica_starts_or_fails_after_an_overflowed_snapshot` | Replaced with [its fix](bugs/bug-replica-start-hangs-after-overflow.md) by two tests without its limit of 15 s | It accepted a start or an error. One test now requires the start with the same steps, and the other the error. **Stricter** by a second model's reading, except that only the suite's timeout now ends a hang |
-| The comparison in `newest_source.cc` | Ignores `history_start_lsn` of any absent key, not only of a size, and now compares sizes | Awaits a second reader. [Two replays may differ there](bugs/bug-absent-key-differs-in-history-start.md); the trace confirms the earlier exception for sizes |
+| The comparison in `newest_source.cc` | Ignores `history_start_lsn` of any absent key, not only of a size, and now compares sizes | **Weaker for absent pages, and stricter for sizes,** by a second reader. [Two correct replays can differ there](bugs/bug-absent-key-differs-in-history-start.md), and a barrier that hides a version still changes the page or size. A false barrier on a page without a version is no longer detected |
+| The three deletion tests of `tests/faults/test_ancestor_logs.py` | Set the hook `hold.ancestor_check`, and so run `pagestore_testing` | As strict, by a second reader: same steps and assertions. The hook precedes the branch's creation, so only the deletion can make the finding, as before [the new check](bugs/bug-branch-ignores-idle-parent.md) |
 | `test_sealed_shard_refuses_a_contradicted_page` | Waits until no shard is open before the kill | As strict. Same assertions, and no child can now find the evidence by opening at the restart |
 | `test_readers_of_a_large_record_fit_the_budget` | A budget of 480 MiB instead of 384 | A higher cap, of 576 MiB, which the recorded 822 MiB without the fix still exceeds. Three runs peaked at 0.88 to 0.90 times the budget |

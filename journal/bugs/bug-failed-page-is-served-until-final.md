@@ -17,6 +17,8 @@ A secondary of the same shard could refuse until it has replayed and checked the
 
 F therefore does what is possible: it withholds `corruption` until every lease from before the finding has ended.
 
+A second model has checked the argument. It holds for a replica that lacks the evidence; for a secondary of the same shard, the gap is a choice of cost.
+
 ## Test
 
 `test_branch_refuses_a_version_whose_finding_is_pending` in `tests/faults/test_evidence_of_ancestors.py` is expected to fail.

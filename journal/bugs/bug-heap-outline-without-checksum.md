@@ -39,6 +39,6 @@ A test of a flip in an index would need a hook that changes it inside a running 
 
 No program can end the class. Take the last instruction that computes a byte of a page, and flip that byte before any other instruction reads it. The memory then equals that of a run whose redo
 yields the other byte, and [the log need not contradict it](bug-replay-errors-without-evidence.md). Computing each page twice would detect one flip, at twice the cost of every replay, but not two, nor one in the code that compares.
-So the window can be narrowed, and was not.
+So the window can be narrowed, and was not. A second model has checked the argument. It holds for the class, but not for the hash tables and indexes, which could have checksums.
 
 The [fault model](../../docs/architecture.md#fault-model) therefore assumes ECC memory and correct CPUs.

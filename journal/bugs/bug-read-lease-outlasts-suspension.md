@@ -19,7 +19,7 @@ The wall clock would also show some pauses of a virtual machine, but only after 
 
 A clock that is over 10% slow, or that a hypervisor stops without the guest's knowledge. No fix is possible for a holder that answers without a message: take one run in which its clocks stop for a minute
 after a grant, and one in which they do not. Its state and inputs are equal until the next reply of a log server, so it gives the same answer, and the second run must serve.
-Only a round trip for each read avoids that, which [read leases](../read-leases.md#options) rejected.
+Only a round trip for each read avoids that, which [read leases](../read-leases.md#options) rejected. A second model has checked the argument.
 
 ## Tests
 
