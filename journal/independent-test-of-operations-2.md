@@ -37,5 +37,4 @@ Seven random runs ended early: four at the merged shard, one at a documented ref
 
 - Imports other than `--initdb` and a plain backup; relations above 1 GB with `FILE_COPY`; PostgreSQL 16 to 18; `node drain` and `node remove`.
 - A copy that keeps `databases/N/unfinished`; two recoveries from copies of one store; a copy from before `version activate`.
-- By reading: a successor whose import is archived without its WAL stays `pending`, without a warning.
-- By reading: a database that was created after an older copy, and has only one log copy left, is dropped without being named. It looks like the last copy of a finished deletion.
+- Two leads were shown later: [a pending successor](bugs/bug-successor-stays-pending.md) and [an unnamed database](bugs/bug-recovery-omits-later-database.md).

@@ -20,6 +20,9 @@ A log continues from a WAL cursor, which only an entry has. Layers hold pieces o
 The same state follows from the documented loss of unarchived commits, whenever a shard has published before the archive, and no stored fact tells the two apart. A refusal would thus refuse the ordinary recovery.
 A copy that lacks the later layers too looks like an earlier copy.
 
+A second reader, a model, found that this holds for a database's own objects, with two exceptions that the recovery does not use. The record of a later branch has a cursor too.
+A surviving journal has entries, and its trim shows that the missing ones were archived.
+
 ## Test
 
 `test_archive_that_ends_below_the_layers_is_reported` in `tests/faults/test_replaced_databases.py`.

@@ -21,3 +21,9 @@ A flag in the record and the route would be independent of names, but would star
 
 `test_database_that_is_back_in_use_is_recovered` in `tests/faults/test_replaced_databases.py`. A `NAME-lost-ID` without a log cannot be renamed while a successor exists.
 One that was renamed under 0.3.0 must be deleted, or get that suffix back.
+
+## After 17 renames
+
+Found on real processes by an independent test of this fix, by a model. A recovery recognizes such a database by the `-lost-ID` among its 16 former names.
+Once that name had been evicted, any recovery added the suffix again, which refused all commits. A rename now evicts the next name instead.
+The test is `test_database_stays_in_use_after_more_renames_than_its_record_keeps`.

@@ -49,8 +49,9 @@ Status print_report(const GlobalOptions& options, const recovery::RecoveryReport
                          {"warning", database.warning}});
   }
   Json omitted_databases = Json::array();
-  for (const auto& [database_id, warning, is_abandoned] : report.omitted_databases) {
-    failure_count += uses_archives && !is_abandoned;
+  for (const auto& [database_id, warning, is_abandoned, may_be_deleted] :
+       report.omitted_databases) {
+    failure_count += uses_archives && !is_abandoned && !may_be_deleted;
     omitted_databases.push_back({{"id", static_cast<uint64_t>(database_id)}, {"warning", warning}});
   }
   std::string table =

@@ -309,7 +309,11 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::rename_database(RenameDatabaseReq
     RETURN_IF_ERROR(context_.catalog.check_name_is_free(request.new_name));
     std::vector<std::string>& former_names = *edit.record.former_names;
     std::erase(former_names, request.new_name);
-    if (former_names.size() == kMaxFormerNameCount) former_names.erase(former_names.begin());
+    if (former_names.size() == kMaxFormerNameCount) {
+      // A former NAME-lost-ID shows a recovery that the database is back in use.
+      const bool keeps_oldest = is_replaced_name(former_names.front(), request.database_id);
+      former_names.erase(former_names.begin() + (keeps_oldest ? 1 : 0));
+    }
     former_names.push_back(std::exchange(edit.record.name, request.new_name));
     return {};
   };

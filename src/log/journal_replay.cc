@@ -25,6 +25,7 @@ Status JournalReplay::on_record(const JournalRecord& record, bool is_payload_sus
     log.checkpoint_segment = record.location.front().segment_sequence;
   } else {
     logs_.erase(database_id);
+    deleted_ids_.insert(database_id);
   }
   return {};
 }

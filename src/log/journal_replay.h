@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "log/replica.h"
 
@@ -18,6 +19,9 @@ class JournalReplay : public JournalVisitor {
   // Returns the logs one at a time. Each is cut at its first missing entry.
   [[nodiscard]] std::optional<std::pair<DatabaseId, RecoveredLog>> take_log();
 
+  // Returns the logs whose deletion is still in the journal.
+  [[nodiscard]] absl::btree_set<DatabaseId> take_deleted_ids() { return std::move(deleted_ids_); }
+
  private:
   struct PartialLog {
     StateChange base;
@@ -32,6 +36,7 @@ class JournalReplay : public JournalVisitor {
   };
 
   absl::btree_map<DatabaseId, PartialLog> logs_;
+  absl::btree_set<DatabaseId> deleted_ids_;
   size_t damage_count_ = 0;
 };
 

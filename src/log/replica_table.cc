@@ -48,6 +48,7 @@ Task<> ReplicaTable::load() {
     return make_inventory();
   });
   co_await load_routes();
+  deleted_ids_.clear();
   environment_.tasks.spawn(publish_journal_ends(environment_.context, environment_.journal,
                                                 known_end, has_journal_damage_,
                                                 [this] { return list_incomplete_ids(); }));
@@ -72,8 +73,10 @@ Task<> ReplicaTable::recover_journal(JournalEndRecord known_end) {
                                       {"expected_segment_sequence", known_end.end.sequence}});
   }
   has_journal_damage_ = replay.has_damage() || is_rolled_back;
+  deleted_ids_ = replay.take_deleted_ids();
   while (auto recovered = replay.take_log()) {
     auto& [database_id, log] = *recovered;
+    deleted_ids_.erase(database_id);
     log.is_incomplete |= end < known_end.get_end(database_id);
     for (const LogPosition& position : log.suspect_positions) {
       suspect_entries_.emplace_back(database_id, position);
@@ -95,7 +98,8 @@ std::vector<DatabaseId> ReplicaTable::list_incomplete_ids() const {
 }
 
 WorkerInventory ReplicaTable::make_inventory() const {
-  WorkerInventory inventory{.is_journal_intact = !has_journal_damage_};
+  WorkerInventory inventory{.is_journal_intact = !has_journal_damage_,
+                            .empty_incomplete_ids = {deleted_ids_.begin(), deleted_ids_.end()}};
   for (const auto& [database_id, log] : logs_) {
     if (log.replica->get_last_state().voters) {
       inventory.logs.push_back(make_stored_log(*log.replica));
@@ -285,10 +289,12 @@ ReplicaPtr ReplicaTable::create_replica(const DatabaseRoute& route, RouteOrigin 
   const bool is_newer_than_journal =
       has_started_in_recovery_ &&
       static_cast<uint64_t>(route.database_id) > get_generation_base(route.log.epoch);
+  const bool may_have_lost_records =
+      has_journal_damage_ || deleted_ids_.contains(route.database_id);
   const auto replica = std::make_shared<Replica>(
       environment_, route.database_id,
       RecoveredLog{.is_incomplete =
-                       may_have_had_records && has_journal_damage_ && !is_newer_than_journal});
+                       may_have_had_records && may_have_lost_records && !is_newer_than_journal});
   if (replica->is_incomplete()) replica->write_checkpoint();
   // A log that was created after this start cannot have entries that this replica has forgotten.
   if (!may_have_had_records && may_be_empty(route.log)) replica->finish_recovery();

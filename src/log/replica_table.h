@@ -98,6 +98,8 @@ class ReplicaTable {
   Semaphore join_permits_;
   bool has_journal_damage_ = false;
   bool has_started_in_recovery_ = false;
+  // Only during the start. A recovery restores a database whose deletion has reached no backup.
+  absl::btree_set<DatabaseId> deleted_ids_;
   std::vector<std::pair<DatabaseId, LogPosition>> suspect_entries_;
 
   absl::btree_set<DatabaseId> active_ids_;

@@ -204,6 +204,11 @@ class SuccessorPlanner {
           copy.last_source_index + 1, former.id, pointer.position.lsn));
       break;
     }
+    if (copy.tail.pending_backup) {
+      plan.add_warning(
+          "its archive ends before the consistency point of its base backup, so it serves no read "
+          "until `wal append` or `wal follow` has added that WAL");
+    }
     if (!former_.saved_warning.empty()) plan.add_warning(former_.saved_warning);
     co_return plan;
   }

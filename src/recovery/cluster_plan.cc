@@ -239,6 +239,17 @@ std::vector<OmittedDatabase> list_omitted_databases(const ClusterInventory& inve
     }
     databases.push_back(std::move(database));
   }
+  for (const auto& [id, sources] : inventory.databases) {
+    // Without a backup and objects, only a log with enough copies has a plan.
+    if (inventory.stored_ids.contains(id) || sources.copies.empty() || is_abandoned(id, options) ||
+        has_enough_copies(sources.copies) || !has_absent_voter(sources.copies, inventory.servers)) {
+      continue;
+    }
+    databases.push_back({.database_id = id,
+                         .warning = "it has no objects, and too few copies of its log; either it "
+                                    "was deleted, or the store is a copy from before its creation",
+                         .may_be_deleted = true});
+  }
   return databases;
 }
 

@@ -255,6 +255,12 @@ std::vector<LogMemberRecord> list_voters_without_copy(const std::vector<LogCopy>
   return voters;
 }
 
+bool has_absent_voter(const std::vector<LogCopy>& copies, const ServerTable& servers) {
+  return !std::ranges::all_of(list_voters_without_copy(copies), [&](const LogMemberRecord& voter) {
+    return is_disk_present(servers, voter);
+  });
+}
+
 bool has_enough_copies(const std::vector<LogCopy>& copies) {
   return !copies.empty() && list_voters_without_copy(copies).size() <= 1;
 }

@@ -66,6 +66,9 @@ void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, 
 [[nodiscard]] std::vector<LogMemberRecord> list_voters_without_copy(
     const std::vector<LogCopy>& copies, bool accepts_incomplete = true);
 
+// Returns true if the disk of a voter without a copy is lost or replaced. copies is not empty.
+[[nodiscard]] bool has_absent_voter(const std::vector<LogCopy>& copies, const ServerTable& servers);
+
 // Returns true if at most one voter of the longest copy has none.
 [[nodiscard]] bool has_enough_copies(const std::vector<LogCopy>& copies);
 

@@ -44,11 +44,12 @@ struct RecoveredDatabase {
   ArchiveOutcome archive_outcome;
 };
 
-// A database whose objects remain in the store, and that has no record.
+// A database that has no record. Its objects, if it has any, remain in the store.
 struct OmittedDatabase {
   DatabaseId database_id = DatabaseId::kNone;
   std::string warning;
   bool is_abandoned = false;
+  bool may_be_deleted = false;
 };
 
 struct RecoveryReport {

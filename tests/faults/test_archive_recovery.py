@@ -26,6 +26,7 @@ from tests.faults.test_quarantine import (
     source,
     wait_for_stored_failure,
 )
+from tests.faults.test_recovery_outcomes import archive_logs
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.support.cluster import wait_until
@@ -94,6 +95,17 @@ def test_partly_archived_import_is_reported_and_serves_nothing(start_cluster, so
         path.unlink()
     report = recover_from_archive(cluster, expected_status=1)
     assert list(report) == ["db"] and "import" in report["db"]["warning"]
+
+
+def test_import_without_its_wal_is_reported_and_can_be_completed(start_cluster, source):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    database = OracleDatabase(cluster, "db", Recording.start(source))
+    source.mark_lsn()
+    database.create(shard_count=2, stripe_size=4, keeps_history=True)
+    archive_logs(cluster, "db")
+    assert "before the consistency point" in recover_from_archive(cluster)["db"]["warning"]
+    cluster.run("wal", "append", "db", *source.get_wal_options())
+    wait_until(lambda: cluster.show_database("db")["validation"]["state"] == "valid", "it is valid")
 
 
 def test_unvalidated_import_is_validated_afterwards(start_cluster, source):

@@ -1,6 +1,8 @@
 """Which databases `--from-archive` replaces, and what `NAME-lost-ID` does afterwards."""
 
+import itertools
 import shutil
+from pathlib import Path
 
 import pytest
 from pagestore import PagestoreError
@@ -37,6 +39,54 @@ def test_voter_without_the_first_entry_is_no_lost_disk(start_cluster, options):
     (row,) = cluster.run_json("metadata", "recover", *options)["databases"]
     assert (row["id"], row["warning"]) == (1, "")
     assert_pages_match(cluster, "db", wal)
+
+
+def test_voter_that_has_deleted_the_log_is_a_lost_disk(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    wal = create_loaded_database(cluster, "db")
+    cluster.kill_node("log-3")
+    append_pages(cluster, "db", wal)  # Both other voters then have every commit.
+    cluster.kill_all_nodes()
+    # The copies are a store and a voter that have missed the deletion.
+    directories = [cluster.directory / "objects", Path(cluster.get_node("log-1").data_directory)]
+    copies = [
+        shutil.copytree(path, cluster.directory / f"{path.name}-copy") for path in directories
+    ]
+    cluster.start()
+    append_pages(cluster, "db", wal)
+    cluster.run("database", "delete", "db", "--force")
+    later_wal = create_loaded_database(cluster, "later")
+    cluster.kill_node("log-1")
+    append_pages(cluster, "later", later_wal)  # The journal of log-3 then has the deletion too.
+    lose_etcd(cluster)
+    cluster.erase_disk("log-2")
+    for directory, copy_directory in zip(directories, copies, strict=True):
+        shutil.rmtree(directory)
+        copy_directory.rename(directory)
+
+    (row,) = cluster.run_json("metadata", "recover")["databases"]
+    assert row["id"] == 1 and "too few copies" in row["warning"]
+
+
+def test_database_that_is_newer_than_the_store_is_named(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    create_loaded_database(cluster, "first")
+    cluster.stop()
+    store_directory = cluster.directory / "objects"
+    copy_directory = shutil.copytree(store_directory, cluster.directory / "copy")
+    cluster.start()
+    wal = create_loaded_database(cluster, "db")
+    database_id = list_ids(cluster)["db"]
+    cluster.kill_node("log-3")
+    append_pages(cluster, "db", wal)  # Both other voters then have every commit.
+    lose_etcd(cluster)
+    shutil.rmtree(store_directory)
+    copy_directory.rename(store_directory)
+    for name in ("log-2", "log-3"):
+        cluster.erase_disk(name)
+
+    (row,) = cluster.run_json("metadata", "recover", "--from-archive")["omitted_databases"]
+    assert row["id"] == database_id and "before its creation" in row["warning"]
 
 
 def test_archive_that_ends_below_the_layers_is_reported(start_cluster):
@@ -88,6 +138,17 @@ def test_database_that_is_back_in_use_is_recovered(start_cluster):
     assert parse_lsn(recover_from_archive(cluster)["db"]["archive_lsn"]) == wal.end_lsn
     assert_pages_match(cluster, "db", wal)
     assert list_ids(cluster)["db-lost-1"] == 1
+
+
+def test_database_stays_in_use_after_more_renames_than_its_record_keeps(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    replace_database_and_return_its_disks(cluster)
+    names = ["db-lost-1", *(f"name{number}" for number in range(18))]
+    for name, new_name in itertools.pairwise(names):
+        cluster.run("database", "rename", name, new_name)
+    lose_etcd(cluster)
+    cluster.run("metadata", "recover")
+    assert list_ids(cluster)[names[-1]] == 1
 
 
 def test_leader_of_a_replaced_database_refuses_writers(start_cluster):
