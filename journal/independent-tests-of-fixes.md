@@ -20,6 +20,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | Omitted branches, epoch starts, releases and late uploads | 2, of which 1 regression, which is open | 45 random recoveries, 18 of them in an upgrade from 0.3.0; 2 restarts of 150 logs in an outage of S3; 4 kinds of damage to a released object; 9 late uploads across two restarts of the controller |
 | The closing of a log before its deletion, and slots of 0.3.0 | None in the deletion. The slot after a rollback again; its correction passed | 234 deletions that raced with writers and first branches, under 8 kinds of faults; 4 abandoned deletions; 20 beside nodes of 0.3.0; 60 at once; 2 on a full store; 4 rollbacks of a compute with a slot |
 | Idle parents, read leases, lazy unmounts, unchecked pages | 2, of which 1 regression | 160 shards of 40 parents and their branches close again after a takeover; 3 deletions of a parent with lost evidence; an upgrade from 0.3.0 with unchecked evidence; 2 mounts on top of a compute |
+| Merged shards, lagging voters and replaced databases in a recovery | 4, of which 1 regression | 3 random runs with older copies, interrupted merges and 78 successors; several merges, rejoins and pruned parents in 9 databases, with 0 and 2 lost disks; a former member's disk beside a voter that had left; an append without etcd after a rename |
 
 The corrections of the finds from the row of stale computes on have had no independent test.
 
@@ -51,3 +52,5 @@ What repeated:
 - By the code, a log that an abandoned deletion has closed stays closed while the controller reaches only its leader. A deletion probably fails once if a leader of 0.3.0 takes over during its last check. Deletions with a slow etcd, and unforced ones on S3.
 - A parent's check ends at the first lost layer of its scan, so its deletion probably omits the evidence in later layers. A takeover with thousands of parents. A suspension in a time namespace whose boot clock is behind its monotonic one.
 - A compute under another mount leaves its dead mount there. It probably refuses an unchecked page also after a truncation has replaced it.
+- An interrupted second `--from-archive`, computes and followers on `NAME-lost-ID`, and inventories of 0.3.0 were only read. `database rename` probably puts a replaced database back in use although a shard has no layers.
+- If the log was released after a copy of the store, `--from-archive` advises `--abandon` while two log disks survive, although it recovers that database with one.

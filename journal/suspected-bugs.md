@@ -21,7 +21,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | After an upgrade on a full disk, damage to the former release's last journal frame counts as a torn write until `durable-end` exists. | by reading | journal/bugs/bug-upgraded-journal-on-full-disk.md |
 | `metadata recover --lost` accepts a server that is still replaying its journals, whose disk then never counts again. | seen once, without a loss | journal/bugs/bug-recovery-refuses-lost-server.md, journal/independent-test-of-operations-2.md |
 | A late hand-over is not ordered with later commands, so it can undo a migration that has reported success. | by reading; not reproduced in 4 rounds | journal/independent-test-of-operations-2.md |
-| A recovery from an older copy drops a later database without naming it, if only one copy of its log is left. A successor whose import is archived without its WAL stays `pending`, without a warning. | by reading | journal/independent-test-of-operations-2.md |
+| A copy of the store from long before a deletion can bring back the log of a voter that was down, without a warning, if another voter's disk is lost. | by reading | journal/bugs/bug-recovery-counts-lagging-voter-as-lost.md |
 | For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` stayed null, and `audit` ignores its unreadable pages. A copy of a local cluster that 0.2.0 saved last is not recognized as a copy, and may reach its original. | seen once | journal/independent-tests.md (Leads), journal/bugs/bug-audit-fails-without-backup-manifest.md |
 | A shard server that is paused or cut off for over a minute during the deletion of a database can upload a layer afterwards, which stays in the object store. | by reading | journal/bugs/bug-late-upload-survives-deletion.md |
 | Never tried: relations above 1 GB on a compute or in a backup that spans a `FILE_COPY`, `file_copy_method = clone`, and a power loss of a source. | by reading | journal/independent-tests.md, journal/compute-independent-test.md, journal/postgres-versions.md, journal/proven-wal-end.md |

@@ -160,6 +160,8 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A copy of the store from before a recovery could not be recovered](bug-store-copy-predates-recovery.md)
 - [A recovered database got no leader on a server with a damaged journal](bug-successor-elects-no-leader.md)
 - [`--from-archive` returned a branch without its inherited pages](bug-successor-lacks-merged-shard.md)
+- [`--from-archive` gave no warning for an import without its WAL](bug-successor-stays-pending.md)
+- [A recovery from an older copy dropped a later database without naming it](bug-recovery-omits-later-database.md)
 - [A takeover releases the log during the scrub after a recovery](bug-takeover-abandons-recovery-scrub.md)
 - [After `--from-archive`, an open writer committed to `NAME-lost-ID`](bug-writer-commits-to-replaced-database.md)
 - [One unreadable sector in a backup of the metadata stopped all backups](bug-unreadable-backup-stops-backups.md)
