@@ -269,7 +269,8 @@ def test_truncation_and_reuse(compute):
     compute.run_sql("create table t as select generate_series(1, 50000) id")
     for _ in range(3):
         evict_pages(compute)
-        compute.run_sql("delete from t where id > 500", "vacuum t")
+        # Without freeze, VACUUM skips a page that the background writer has pinned.
+        compute.run_sql("delete from t where id > 500", "vacuum (freeze) t")
         assert compute.run_sql("select pg_relation_size('t')") == [(3 * 8192,)]
         compute.run_sql("insert into t select generate_series(501, 30000)")
         evict_pages(compute)
