@@ -54,3 +54,4 @@ What repeated:
 - A compute under another mount leaves its dead mount there. It probably refuses an unchecked page also after a truncation has replaced it.
 - An interrupted second `--from-archive`, computes and followers on `NAME-lost-ID`, and inventories of 0.3.0 were only read. `database rename` probably puts a replaced database back in use although a shard has no layers.
 - If the log was released after a copy of the store, `--from-archive` advises `--abandon` while two log disks survive, although it recovers that database with one.
+- At a load average of 110, `test_silent_servers_are_passed_over` once took 2.45 s against its limit of 2 s. It then passed 8 of 8 runs at a load of about 50, and is unchanged.

@@ -115,4 +115,4 @@ For each change, a model that had not written it compared the test with its form
 | The three deletion tests of `tests/faults/test_ancestor_logs.py` | Set the hook `hold.ancestor_check`, and so run `pagestore_testing` | As strict, by a second reader: same steps and assertions. The hook precedes the branch's creation, so only the deletion can make the finding, as before [the new check](bugs/bug-branch-ignores-idle-parent.md) |
 | `test_sealed_shard_refuses_a_contradicted_page` | Waits until no shard is open before the kill | As strict. Same assertions, and no child can now find the evidence by opening at the restart |
 | `test_readers_of_a_large_record_fit_the_budget` | A budget of 480 MiB instead of 384 | A higher cap, of 576 MiB, which the recorded 822 MiB without the fix still exceeds. Three runs peaked at 0.88 to 0.90 times the budget |
-| `test_truncation_and_reuse` | Runs `VACUUM (FREEZE)`, which waits for pinned pages | As strict: the sizes and counts are the same. Under load, plain `VACUUM` once left 192 pages instead of 3. With the background writer stopped at random, 4 of 480 runs left pages, each reported as `cleanup lock contention` |
+| `test_truncation_and_reuse` | Runs `VACUUM (FREEZE)`, which waits for pinned pages | As strict for truncation and reuse; the surviving rows are now frozen before their eviction. Under load, plain `VACUUM` once left 192 pages instead of 3. With the background writer stopped at random, 4 of 480 runs left pages, each reported as `cleanup lock contention`; with `FREEZE`, none of 960 did |

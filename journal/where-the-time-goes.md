@@ -30,7 +30,22 @@ The replicas were polled about every 0.1 s. A loop that polls without work count
 - **Threads wait for a CPU, for 3.9 to 5.4 cores in all, while only 17 to 18 of 32 run.** About half of that is the shard servers' background threads. [Loops reserve their CPUs](thread-placement.md), which is the likely cause.
 - The slow reads spend their time between the threads, not in the page's construction. Shorter steps of the loops would help, and faster redo would not.
 
-Nothing was optimized after this table. The hard cases lie beyond this workload: [the whole log on one shard, data larger than memory, and restarts of a fleet](../docs/performance.md) miss their targets by seconds.
+Nothing was optimized after this table. [Data larger than memory, and restarts of a fleet,](../docs/performance.md) miss their targets by seconds, and have no such table yet.
+
+## A harder case: the whole log on one shard
+
+`whole_log.toml` with `--database whole`, at commit c6f0d312, on another such VM. Steal was 2.8, 0.81 and 0.08 cores, and the mean disk write 1.8, 0.94 and 1.1 ms. No read failed or was wrong.
+
+| Measure | Took | Limit | Where the time went |
+|---|---|---|---|
+| Read p50; p99, ms | 0.55; 121. 0.25; 2.5. 0.21; 33 | 0.19-0.20; 0.50-0.51 | In the first and third run, one worker had 99 to 100% of the slowest reads and 31% of all. They waited in its queue, for 106 and 17 ms |
+| Commit p50; p99, ms | 295; 2,390. 7.5; 43. 9.7; 1,571 | 0.60-0.67; 1.1 | In those runs, 2,294 and 1,177 ms passed before the leader proposed the entry. The worst second was the first |
+| Split: the cutover, ms | 35; 49; 22 | 1.2 to 1.3 | |
+| Split: half; all of the children's 20 to 24 replicas current, s | 4.7; 10.3. 4.3; 9.8. 4.3; 12.9 | | This includes the wait until the controller adds partitions and warm replicas |
+| Busy loops: compute / send / wait, % | Log 14-19 / 10-13 / 68-75. Shard 13-17 / 5 / 76-80 | | Profiled near the end, after the backlog |
+
+**Here the tail is one worker with too much work, while the others wait.** It matches [the backlog of the warm-up](commit-tail.md#the-backlog-of-whole_logtoml), when one worker still has the whole shard and slows the writer.
+The second run began without that backlog, and is like the main job. So a hot shard must be divided sooner, or hand over its memory layers.
 
 ## Against release 0.3.0
 
@@ -47,6 +62,24 @@ The runs alternated with d05794fa, which ran first. The disk's speed varies more
 | Commit p50, ms | 4.5; 103; 9.8 | 23; 6.4; 7.4 |
 | Commit p99, ms | 43; 948; 70 | 95; 21; 68 |
 | Split, ms | 25; 103; 37 | 45; 26; 39 |
+
+The same for the harder case, each run followed by `main.toml --scale 0.01 --duration 10` as a light load:
+
+| Measure | d05794fa | c6f0d312 |
+|---|---|---|
+| Steal, cores | 0.04; 0.80; 0.76 | 2.8; 0.81; 0.08 |
+| Mean disk write under the load, ms | 0.60; 0.84; 3.5 | 1.8; 0.94; 1.1 |
+| Log, MB/s | 121; 123; 99 | 121; 120; 123 |
+| Read p99, ms | 58; 39; 32 | 121; 2.5; 33 |
+| Splitting shard: read p99, ms | 3.9; 4.4; 7.0 | 6.7; 3.4; 1.2 |
+| Commit p50, ms | 5.8; 7.5; 7,841 | 295; 7.5; 9.7 |
+| Commit p99, ms | 836; 1,317; 9,697 | 2,390; 43; 1,571 |
+| The last replica of the children is current, s | 5.6; 5.0; 8.2 | 10.3; 9.8; 12.9 |
+| Light load: commit p50, ms | 0.61; 0.70; 0.60 | 1.01; 1.00; 1.04 |
+| Light load: commit p99, ms | 1.1; 1.3; 1.2 | 2.1; 1.8; 5.2 |
+| Light load: read p50, ms | 0.35; 0.39; 0.32 | 0.39; 0.38; 0.46 |
+
+The light commit is [the cost of the second durable write](cost-of-fixes.md#light-load). The last replica of the children was later in all three pairs, but there were more of them in two (20 against 16); that is not traced.
 
 ## A wrong first measurement
 
