@@ -1,6 +1,5 @@
 #include "controller/load_tracker.h"
 #include "controller/testing/load_fixture.h"
-#include "protocol/node_messages.h"
 
 namespace pagestore {
 namespace {
@@ -39,36 +38,12 @@ TEST(OverloadTimerTest, LoadThatIsHighHalfOfTheTimeDoesNotAccumulate) {
 
 class LoadBalancerTest : public LoadFixture {
  protected:
-  // partition_test.cc has the splits that follow divisions.
+  // partition_test.cc has the same loads with the default number of partitions.
   LoadBalancerTest() { options_.controller.max_partition_count = 1; }
 
-  std::map<std::string, double> sample_server_loads() {
-    std::map<std::string, double> loads;
-    for (auto& [name, server] : servers_) {
-      if (server.get_role() != NodeRole::kShardServer) continue;
-      for (const Address& address :
-           read_record<NodeRecord>(make_node_key(name)).record.worker_addresses) {
-        const auto response = simulator_.run_task(endpoint_->call(address, PingRequest{}, 1s));
-        for (const ShardActivity& shard : response->shards) {
-          if (shard.reads_per_second == 0) continue;
-          loads[name] += static_cast<double>(shard.reads_per_second) / kWorkerReadsPerSecond;
-        }
-      }
-    }
-    return loads;
-  }
-  // Returns the read load of each shard server that has one, as the median of three seconds.
   std::map<std::string, double> measure_server_loads() {
-    std::map<std::string, std::array<double, 3>> samples;
-    for (size_t index = 0; index < 3; ++index) {
-      run_for(1s);
-      for (const auto& [name, load] : sample_server_loads()) samples[name].at(index) = load;
-    }
     std::map<std::string, double> loads;
-    for (auto& [name, values] : samples) {
-      std::ranges::sort(values);
-      if (values[1] > 0) loads[name] = values[1];
-    }
+    for (const auto& [worker, load] : measure_worker_loads()) loads[worker.node_name] += load;
     return loads;
   }
   double measure_peak_load() {

@@ -45,6 +45,19 @@ class PartitionTest : public LoadFixture {
   }
   size_t count_logical_shards() { return read_database().map.get_logical_map().shards.size(); }
 
+  std::vector<WorkerId> list_primary_workers(ShardId shard_id) {
+    const DatabaseRecord database = read_database();
+    std::vector<WorkerId> workers;
+    for (const ShardInfo* partition : database.map.list_partitions(shard_id))
+      workers.push_back(database.find_shard(partition->id)->replicas.front());
+    return workers;
+  }
+  double measure_peak_worker_load() {
+    double peak_load = 0;
+    for (const auto& [worker, load] : measure_worker_loads()) peak_load = std::max(peak_load, load);
+    return peak_load;
+  }
+
   // Returns the request of `shard migrate` for a server other than the shard's primary.
   MigrateShardRequest make_migration_request(ShardId shard_id) {
     const std::string source_name = list_server_names(shard_id).front();
@@ -113,6 +126,109 @@ TEST_F(PartitionTest, ShardSplitsOnlyWhenItsPartitionsAreHot) {
   EXPECT_EQ(count_settled_partitions(ShardId{2}), 4);
   EXPECT_EQ(count_settled_partitions(ShardId{3}), 4);
   EXPECT_NE(list_server_names(ShardId{2}).front(), list_server_names(ShardId{3}).front());
+  verify_pages();
+}
+
+TEST_F(PartitionTest, MovingHotSpotDividesEachHotShardWithoutSplit) {
+  shard_worker_count_ = 4;
+  start_cluster(3, 4);
+  create_database(4);
+  for (const uint32_t shard_id : {2, 4, 1}) {
+    readers_.cancel_all();
+    // The hot spot is the lowest quarter of the range, so a cut in the middle would not divide it.
+    std::vector<PageKey> keys = list_keys(shard_id, 160);
+    std::ranges::sort(keys, {},
+                      [](auto key) { return compute_stripe_hash(key, kStripeSizePages); });
+    keys.resize(40);
+    start_reads(keys, 0.8);
+    EXPECT_LE(run_until([&] { return count_settled_partitions(ShardId{shard_id}) > 1; }), 5s);
+    run_for(30s);
+    const auto workers = list_primary_workers(ShardId{shard_id});
+    EXPECT_LT(measure_peak_worker_load(), 0.4 * 0.8);
+    run_for(20s);
+    EXPECT_EQ(list_primary_workers(ShardId{shard_id}), workers);
+    EXPECT_EQ(count_logical_shards(), 4);
+  }
+  EXPECT_EQ(count_settled_partitions(ShardId{2}), 1);
+  verify_pages();
+}
+
+TEST_F(PartitionTest, ShortBurstsSplitNothing) {
+  start_loaded_shard(2.6);
+  for (int count = 0; count < 6; ++count) {
+    run_for(2s);
+    readers_.cancel_all();
+    run_for(2s);
+    start_reads(list_keys(1, 200), 2.6);
+  }
+  EXPECT_EQ(count_logical_shards(), 1);
+  verify_pages();
+}
+
+TEST_F(PartitionTest, SplitForLoadIsUndoneOnlyOnceItsChildrenAreCold) {
+  options_.controller.cold_shard_delay = 5s;
+  start_loaded_shard(2.6);
+  const std::vector<PageKey> keys = list_keys(1, 200);
+  run_until([&] { return count_logical_shards() == 3; });
+  readers_.cancel_all();
+  start_reads(keys, 0.7);
+  run_for(30s);
+  EXPECT_EQ(count_logical_shards(), 3);
+  readers_.cancel_all();
+  EXPECT_GE(run_until([&] { return count_logical_shards() == 4; }, 300s), 5s);
+  wait_for_partitions(ShardId{4}, 1, 300s);
+  verify_pages();
+  EXPECT_SUCCESS(simulator_.run_task(database_->get_pages(keys, first_lsn_)));
+}
+
+TEST_F(PartitionTest, HotStripeGetsReadReplicasUntilItIsIdle) {
+  options_.controller.warm_replica_idle_timeout = 20s;
+  shard_worker_count_ = 4;
+  start_cluster(3, 4);
+  create_database(1);
+  const PageKey key = list_keys(1, 1).front();
+  const auto count_replicas = [&] {
+    const DatabaseRecord database = read_database();
+    const auto hash = compute_stripe_hash(key, kStripeSizePages);
+    const auto partitions = database.map.list_partitions(kShardId);
+    const auto owner = std::ranges::find_if(
+        partitions, [&](const ShardInfo* partition) { return partition->range.contains(hash); });
+    return database.find_shard((*owner)->id)->replicas.size();
+  };
+  start_reads(list_keys(1, 200), 0.4);
+  wait_for_partitions(kShardId, 4);
+  start_reads({key}, 1.0);
+  EXPECT_LT(run_until([&] { return count_replicas() >= 3; }), 30s);
+  run_for(40s);
+  EXPECT_LT(measure_peak_worker_load(), 0.55);
+  EXPECT_EQ(count_logical_shards(), 1);
+  verify_pages();
+  readers_.cancel_all();
+  run_until([&] { return count_replicas() == 1; }, 120s);
+}
+
+TEST_F(PartitionTest, OverloadedServerLosesShardsThatDoNotReturn) {
+  shard_worker_count_ = 2;
+  start_cluster(3, 2);
+  create_database(12);
+  const std::string hot_name = list_server_names(kShardId).front();
+  std::vector<ShardId> loaded_ids;
+  for (uint32_t shard_id = 1; shard_id <= 12; ++shard_id) {
+    if (list_server_names(ShardId{shard_id}).front() != hot_name) continue;
+    loaded_ids.push_back(ShardId{shard_id});
+    start_reads(list_keys(shard_id, 8), 0.33);
+  }
+  const auto list_loaded_workers = [&] {
+    std::vector<std::vector<WorkerId>> workers;
+    for (const ShardId shard_id : loaded_ids) workers.push_back(list_primary_workers(shard_id));
+    return workers;
+  };
+  run_for(30s);
+  EXPECT_LT(measure_peak_worker_load(), 0.7);
+  const auto workers = list_loaded_workers();
+  run_for(100s);  // Includes the rebalancing of idle shards after `rebalance_delay`.
+  EXPECT_EQ(list_loaded_workers(), workers);
+  EXPECT_EQ(count_logical_shards(), 12);
   verify_pages();
 }
 

@@ -1,5 +1,6 @@
 #include "controller/repair_queue.h"
 
+#include "base/test_hook.h"
 #include "controller/placement_repair.h"
 #include "controller/primary_return.h"
 
@@ -52,6 +53,7 @@ void RepairQueue::sample_log_rate(const LogActivity& activity) {
 }
 
 bool RepairQueue::is_log_busy(DatabaseId database_id) const {
+  if (is_test_hook_active("force.controller.busy_log")) return true;
   const auto sample = log_samples_.find(database_id);
   return sample != log_samples_.end() && sample->second.is_busy &&
          context_.runtime.get_time() - sample->second.time < kLogSampleLifetime;

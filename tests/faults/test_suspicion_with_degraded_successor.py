@@ -31,6 +31,7 @@ def test_new_lsn_is_readable_after_brief_pause(
         f"--object-store={minio.bucket_url}",
         # On a busy machine, the pause could exceed the default of 2 s.
         f"{FAST_RETENTION_OPTION},shard-failover-delay=30",
+        has_hooks=True,
     )
     names = actions.list_node_names(cluster, "shard-server")
     network.tag_nodes(cluster, *names)
@@ -53,14 +54,13 @@ def test_new_lsn_is_readable_after_brief_pause(
         network.block_connections(cluster, successor_name, "etcd-1")
     elif fault == "store_outage":
         minio.begin_outage("kill")
-    end_time = time.monotonic() + 2.5  # The controller measures a log rate above 4 MB/s.
+    cluster.activate_hook("force.controller.busy_log")  # A loaded machine may append under 4 MB/s.
+    end_time = time.monotonic() + 2.5
     while time.monotonic() < end_time:
         writer.append(wal.make_chunk(64))
     with actions.inject_fault(cluster, "pause", primary_name):
-        try:  # The timeout is below shard-failover-delay, after which an ordinary failover follows.
-            wait_until(lambda: list_replicas()[0] == successor_name, "the migration starts", 10)
-        except TimeoutError:
-            pytest.skip("no migration has started, which needs appends of 4 MB/s")
+        # The timeout is below shard-failover-delay, after which an ordinary failover follows.
+        wait_until(lambda: list_replicas()[0] == successor_name, "the migration starts", 25)
     for _ in range(32):  # 64 MiB exceed the write buffer.
         lsn = writer.append(wal.make_chunk(256))
 

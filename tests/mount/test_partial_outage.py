@@ -23,7 +23,10 @@ def read_rows(path):
 @pytest.fixture
 def tables(start_cluster, start_server, scratch_directory):
     """Yields a cluster, a mount that is not started, and the expected rows by path."""
-    cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1")
+    cluster = start_cluster(
+        *("--controllers=1", "--shard-servers=2", "--workers=1"),
+        "--controller-options=shard-failover-delay=3600",  # Each server keeps one shard.
+    )
     server = start_server()
     paths = []
     for index in range(8):
@@ -78,8 +81,7 @@ def test_unavailable_shard_fails_no_read_of_another_shard(tables):
 def test_fetch_needs_only_the_shard_of_its_pages(tables):
     cluster, mount, expected_rows = tables
     mount.start("--read-timeout=6")
-    if len({shard["server"] for shard in cluster.show_database("db")["shards"]}) == 1:
-        pytest.skip("a failover has moved both shards to one server")
+    assert len({shard["server"] for shard in cluster.show_database("db")["shards"]}) == 2
     cluster.kill_node("controller-1")  # Prevents a failover.
     actual_rows = {}
     for name in ("shard-1", "shard-2"):

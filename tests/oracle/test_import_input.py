@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import sys
 
 import pytest
 
@@ -73,6 +74,35 @@ def test_import_stores_no_password_and_no_file_outside_the_backup(sources):
         assert not [p for p in directory.iterdir() if p.is_file() and secret in p.read_bytes()]
     comment = "# pagestore has not imported the value of primary_conninfo."
     assert (directory / "replication.inc").read_text() == f"{comment}\nwork_mem = 7MB\n"
+
+
+def test_memory_of_an_import_is_below_the_size_of_a_server_log(sources):
+    backup_directory = sources.take_backup(sources.start_primary(), "--no-manifest")
+    log_path = backup_directory / "server.log"
+    with log_path.open("w") as log_file:
+        log_file.writelines(f"LOG:  line {index} {'x' * 1000}\n" for index in range(300_000))
+    # The peak memory of a child of this process would include that of this process.
+    measure_memory = """import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True, stdout=subprocess.DEVNULL)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
+    command = [sys.executable, "-c", measure_memory, sources.cluster.program, "database", "create"]
+    command += ["shop", "--shards=2", *get_import_options(backup_directory)]
+    peak_memory_kib = int(subprocess.check_output(command, env=sources.cluster.environment))
+    assert peak_memory_kib * 1024 < log_path.stat().st_size
+    sources.append_wal(backup_directory / "pg_wal")
+    assert not (sources.restore_database() / "server.log").exists()
+
+
+def test_import_keeps_a_large_file_behind_a_link_within_the_backup(sources):
+    backup_directory = sources.take_backup(sources.start_primary(), "--no-manifest")
+    mappings = "".join(f"admins user{index} postgres\n" for index in range(100_000))
+    assert len(mappings) > 2 << 20
+    (backup_directory / "mappings.conf").write_text(mappings)
+    (backup_directory / "pg_ident.conf").unlink()
+    (backup_directory / "pg_ident.conf").symlink_to("mappings.conf")
+    sources.import_backup(backup_directory)
+    sources.append_wal(backup_directory / "pg_wal")
+    assert (sources.restore_database() / "pg_ident.conf").read_text() == mappings
 
 
 def test_removal_of_secrets_keeps_the_configuration_usable(sources):

@@ -135,6 +135,8 @@ def test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key(
     database.publish_all_wal()
     earlier_layers = database.list_layers()
     log = create_client(database.cluster).open_database("db")
+    # A change of the log's leader would archive the layer's range, and so permit its release.
+    database.cluster.activate_hook("hold.retention.backup")
     start_index = log.get_log_status().commit_position.index
     server.run_sql("DELETE FROM t WHERE id <= 300", "copy")  # An image follows 256 changes.
     database.publish_all_wal()
@@ -146,8 +148,7 @@ def test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key(
     lsn = database.append_all_wal()
 
     database.remove_layer(layer)
-    if log.get_log_status().first_index > start_index:
-        pytest.skip("a change of the log's leader has archived and released the layer's range")
+    assert log.get_log_status().first_index <= start_index
     database.assert_repair_from_log()
     database.compare_with_recovery(lsn)
 

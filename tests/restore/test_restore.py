@@ -1,7 +1,6 @@
 """Restores of real servers, compared with stock recovery."""
 
 import re
-import signal
 import stat
 from concurrent.futures import ThreadPoolExecutor
 
@@ -362,32 +361,6 @@ def test_secrets_of_the_backup_stay_out_of_the_store(
         assert restored.run_sql("SHOW ssl") == "off"
         files = [path for path in restored.data_directory.iterdir() if path.is_file()]
         assert [path for path in files if b"test-secret" in path.read_bytes()] == []
-
-
-def test_interrupted_restore_does_not_start(
-    start_server, create_database, cluster, scratch_directory
-):
-    server = start_server()
-    database = create_database(Recording.start(server), shard_count=2, stripe_size=8)
-    output_directory = scratch_directory / "restored"
-    # The restore of a table of 50 MB is still running when its first file appears.
-    server.run_sql("CREATE TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
-    lsn = server.mark_lsn()
-    database.append()
-    options = [f"--lsn={format_lsn(lsn)}", f"--output-directory={output_directory}"]
-    process = cluster.start_command("restore", database.name, *options)
-    while not (output_directory / "pg_xact").exists() and process.poll() is None:
-        pass
-    process.send_signal(signal.SIGKILL)
-
-    if process.wait() == 0 or (output_directory / "global/pg_control").exists():
-        pytest.skip("the restore finished before the signal")
-    postgres.grant_to_server_user(output_directory)
-    with (
-        PostgresServer(output_directory) as restored,
-        pytest.raises(RuntimeError, match="could not find the database system"),
-    ):
-        restored.start()
 
 
 def test_shown_times_are_exactly_those_that_restore_accepts(

@@ -28,12 +28,15 @@ def capped(secured):
     """Caps each node, and checks afterwards that the same processes still serve."""
     cluster = secured.cluster
     nodes = [node for node in cluster.list_nodes() if node.role != "etcd"]
+    resident_bytes = {node: read_memory_bytes(node.pid, "VmRSS") for node in nodes}
     for node in nodes:
         limit = read_memory_bytes(node.pid, "VmSize") + MEMORY_HEADROOM_BYTES
         resource.prlimit(node.pid, resource.RLIMIT_AS, (limit, limit))
     yield secured
     cluster.run("shard", "split", "b", "--shard=1")
     assert [node for node in cluster.list_nodes() if node.role != "etcd"] == nodes
+    for node in nodes:  # The cap does not count the use of a heap that is already mapped.
+        assert read_memory_bytes(node.pid, "VmHWM") < resident_bytes[node] + MEMORY_HEADROOM_BYTES
 
 
 def read_until_closed(connection):

@@ -118,11 +118,7 @@ class Cluster:
         return {name: ratio for name, ratio in ratios.items() if ratio > MEMORY_CAP_FACTOR}
 
     def start(self, *options: object) -> None:
-        """Runs `cluster up` with options. A new shard server gets at most 2 workers by default."""
-        is_new = not (self.directory / "cluster.json").exists()
-        has_worker_count = any(str(option).startswith("--workers") for option in options)
-        if is_new and not has_worker_count and len(os.sched_getaffinity(0)) >= 16:
-            options += ("--workers=2",)
+        """Runs `cluster up` with options."""
         self.run("cluster", "up", *options)
 
     def stop(self) -> None:

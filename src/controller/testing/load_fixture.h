@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/testing/cluster_fixture.h"
+#include "protocol/node_messages.h"
 
 namespace pagestore {
 
@@ -56,6 +57,36 @@ class LoadFixture : public ClusterFixture {
   void run_for(Duration duration) {
     const TimePoint end_time = simulator_.get_time() + duration;
     run_until([&] { return simulator_.get_time() >= end_time; }, 2 * duration);
+  }
+
+  std::map<WorkerId, double> sample_worker_loads() {
+    std::map<WorkerId, double> loads;
+    for (auto& [name, server] : servers_) {
+      if (server.get_role() != NodeRole::kShardServer) continue;
+      const auto addresses = read_record<NodeRecord>(make_node_key(name)).record.worker_addresses;
+      for (uint32_t index = 0; index < addresses.size(); ++index) {
+        const auto response =
+            simulator_.run_task(endpoint_->call(addresses[index], PingRequest{}, 1s));
+        for (const ShardActivity& shard : response->shards) {
+          loads[{name, index}] += static_cast<double>(shard.reads_per_second) / kWorkerReadsPerSecond;
+        }
+      }
+    }
+    return loads;
+  }
+  // Returns the read load of each shard worker that has one, as the median of three seconds.
+  std::map<WorkerId, double> measure_worker_loads() {
+    std::map<WorkerId, std::array<double, 3>> samples;
+    for (size_t index = 0; index < 3; ++index) {
+      run_for(1s);
+      for (const auto& [worker, load] : sample_worker_loads()) samples[worker].at(index) = load;
+    }
+    std::map<WorkerId, double> loads;
+    for (auto& [worker, values] : samples) {
+      std::ranges::sort(values);
+      if (values[1] > 0) loads[worker] = values[1];
+    }
+    return loads;
   }
 
   Lsn read_lsn_;

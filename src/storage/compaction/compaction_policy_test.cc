@@ -11,14 +11,21 @@ const StorageOptions kOptions;
 const MergeLimits kLimits = choose_merge_limits(kOptions, /*has_newest_cache=*/false);
 const double kFlushBytes = kOptions.flush_threshold_bytes;
 
-TEST(CompactionPolicyTest, BoundsWriteAmplificationAndLayerCount) {
+// The parameter is has_newest_cache.
+class MergeBoundsTest : public testing::TestWithParam<bool> {
+ protected:
+  const MergeLimits limits_ = choose_merge_limits(kOptions, GetParam());
+};
+INSTANTIATE_TEST_SUITE_P(NewestCache, MergeBoundsTest, testing::Bool());
+
+TEST_P(MergeBoundsTest, BoundsWriteAmplificationAndLayerCount) {
   constexpr int kFlushCount = 1000;
   std::vector<LayerSummary> layers;
   double written_bytes = 0;
   for (int count = 0; count < kFlushCount; ++count) {
     layers.push_back({.history_bytes = kFlushBytes});
     written_bytes += kFlushBytes;
-    while (const auto window = choose_merge_window(layers, kLimits)) {
+    while (const auto window = choose_merge_window(layers, limits_)) {
       LayerSummary& merged = layers[window->begin_index];
       for (size_t index = window->begin_index + 1; index < window->end_index; ++index) {
         merged.history_bytes += layers[index].history_bytes;
@@ -26,7 +33,7 @@ TEST(CompactionPolicyTest, BoundsWriteAmplificationAndLayerCount) {
       written_bytes += merged.history_bytes;
       layers.erase(layers.begin() + window->begin_index + 1, layers.begin() + window->end_index);
     }
-    ASSERT_LE(layers.size(), kOptions.max_layer_count);
+    ASSERT_LE(layers.size(), limits_.max_layer_count);
   }
   EXPECT_LE(written_bytes, 4 * kFlushCount * kFlushBytes);
 }
@@ -89,16 +96,15 @@ TEST(MergePlannerTest, MergesTheLongestWindowThatReadsHavePaidFor) {
             (MergeWindow{1, 4}));
 }
 
-TEST(MergePlannerTest, UnlimitedReadsCauseLimitedRewrites) {
+TEST_P(MergeBoundsTest, UnlimitedReadsCauseLimitedRewrites) {
   constexpr uint64_t kFlushCount = 1000;
-  const StorageOptions options;
   MergePlanner planner;
   std::vector<LayerSummary> layers;
   double merged_bytes = 0;
   for (uint64_t index = 1; index <= kFlushCount; ++index) {
     for (LayerSummary& layer : layers) layer.merge_savings_bytes = 1e15;
     layers.push_back({.history_bytes = kFlushBytes, .end_index = index});
-    while (const std::optional<MergeWindow> window = planner.take_window(layers, kLimits)) {
+    while (const std::optional<MergeWindow> window = planner.take_window(layers, limits_)) {
       LayerSummary output{.end_index = layers[window->end_index - 1].end_index};
       for (size_t input = window->begin_index; input < window->end_index; ++input) {
         output.history_bytes += layers[input].history_bytes;
@@ -107,7 +113,7 @@ TEST(MergePlannerTest, UnlimitedReadsCauseLimitedRewrites) {
       layers[window->begin_index] = output;
       merged_bytes += output.history_bytes;
     }
-    EXPECT_LE(layers.size(), options.max_layer_count);
+    EXPECT_LE(layers.size(), limits_.max_layer_count);
   }
   EXPECT_GE(merged_bytes, (MergePlanner::kMaxRewriteCount - 1) * kFlushCount * kFlushBytes);
   EXPECT_LE(merged_bytes, (MergePlanner::kMaxRewriteCount + 1) * kFlushCount * kFlushBytes);
