@@ -71,7 +71,7 @@ quick-lint: lint-dependencies
 	scripts/quick-lint.sh
 
 lint: quick-lint configure
-	scripts/run-clang-tidy.sh $(BUILD_DIRECTORY)
+	scripts/run-clang-tidy.sh $(BUILD_DIRECTORY) $(JOB_COUNT)
 
 format: lint-dependencies
 	git ls-files -co --exclude-standard '*.c' '*.cc' '*.h' | xargs clang-format-19 -i
