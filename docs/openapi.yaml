@@ -381,7 +381,14 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   parameters:
     node: {name: node, in: path, required: true, schema: {type: string}}
-    database: {name: database, in: path, required: true, schema: {type: string}}
+    database:
+      name: database
+      in: path
+      required: true
+      description: >-
+        The present name. With `-`, the parameter or member `database` can give it instead, which a
+        client that normalizes paths needs for `.` and `..`
+      schema: {type: string}
     shard: {name: shard, in: path, required: true, schema: {type: integer}}
     lsn: {name: lsn, in: query, required: true, schema: {$ref: "#/components/schemas/Lsn"}}
     holder:
@@ -435,9 +442,13 @@ components:
     Cluster:
       type: object
       additionalProperties: false
-      required: [database_count, shard_count, controllers, shard_servers, splits]
+      required: [database_count, unavailable_database_count, shard_count, controllers,
+        shard_servers, splits]
       properties:
         database_count: {type: integer}
+        unavailable_database_count:
+          type: [integer, "null"]
+          description: Those without a log majority or a shard's servers. Null before active version 8
         shard_count: {type: integer}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         shard_servers: {type: array, items: {$ref: "#/components/schemas/ServerLoad"}}
@@ -535,6 +546,7 @@ components:
         lsn: {$ref: "#/components/schemas/Lsn", description: "Default: the end of the log"}
         time: {type: string, description: "In place of lsn, with a UTC offset, as for restore --time"}
         retention_seconds: {type: integer, description: "Default: that of the parent"}
+        database: {type: string, description: "The parent, if the path has - in its place"}
     NewName:
       type: object
       additionalProperties: false
@@ -734,6 +746,9 @@ components:
         commit_lsn: {$ref: "#/components/schemas/OptionalLsn"}
         retention_lsn: {$ref: "#/components/schemas/Lsn"}
         branch: {$ref: "#/components/schemas/BranchOrigin"}
+        parent_name:
+          type: [string, "null"]
+          description: For a named branch and a token of the cluster. Null if the parent is deleted
         log_leader: {type: string}
         shards: {type: array, items: {$ref: "#/components/schemas/ShardActivity"}}
     ShardActivity:

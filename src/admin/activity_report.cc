@@ -105,11 +105,14 @@ Task<Result<Json>> describe_cluster(AdminSession session, MetadataStore& store) 
   CO_ASSIGN_OR_RETURN(const ClusterActivity cluster,
                       co_await session.client.call_controller(GetClusterActivityRequest{}));
   CO_ASSIGN_OR_RETURN(const auto controllers, co_await list_controllers(store, session.endpoint));
-  Json document{{"database_count", cluster.database_count},
-                {"shard_count", cluster.shard_count},
-                {"controllers", Json::array()},
-                {"shard_servers", Json::array()},
-                {"splits", Json::array()}};
+  const std::optional<uint64_t>& unavailable_count = *cluster.unavailable_database_count;
+  Json document{
+      {"database_count", cluster.database_count},
+      {"unavailable_database_count", unavailable_count ? Json(*unavailable_count) : Json()},
+      {"shard_count", cluster.shard_count},
+      {"controllers", Json::array()},
+      {"shard_servers", Json::array()},
+      {"splits", Json::array()}};
   for (const ControllerState& controller : controllers) {
     document["controllers"].push_back(describe_controller(controller));
   }
@@ -123,6 +126,14 @@ Task<Result<Json>> describe_cluster(AdminSession session, MetadataStore& store) 
   for (const SplitActivity& split : cluster.splits)
     document["splits"].push_back(describe_split(split));
   co_return document;
+}
+
+Task<Result<std::optional<std::string>>> fetch_database_name(Client& client, DatabaseId id) {
+  const auto found =
+      co_await client.call_controller(ListDatabaseActivityRequest{.database_id = id});
+  if (found) co_return found->front().route.name;
+  if (found.error().code == ErrorCode::kNotFound) co_return std::nullopt;
+  co_return Failure(found.error());
 }
 
 Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bool measures_idle) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 
+#include "admin/activity_report.h"
 #include "admin/api_routes.h"
 #include "admin/controller_directory.h"
 #include "admin/embedded_files.h"
@@ -52,15 +53,27 @@ HttpServerResponse refuse_unknown_route(const HttpServerRequest& request) {
 Task<Status> authorize_call(const ApiRoute& route, const Identity& identity, ApiCall& call) {
   std::optional<std::string> name;
   if (call.path_values.contains("{database}")) name = call.path_values.at("{database}");
-  if (route.has_database_parameter) {
+  // Clients remove the segments "." and ".." from a path, so "-" can stand for any name.
+  if (route.has_database_parameter || name == "-") {
     call.input.read_parsed("database", name,
                            [](const std::string& text) { return Result<std::string>(text); });
   }
+  call.has_cluster_token = identity.database_id == 0;
+  std::optional<std::string> present_name;
+  if (name && !call.has_cluster_token) {
+    CO_ASSIGN_OR_RETURN(present_name, co_await fetch_database_name(
+                                          call.session.client, DatabaseId{identity.database_id}));
+  }
   // A token of another database must not learn whether this name exists.
-  const bool is_own_database = name == identity.database_name;
+  const bool is_own_database = name && (name == identity.database_name || name == present_name);
   CO_RETURN_IF_ERROR(
       check_scope(identity, route.scopes, is_own_database ? identity.database_id : 0));
   if (!name) co_return {};
+  if (present_name && name != present_name) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "the token's database has been renamed from {} to {}", quote_text(*name),
+                         quote_text(*present_name));
+  }
   CO_ASSIGN_OR_RETURN(call.database, co_await call.session.client.open_database(*name));
   const auto database_id = static_cast<uint64_t>(call.database->get_route().database_id);
   if (identity.database_id != 0 && identity.database_id != database_id) {

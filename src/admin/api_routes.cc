@@ -236,7 +236,13 @@ Task<Result<Json>> handle_list_activity(ApiCall& call) {
   for (DatabaseActivity& activity : activities) {
     tasks.push_back(describe_activity(call.session, std::move(activity), call.database != nullptr));
   }
-  const Json databases = co_await wait_for_all(call.session.runtime, std::move(tasks));
+  Json databases = co_await wait_for_all(call.session.runtime, std::move(tasks));
+  if (call.database && call.has_cluster_token) {
+    if (const DatabaseId id = call.database->get_route().parent_id; id != DatabaseId::kNone) {
+      CO_ASSIGN_OR_RETURN(const auto name, co_await fetch_database_name(call.session.client, id));
+      databases[0]["parent_name"] = name ? Json(*name) : Json();
+    }
+  }
   co_return Json{{"databases", databases},
                  {"next_cursor", request.sorts_by_load ? Json() : next_cursor}};
 }

@@ -18,6 +18,7 @@ struct ApiCall {
   std::map<std::string, std::string> path_values;  // By placeholder, for example "{node}".
   // The database of the placeholder or the parameter `database`; nullptr if there is neither.
   std::unique_ptr<Database> database;
+  bool has_cluster_token = false;  // Otherwise the caller may learn no other database's name.
 };
 
 struct ApiRoute {

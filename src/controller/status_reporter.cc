@@ -86,16 +86,15 @@ void StatusReporter::on_database_change(const DatabaseRecord* previous,
     const ShardId parent_id = get_logical_parent_id(current);
     const ShardInfo* left = map.find_left_child(parent_id);
     const ShardId left_id = left != nullptr ? left->id : map.get_next_shard_id();
-    running_splits_.emplace(current.id, SplitActivity{.database_name = current.name,
-                                                      .parent_id = parent_id,
-                                                      .left_id = left_id,
-                                                      .unix_time_ms = unix_time_ms});
+    running_splits_.emplace(
+        current.id,
+        SplitActivity{.parent_id = parent_id, .left_id = left_id, .unix_time_ms = unix_time_ms});
     return;
   }
   if (previous == nullptr || !previous->split) return;
   const auto entry = running_splits_.extract(current.id);
   if (entry.empty() || current.is_deleted) return;
-  SplitActivity& split = finished_splits_.emplace_front(entry.mapped());
+  SplitActivity& split = finished_splits_.emplace_front(current.id, entry.mapped()).second;
   split.is_running = false;
   split.unix_time_ms = unix_time_ms;
   const ShardMap map = current.map.get_logical_map();
@@ -145,10 +144,15 @@ ClusterActivity StatusReporter::get_cluster_activity() const {
       server.ingested_bytes_per_second += shard.ingested_bytes_per_second;
     }
   }
+  const auto add_split = [&](DatabaseId id, const SplitActivity& split) {
+    if (const DatabaseRecord* database = context_.catalog.find_database(id))
+      cluster.splits.emplace_back(split).database_name = database->name;
+  };
   for (const auto& [id, split] : running_splits_) {
-    if (cluster.splits.size() < kMaxListedSplitCount) cluster.splits.push_back(split);
+    if (cluster.splits.size() < kMaxListedSplitCount) add_split(id, split);
   }
-  cluster.splits.insert(cluster.splits.end(), finished_splits_.begin(), finished_splits_.end());
+  for (const auto& [id, split] : finished_splits_) add_split(id, split);
+  *cluster.unavailable_database_count = select_unavailable(SIZE_MAX).size();
   return cluster;
 }
 
@@ -241,6 +245,19 @@ std::vector<DatabaseId> StatusReporter::select_by_name(const ListDatabasesReques
   return ids;
 }
 
+std::set<DatabaseId> StatusReporter::select_unavailable(size_t max_count) const {
+  std::set<DatabaseId> unavailable_ids;
+  for (const auto& [name, server] : context_.catalog.get_servers()) {
+    if (context_.monitor.is_up(name)) continue;
+    for (const DatabaseId id : server.database_ids) {
+      if (unavailable_ids.size() == max_count) break;
+      const DatabaseRecord* database = context_.catalog.find_database(id);
+      if (database != nullptr && lacks_servers(*database)) unavailable_ids.insert(id);
+    }
+  }
+  return unavailable_ids;
+}
+
 std::vector<DatabaseId> StatusReporter::select_by_load(const ListDatabasesRequest& request,
                                                        const ShardActivities& activities) const {
   std::vector<std::pair<double, DatabaseId>> loads;
@@ -250,15 +267,7 @@ std::vector<DatabaseId> StatusReporter::select_by_load(const ListDatabasesReques
         context_.options.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
   }
   std::ranges::sort(loads, std::greater());
-  std::set<DatabaseId> unavailable_ids;
-  for (const auto& [name, server] : context_.catalog.get_servers()) {
-    if (context_.monitor.is_up(name)) continue;
-    for (const DatabaseId id : server.database_ids) {
-      if (unavailable_ids.size() == request.max_count) break;
-      const DatabaseRecord* database = context_.catalog.find_database(id);
-      if (database != nullptr && lacks_servers(*database)) unavailable_ids.insert(id);
-    }
-  }
+  const std::set<DatabaseId> unavailable_ids = select_unavailable(request.max_count);
   std::erase_if(loads, [&](const auto& load) { return unavailable_ids.contains(load.second); });
   for (const DatabaseId id : unavailable_ids | std::views::reverse)
     loads.emplace(loads.begin(), 0, id);

@@ -33,12 +33,13 @@ class StatusReporter {
   [[nodiscard]] std::vector<DatabaseId> select_by_name(
       const ListDatabasesRequest& request, DatabaseId parent_id = DatabaseId::kNone) const;
   [[nodiscard]] bool lacks_servers(const DatabaseRecord& database) const;
+  [[nodiscard]] std::set<DatabaseId> select_unavailable(size_t max_count) const;
   [[nodiscard]] std::vector<DatabaseId> select_by_load(const ListDatabasesRequest& request,
                                                        const ShardActivities& activities) const;
 
   const TermContext& context_;
   std::map<DatabaseId, SplitActivity> running_splits_;
-  std::deque<SplitActivity> finished_splits_;  // The latest first.
+  std::deque<std::pair<DatabaseId, SplitActivity>> finished_splits_;  // The latest first.
   int64_t extra_partition_count_ = 0;  // Placed partitions beyond one for each logical shard.
 };
 

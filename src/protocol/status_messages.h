@@ -28,6 +28,7 @@ struct ClusterActivity {
   uint64_t shard_count = 0;
   std::vector<ServerActivity> servers;  // The shard servers.
   std::vector<SplitActivity> splits;    // The running ones, then the latest of this term.
+  Since<8, std::optional<uint64_t>> unavailable_database_count;  // See lacks_servers.
 };
 
 struct GetClusterActivityRequest {

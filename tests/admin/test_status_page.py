@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import tempfile
+from urllib.parse import urlencode
 
 import pytest
 from selenium import webdriver
@@ -30,6 +31,7 @@ def browser():
         "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     ]:
         options.add_argument(f"--{argument}")
+    options.accept_insecure_certs = True  # test_access.py verifies the certificate.
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     # Chromium leaves a directory in TMPDIR, whose path must be short enough for a socket.
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
@@ -298,7 +300,7 @@ def test_page_creates_and_shows_a_branch(cluster, api, browser, load_database):
     wait_until(lambda: "already exists" in status.text, "the refusal is shown")
     name_input.send_keys("-test\n")
     view = browser.find_element(By.ID, "database")
-    wait_until(lambda: "branch of id" in view.text.lower(), "the branch is shown")
+    wait_until(lambda: "branch of db" in view.text.lower(), "the branch is shown")
     assert cluster.show_database("db-test")["branch"]["lsn"] == lsn
     click_link(browser, "#database", "Databases")
     wait_for_names(browser, lambda names: "db" in names)
@@ -346,3 +348,156 @@ def test_idle_database_without_its_servers_is_unavailable(
     wait_for_health(browser, expected_text)
     wait_for_row(browser, "#databases", lambda row: row[0] == "db" and row[-1] == "unavailable")
     assert api.call("GET", "/v1/activity", order="load")["databases"][0]["name"] == "db"
+
+
+def open_database_page(browser, client, name):
+    """Returns the branch form's name field."""
+    browser.get(f"http://{client.address}/#{urlencode({'token': client.token, 'database': name})}")
+    wait_for_text(browser, "#database h2", f"/ {name}")
+    field = browser.find_element(By.ID, "branch-name")
+    wait_until(field.is_displayed, "the form is shown")
+    return field
+
+
+def wait_for_text(browser, selector, expected_text):
+    script = "return document.querySelector(arguments[0])?.textContent ?? ''"
+    wait_until(
+        lambda: expected_text in browser.execute_script(script, selector),
+        f"{selector} contains {expected_text}",
+    )
+
+
+def test_split_and_parent_follow_a_renamed_database(cluster, api, browser, load_database):
+    load_database(cluster)
+    cluster.run("shard", "split", "db", "--shard=1")
+    cluster.run("database", "branch", "copy", "--from=db")
+    cluster.run("database", "rename", "db", "former")
+    cluster.run("database", "rename", "copy", "db")
+    open_page(browser, api)
+    assert wait_for_row(browser, "#splits", bool)[0] == "former"
+
+    open_database_page(browser, api, "db")
+    wait_for_text(browser, "#database .tiles", "Branch of former")
+    assert browser.find_elements(By.CSS_SELECTOR, ".tiles a[href='#database=former']")
+    own_api = HttpClient(api.address, create_token(cluster, "read", "--database=db"))
+    assert "parent_name" not in own_api.call("GET", "/v1/activity", database="db")["databases"][0]
+    cluster.run("database", "delete", "former", "--force")
+    wait_for_text(browser, "#database .tiles", "Branch of a deleted database")
+    assert api.call("GET", "/v1/cluster")["splits"] == []
+
+
+def test_branch_form_sends_one_request(start_cluster, browser, load_database):
+    cluster = start_cluster("--controllers=1", "--shard-servers=1", has_hooks=True)
+    load_database(cluster)
+    field = open_database_page(browser, HttpClient.connect(cluster), "db")
+    browser.execute_script(
+        """const send = fetch; window.postCount = 0;
+        window.fetch = (url, options) => {
+          postCount += options.method === "POST"; return send(url, options); }"""
+    )
+    with cluster.hold_at_hook("hold.branch.planned"):
+        field.send_keys("copy\n\n")
+        browser.find_element(By.ID, "create-branch").click()
+        assert browser.execute_script("return postCount") == 1
+    wait_for_text(browser, "#database h2", "/ copy")
+    assert browser.find_element(By.ID, "branch-status").text == ""
+
+
+def test_branch_form_takes_another_token_and_is_empty_for_another_database(
+    cluster, api, browser, load_database
+):
+    load_database(cluster)
+    monitor = HttpClient(api.address, create_token(cluster, "monitor"))
+    field = open_database_page(browser, monitor, "db")
+    field.send_keys("copy\n")
+    token_field = browser.find_element(By.ID, "token")
+    wait_until(token_field.is_displayed, "the refusal offers the token form")
+    assert "--scope cluster-admin" in browser.find_element(By.ID, "token-form").text
+    token_field.send_keys(api.token + "\n")
+    field.send_keys("\n")
+    wait_for_text(browser, "#database h2", "/ copy")
+
+    wait_until(field.is_displayed, "the form is shown")
+    field.send_keys("db\n")
+    wait_for_text(browser, "#branch-status", "already exists")
+    click_link(browser, "#database .tiles", "db")
+    wait_for_text(browser, "#database h2", "/ db")
+    assert field.get_attribute("value") == browser.find_element(By.ID, "branch-status").text == ""
+
+
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_token_of_a_renamed_database_gets_the_cause_and_the_new_name(
+    cluster, api, browser, is_name_reused
+):
+    cluster.run("database", "create", "shop", "--shards=1")
+    own_api = HttpClient(api.address, create_token(cluster, "admin", "--database=shop"))
+    open_page(browser, own_api)
+    wait_for_health(browser, "Healthy: this database")
+    cluster.run("database", "rename", "shop", "store")
+    if is_name_reused:
+        cluster.run("database", "create", "shop", "--shards=1")
+    wait_for_text(browser, "#error", 'renamed from "shop" to "store"')
+    assert browser.find_element(By.ID, "token").is_displayed()
+    assert own_api.request("DELETE", "/v1/databases/{database}", database="shop").status == 403
+    browser.get(f"http://{api.address}/#database=store")
+    wait_for_text(browser, "#database h2", "store")
+
+
+def test_health_counts_unavailable_databases_of_all_pages(start_cluster, browser):
+    cluster = start_cluster("--controllers=1", "--shard-servers=1")
+    api = HttpClient.connect(cluster)
+    for index in range(38):
+        api.call("POST", "/v1/databases", {"name": f"db{index}", "shard_count": 1})
+    cluster.kill_node("shard-1")
+    open_page(browser, api)
+    wait_for_health(browser, "38 of 38 databases lack servers", "and at least 20 more")
+    wait_for_text(browser, "#totals", "Quarantined copiesunknown")
+
+
+def test_every_branch_of_a_database_named_as_a_dot_segment_is_listed(
+    cluster, api, browser, load_database
+):
+    load_database(cluster)
+    names = [f"copy{index:02}" for index in range(26)]
+    for name in names[1:]:
+        api.call("POST", "/v1/databases/{database}/branches", {"name": name}, database="db")
+    cluster.run("database", "rename", "db", "..")
+    open_database_page(browser, api, "..").send_keys(f"{names[0]}\n")
+    wait_for_text(browser, "#database h2", f"/ {names[0]}")
+    click_link(browser, "#database .tiles", "..")
+    wait_for_row(browser, "#branches", bool)
+    assert [row[0] for row in read_rows(browser, "#branches")] == names[:25]
+    click_link(browser, "#branches", "Next page")
+    wait_for_row(browser, "#branches", lambda row: row[0] == names[25])
+    click_link(browser, "#branches", "First page")
+    wait_for_row(browser, "#branches", lambda row: row[0] == names[0])
+
+
+def test_page_stays_on_https_through_a_standby_and_a_failover(cluster, api, browser):
+    active_name = cluster.find_active_controller()
+    (standby_name,) = {"controller-1", "controller-2"} - {active_name}
+    standby = HttpClient.connect(cluster, standby_name)
+    browser.get(f"https://{standby.address}/#token={api.token}")
+    wait_for_health(browser, "Healthy")
+    assert browser.current_url.startswith(f"https://{api.address}/")
+    cluster.kill_node(active_name)
+    wait_for_health(browser, f"Open {standby_name}")
+    cluster.find_active_controller()
+    click_link(browser, "#health", f"Open {standby_name}")
+    wait_for_health(browser, "Degraded", f"down: {active_name}")
+    assert browser.current_url.startswith(f"https://{standby.address}/")
+
+
+def test_branch_without_the_object_store_is_not_reported_as_refused(
+    cluster, api, browser, load_database
+):
+    load_database(cluster)
+    field = open_database_page(browser, api, "db")
+    objects = (cluster.directory / "objects").rename(cluster.directory / "moved_objects")
+    wait_for_health(browser, "Degraded: the check of the object store fails")
+    wait_for_row(browser, "#database", lambda row: row[0] == "2")
+    field.send_keys("copy\n")
+    wait_for_text(browser, "#branch-status", "The branch may still be created")
+    objects.rename(cluster.directory / "objects")
+    wait_for_health(browser, "Healthy")
+    wait_for_row(browser, "#branches", lambda row: row[0] == "copy")

@@ -4,10 +4,10 @@ const CHECK_LABELS = { etcd: "etcd", object_store: "the object store", leadershi
 const VISIBLE_NAME_COUNT = 5;
 
 // Returns no problem if names is empty.
-function describeNames(label, names) {
+function describeNames(label, names, isPartial = false) {
   if (names.length === 0) return [];
   const hiddenCount = names.length - VISIBLE_NAME_COUNT;
-  const suffix = hiddenCount > 0 ? ` and ${hiddenCount} more` : "";
+  const suffix = hiddenCount > 0 ? ` and ${isPartial ? "at least " : ""}${hiddenCount} more` : "";
   return [`${label} ${names.slice(0, VISIBLE_NAME_COUNT).join(", ")}${suffix}`];
 }
 
@@ -23,15 +23,20 @@ export function listFailedChecks(readiness) {
 export function listNodeProblems(cluster, servers) {
   // A server that is marked as lost is a problem until its replicas are replaced.
   const nodes = [...cluster.controllers, ...servers.filter((node) => !node.is_lost || node.replica_count > 0)];
-  return describeNames("down:", nodes.filter((node) => !node.is_up).map((node) => node.name));
+  const count = cluster.unavailable_database_count;
+  return [
+    ...describeNames("down:", nodes.filter((node) => !node.is_up).map((node) => node.name)),
+    ...(count > 0 ? [`${count} of ${cluster.database_count} databases lack servers`] : []),
+  ];
 }
 
-export function listDatabaseProblems(databases, quarantine) {
+export function listDatabaseProblems(databases, quarantine, isPartial = false) {
   const listNames = (predicate) => databases.filter(predicate).map((database) => JSON.stringify(database.name));
   return [
-    ...describeNames("no answer from the log of", listNames((database) => database.is_log_reachable === false)),
+    ...describeNames("no answer from the log of",
+      listNames((database) => database.is_log_reachable === false), isPartial),
     ...describeNames("unavailable shards in",
-      listNames((database) => database.shards.some((shard) => shard.is_reachable === false))),
+      listNames((database) => database.shards.some((shard) => shard.is_reachable === false)), isPartial),
     ...(quarantine.entry_count > 0 ? ["reads of quarantined pages fail"] : []),
   ];
 }

@@ -24,6 +24,8 @@ let refreshNumber = 0;
 let refreshTimer;
 let updateTime = null;  // Of the data on the page, while it is shown as current.
 let controllers = [];  // As of the last update.
+let formDatabase = null;  // The database to which the content of the branch form applies.
+let formNeedsToken = false;  // The token may read that database, but not branch it.
 
 // A fragment is never sent to a server. The token leaves it at once, so that links can be shared.
 function takeTokenFromUrl() {
@@ -124,7 +126,8 @@ async function loadOverview() {
     setContent("splits", views.createSplitTable(cluster.splits));
     setContent("nodes", views.createNodeTable(cluster, nodes));
     controllers = cluster.controllers;
-    return [...listNodeProblems(cluster, nodes), ...listDatabaseProblems(activity.databases, quarantine)];
+    const isPartial = activity.databases.length < cluster.database_count;
+    return [...listNodeProblems(cluster, nodes), ...listDatabaseProblems(activity.databases, quarantine, isPartial)];
   };
 }
 
@@ -134,8 +137,11 @@ async function loadDatabase(database) {
     ...["activity", "quarantine"].map((path) => fetchDocument(path, { database })),
     ...clusterPaths.map((path) => fetchDocument(path)),
   ]);
-  const branches = cluster &&
-    await fetchDocument("activity", { parent_id: activity.databases[0].id, limit: PAGE_SIZE });
+  const cursor = getFragment().get("after") ?? "";
+  const branches = cluster && {
+    ...await fetchDocument("activity", { parent_id: activity.databases[0].id, cursor, limit: PAGE_SIZE }),
+    isFirstPage: cursor === "",
+  };
   return () => {
     setContent("database", views.createDatabaseView(activity.databases[0], entries, branches));
     controllers = cluster?.controllers ?? [];
@@ -182,8 +188,11 @@ function checkDataAge() {
 }
 
 function showView(id) {
-  for (const other of ["token-form", "overview", "database"]) getElement(other).hidden = other !== id;
+  for (const other of ["overview", "database"]) getElement(other).hidden = other !== id;
+  getElement("token-form").hidden = id !== "token-form" && !(id === "database" && formNeedsToken);
   getElement("branch-form").hidden = id !== "database" || getTokenDatabase() !== null;
+  setContent("token-scope", [id === "database" ? "cluster-admin" : "monitor"]);
+  setContent("token-command", [`pagestore token create --scope ${getElement("token-scope").textContent}`]);
 }
 
 function showError(error) {
@@ -201,6 +210,7 @@ async function refresh() {
   takeTokenFromUrl();
   const number = ++refreshNumber;
   const database = getFragment().get("database") ?? getTokenDatabase();
+  if (database !== formDatabase) resetBranchForm(database);
   const checkRequest = fetchFailedChecks();
   checkRequest.then((checks) => {
     const lacksData = number === refreshNumber && updateTime === null && getElement("token-form").hidden;
@@ -236,26 +246,41 @@ function changePage(newCursors) {
   refreshTimer = setTimeout(refresh, 100);  // Combines keystrokes.
 }
 
-async function createBranch(form) {
+function resetBranchForm(database) {
+  formDatabase = database;
+  formNeedsToken = false;
+  getElement("branch-form").reset();
+  getElement("branch-form").hidden = true;  // Until the page shows that database.
+  setContent("branch-status", []);
+}
+
+async function createBranch() {
   const name = getElement("branch-name").value;
   const lsn = getElement("branch-lsn").value.trim();
   const time = getElement("branch-time").value.trim();
-  const parent = encodeURIComponent(getFragment().get("database"));
+  const database = formDatabase;
+  getElement("create-branch").disabled = true;  // That also prevents a submission by Enter.
   setContent("branch-status", ["Creating the branch"]);
   try {
-    await fetchDocument(`databases/${parent}/branches`, {}, { name, ...(lsn && { lsn }), ...(time && { time }) });
+    await fetchDocument("databases/-/branches", {}, { database, name, ...(lsn && { lsn }), ...(time && { time }) });
   } catch (error) {
-    setContent("branch-status", [`Cannot create the branch: ${error.message}`]);
+    const isSamePage = database === formDatabase;
+    const subject = isSamePage ? "branch" : `branch of ${database}`;
+    setContent("branch-status", [error.status === undefined
+      ? `No answer (${error.message}). The ${subject} may still be created.`
+      : `Cannot create the ${subject}: ${error.message}`]);
+    formNeedsToken = isSamePage && error.status === 403;
+    refresh();
     return;
+  } finally {
+    getElement("create-branch").disabled = false;
   }
-  setContent("branch-status", []);
-  form.reset();
   location.hash = new URLSearchParams({ database: name });
 }
 
 getElement("branch-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  createBranch(event.target);
+  createBranch();
 });
 getElement("search").addEventListener("input", () => changePage([""]));
 getElement("order").addEventListener("change", () => changePage([""]));
@@ -265,6 +290,7 @@ getElement("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
   event.target.reset();
+  formNeedsToken = false;
   refresh();
 });
 getElement("health").addEventListener("click", (event) => {

@@ -115,6 +115,9 @@ function createDatabaseBadges(database) {
 export function createTotals(cluster, nodes, quarantine) {
   const servers = nodes.filter((node) => !node.is_lost);
   const upCount = servers.filter((node) => node.is_up).length;
+  const quarantineText = quarantine?.unreachable_servers.length > 0
+    ? (quarantine.entry_count > 0 ? `at least ${formatCount(quarantine.entry_count)}` : "unknown")
+    : formatCount(quarantine?.entry_count) ?? "–";
   return [
     createTile("Servers up", `${upCount} of ${servers.length}`, upCount < servers.length ? "bad" : ""),
     createTile("Databases", formatCount(cluster.database_count)),
@@ -122,8 +125,7 @@ export function createTotals(cluster, nodes, quarantine) {
     createTile("Read attempts/s", formatCount(sumField(cluster.shard_servers, "reads_per_second"))),
     createTile("Ingest, all replicas",
       formatBytes(sumField(cluster.shard_servers, "ingested_bytes_per_second"), "/s")),
-    createTile("Quarantined copies", formatCount(quarantine?.entry_count) ?? "–",
-      quarantine?.entry_count > 0 ? "bad" : ""),
+    createTile("Quarantined copies", quarantineText, quarantine?.entry_count > 0 ? "bad" : ""),
   ];
 }
 
@@ -225,14 +227,23 @@ function createShardTable(database) {
   ], database.shards);
 }
 
-function createBranchSection({ databases, next_cursor: nextCursor }) {
+function describeParent({ parent_name: name }) {
+  if (name === undefined) return "Branch point";
+  return name === null ? "Branch of a deleted database" : ["Branch of ", createDatabaseLink(name)];
+}
+
+// The fragment's `after` is the cursor of the page of branches.
+function createBranchSection(parentName, { databases, next_cursor: nextCursor, isFirstPage }) {
+  const createPageLink = (text, cursor) => createElement("a",
+    { href: `#${new URLSearchParams({ database: parentName, ...(cursor && { after: cursor }) })}` }, text);
   return createElement("section", { id: "branches" },
     createElement("h2", {}, "Branches"),
     createTable([
       ["Name", "text", (branch) => createDatabaseLink(branch.name, branch.id, branch.has_utf8_name)],
       ["Branch point", "code", (branch) => branch.branch.lsn],
     ], databases),
-    nextCursor !== null && createNote(`Only the first ${databases.length} are listed.`));
+    createElement("p", {}, !isFirstPage && createPageLink("First page"), " ",
+      nextCursor !== null && createPageLink("Next page", nextCursor)));
 }
 
 // branches is undefined for a database's token, which can list no other database.
@@ -244,7 +255,7 @@ export function createDatabaseView(activity, quarantine, branches) {
       createTile("Commit LSN", database.commit_lsn ?? "no answer", database.commit_lsn ? "" : "bad"),
       createTile("Retention LSN", database.retention_lsn),
       createTile("Log leader", database.log_leader),
-      ...(database.branch ? [createTile(`Branch of ID ${database.branch.parent_id}`, database.branch.lsn)] : []),
+      ...(database.branch ? [createTile(describeParent(database), database.branch.lsn)] : []),
       ...LOAD_COLUMNS.map(([heading, , getContent]) => createTile(heading, getContent(database))),
       createTile("Lag", formatBytes(database.lag_bytes) ?? "–")),
     ...createQuarantineSection(quarantine),
@@ -256,6 +267,7 @@ export function createDatabaseView(activity, quarantine, branches) {
       createNote("Children lie below their parent. Blue: active, by load. Amber: staged by a running split. " +
         "Outline: sealed, serves older LSNs. Red border: has quarantined pages.")),
     createElement("section", {}, createElement("h2", {}, "Shards"), createShardTable(database)),
-    branches?.databases.length > 0 && createBranchSection(branches),
+    (branches?.databases.length > 0 || branches?.isFirstPage === false) &&
+      createBranchSection(database.name, branches),
   ];
 }

@@ -68,7 +68,8 @@ class LoadFixture : public ClusterFixture {
         const auto response =
             simulator_.run_task(endpoint_->call(addresses[index], PingRequest{}, 1s));
         for (const ShardActivity& shard : response->shards) {
-          loads[{name, index}] += static_cast<double>(shard.reads_per_second) / kWorkerReadsPerSecond;
+          loads[{name, index}] +=
+              static_cast<double>(shard.reads_per_second) / kWorkerReadsPerSecond;
         }
       }
     }
