@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <filesystem>
 
 #include "net/http_client.h"
 
@@ -142,6 +143,20 @@ void ArgumentList::accept_time_units() {
       uint32_t count = 0;
       if (text.ends_with(unit) && parse_argument(text.substr(0, text.size() - unit.size()), count))
         return parse(std::to_string(count * seconds));
+    }
+    Status status = parse(text);
+    if (!status) status.error().message += "; an integer can have the unit s, m, min, h or d";
+    return status;
+  };
+}
+
+void ArgumentList::refuse_unexpanded_home() {
+  Argument& argument = arguments_.back();
+  argument.parse = [parse = argument.parse](std::string_view text) -> Status {
+    // An earlier release can have created that directory.
+    if (std::error_code error; text.starts_with("~/") && !std::filesystem::exists("~", error)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "'~' is not expanded in '{}'; give the whole path", text);
     }
     return parse(text);
   };

@@ -114,7 +114,10 @@ class ArgumentList {
     arguments_.push_back(
         {std::move(name), std::move(value_name), std::move(description), is_required,
          [&value](std::string_view text) { return parse_argument(text, value); }, kValueType<T>});
+    const std::string_view kind = arguments_.back().value_name;
+    if (kind.starts_with("DIR") || kind == "FILE" || kind == "LOCATION") refuse_unexpanded_home();
   }
+  void refuse_unexpanded_home();
 
   std::vector<Argument> arguments_;
 };

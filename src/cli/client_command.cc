@@ -1,6 +1,7 @@
 #include "cli/client_command.h"
 
 #include "base/environment.h"
+#include "net/host_and_port.h"
 #include "net/system_runtime.h"
 #include "node/local_cluster.h"
 #include "security/local_registry.h"
@@ -16,6 +17,7 @@ Result<std::vector<Address>> find_controller_addresses(const GlobalOptions& opti
     if (const Status status = parse_argument(variable, addresses); !status)
       return wrap_error(status.error(), "PAGESTORE_CONTROLLER: {}", status.error().message);
   }
+  for (const Address& address : addresses) RETURN_IF_ERROR(parse_address(address));
   return addresses;
 }
 
@@ -62,7 +64,7 @@ Result<CredentialsPtr> load_node_credentials(const GlobalOptions& options,
 }
 
 Status ClientCommand::check_usage(const GlobalOptions& options) {
-  if (!options.controller_addresses.empty() || !options.cluster_directory.empty()) return {};
+  if (options.controller_addresses.empty() && !options.cluster_directory.empty()) return {};
   RETURN_IF_ERROR(make_client_options(options));
   return {};
 }

@@ -227,9 +227,10 @@ class DeleteCommand final : public DatabaseCommand {
                         co_await delete_database(context, database, is_forced_));
     context.options.print_result(
         document,
-        fmt::format("deleted database {}\nIf it has followed a server, drop the replication slot "
-                    "there, by default {}.",
-                    get_database_name(), wal_source::make_slot_name(get_database_name())));
+        fmt::format(
+            "deleted database {}\nIf it has followed a server, drop its replication slot "
+            "there. By default, that has the database's name at its import, not a later one.",
+            get_database_name()));
     co_return {};
   }
 

@@ -27,7 +27,9 @@ Task<> notify_when_ready(Future<Status> future, Signal& finished) {
 
 Status RouteCache::check_exists() const {
   if (!is_deleted_) return {};
-  return make_error(ErrorCode::kNotFound, "database '{}' has been deleted", route_.name);
+  return make_error(ErrorCode::kNotFound,
+                    "database '{}' has been deleted, or replaced by a recovery from the archive",
+                    route_.name);
 }
 
 Status RouteCache::check_readable(Lsn lsn) const {

@@ -17,6 +17,9 @@ Status verify_version(uint16_t protocol_version) {
   if (protocol_version >= kFirstRollingVersion && protocol_version <= get_program_version() + 1) {
     return {};
   }
+  if (protocol_version == ('H' | 'T' << 8))
+    return make_error(ErrorCode::kCorruption,
+                      "the peer answers with HTTP; use the node's first port");
   return make_error(ErrorCode::kCorruption,
                     "unsupported protocol: protocol_version={} expected_version={}",
                     protocol_version, get_program_version());

@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <boost/asio/io_context.hpp>
-#include <charconv>
 
 #include "base/log.h"
 #include "net/authenticator.h"
+#include "net/host_and_port.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
 
@@ -46,27 +46,6 @@ struct WriteJob {
   std::atomic<uint32_t> claimed_count = 0;
   std::atomic<uint32_t> written_count = 0;
 };
-
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-Result<HostAndPort> parse_address(const Address& address) {
-  const size_t colon_index = address.rfind(':');
-  if (colon_index != Address::npos && colon_index != 0) {
-    HostAndPort parsed{.host = address.substr(0, colon_index)};
-    if (parsed.host.starts_with('[') && parsed.host.ends_with(']')) {
-      parsed.host = parsed.host.substr(1, parsed.host.size() - 2);
-    }
-    const char* end = address.data() + address.size();
-    const auto result = std::from_chars(address.data() + colon_index + 1, end, parsed.port);
-    if (result.ec == std::errc() && result.ptr == end) return parsed;
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "address must be HOST:PORT with a port of at most 65535: address=\"{}\"",
-                    address);
-}
 
 void resolve_and_connect(boost::asio::io_context& context, const HostAndPort& target,
                          const std::shared_ptr<TcpConnection>& connection) {

@@ -105,7 +105,12 @@ Task<Result<S3Credentials>> load_profile(std::string path, std::string profile_n
     co_return make_error(ErrorCode::kInvalidArgument, "{} has no profile={}", path,
                          quote_text(profile_name));
   }
-  const auto get_value = [&](const char* key) { return profile->second.get(key, ""); };
+  const auto get_value = [&](const char* key) {
+    const auto entry = std::ranges::find_if(profile->second, [&](const auto& child) {
+      return absl::EqualsIgnoreCase(child.first, key);
+    });
+    return entry != profile->second.end() ? entry->second.data() : std::string();
+  };
   co_return validate_credentials(
       {get_value("aws_access_key_id"), get_value("aws_secret_access_key"),
        get_value("aws_session_token")},

@@ -28,7 +28,8 @@ Result<Timestamp> parse_timestamp(std::string_view text) {
   // A space in a format matches any amount of white space.
   for (const char* format :
        {"%Y-%m-%d %H:%M:%E*S %Ez", "%Y-%m-%d%ET%H:%M:%E*S %Ez", "%Y-%m-%d %H:%M:%E*S UTC",
-        "%Y-%m-%d %H:%M %Ez", "%Y-%m-%d%ET%H:%M %Ez", "%Y-%m-%d %H:%M UTC"}) {
+        "%Y-%m-%d %H:%M:%E*S GMT", "%Y-%m-%d %H:%M GMT", "%Y-%m-%d %H:%M %Ez",
+        "%Y-%m-%d%ET%H:%M %Ez", "%Y-%m-%d %H:%M UTC"}) {
     if (absl::Time time; absl::ParseTime(format, normalized_text, &time, nullptr)) {
       return convert_time(time);
     }

@@ -24,6 +24,13 @@ PAGE = ["db", "--relation=1663/5/16384", "--fork=main", "--block=1"]
         (["page", "get", "db", "--relation=5/16384", "--block=0"], "TABLESPACE/DATABASE/RELATION"),
         (["page", "get", "db", "--relation=1/2/3", "--block=4294967295"], "last block number"),
         (["shard", "split", "db", "--shard=1", "--cut-hash=xyz"], "hexadecimal"),
+        (["database", "list", "--controller=127.0.0.1"], "must be HOST:PORT"),
+        (
+            ["database", "create", "db", "--shards=1", "--retention=1w"],
+            "the unit s, m, min, h or d",
+        ),
+        (["log-server", "--check-config", "--data-directory=~/data"], "'~' is not expanded"),
+        (["cluster", "up", "--object-store=~/objects"], "'~' is not expanded"),
     ],
 )
 def test_usage_error_has_status_2_and_names_the_cause(tmp_path, arguments, message):
@@ -167,3 +174,10 @@ def test_failed_import_leaves_no_database(cluster):
 
         relation_file.write_bytes(content)
         assert cluster.run_json(*create, backup_directory)["commit_lsn"] != "0/0"
+
+
+def test_http_port_as_controller_address_is_named(cluster):
+    address = cluster.get_node("controller-1").metrics_url.split("/")[2]
+    options = [f"--controller={address}", f"--credentials={cluster.directory}/credentials"]
+    result = cluster.run("database", "list", *options, check=False)
+    assert b"answers with HTTP" in result.stderr

@@ -1,6 +1,7 @@
 """Stock clients of `pagestore wal serve`."""
 
 import json
+import re
 import signal
 import socket
 import struct
@@ -221,3 +222,35 @@ def test_client_passes_a_record_above_16_mib(
         cursor = connection.cursor()
         cursor.start_replication(start_lsn=start_lsn)
         cursor.consume_stream(stop_at_end)
+
+
+def test_dropped_table_is_found_in_segments_that_the_compute_has_removed(
+    cluster, create_database, start_compute, start_wal_server, scratch_directory
+):
+    """Follows "Undo a dropped table" of docs/postgresql.md."""
+    create_database()
+    compute = start_compute()
+    compute.run_sql("create table orders as select 7 as id")
+    [(name,)] = compute.run_sql("select pg_walfile_name(pg_current_wal_lsn())")
+    [(start_lsn,)] = compute.run_sql("select pg_switch_wal()", "select pg_current_wal_insert_lsn()")
+    compute.run_sql("drop table orders")
+    for _ in range(3):
+        [(end_lsn,)] = compute.run_sql(
+            "select pg_switch_wal()", "checkpoint", "select pg_current_wal_lsn()"
+        )
+    compute.run_sql("create table later ()")
+
+    archive = scratch_directory / "archive"
+    archive.mkdir()
+    subprocess.run(["truncate", "--size=16M", archive / name], check=True)
+    options = ["-d", format_conninfo(start_wal_server()), f"--endpos={end_lsn}", "--no-loop"]
+    subprocess.run(["pg_receivewal", "-D", archive, *options], check=True, timeout=120)
+    options = [f"--start={start_lsn}", f"--timeline={int(name[:8], 16)}", "--rmgr=Transaction"]
+    dump = subprocess.run(["pg_waldump", "--path", archive, *options], capture_output=True)
+    (lsn,) = re.findall(r"lsn: (\S+),.*COMMIT.*rels:", dump.stdout.decode())
+    directory = scratch_directory / "restored"
+    cluster.run("restore", "db", f"--lsn={lsn}", f"--output-directory={directory}")
+    postgres.grant_to_server_user(directory)
+    with PostgresServer(directory) as restored:
+        restored.start("--listen_addresses=")
+        assert restored.run_sql("select id from orders") == "7"

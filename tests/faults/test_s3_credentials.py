@@ -109,7 +109,7 @@ class CredentialService(http.server.ThreadingHTTPServer):
             "[pages]",
             f"aws_access_key_id = {fields['AccessKeyId']}",
             f"aws_secret_access_key = {fields['SecretAccessKey']}",
-            f"aws_session_token = {fields['SessionToken']}",
+            f"AWS_SESSION_TOKEN = {fields['SessionToken']}",
         ]
         self.profile_path.write_text("\r\n".join(lines), encoding="utf-8")
 

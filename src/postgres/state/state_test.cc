@@ -227,8 +227,9 @@ TEST(OriginFileTest, ParsesWhatItMakesAndDetectsDamage) {
 }
 
 TEST(TimestampTest, ParsesPostgresAndRfc3339FormsWithOffset) {
-  for (const char* text : {"2000-01-01 00:00:01.5+00", "2000-01-01T05:30:01.500+05:30",
-                           "2000-01-01T00:00:01.5Z", "2000-01-01 00:00:01.5 UTC"}) {
+  for (const char* text :
+       {"2000-01-01 00:00:01.5+00", "2000-01-01T05:30:01.500+05:30", "2000-01-01T00:00:01.5Z",
+        "2000-01-01 00:00:01.5 UTC", "2000-01-01 00:00:01.5 GMT"}) {
     EXPECT_EQ(parse_timestamp(text).value().microseconds, 1'500'000) << text;
   }
   EXPECT_EQ(to_string(Timestamp{1'500'000}), "2000-01-01 00:00:01.5+00");
