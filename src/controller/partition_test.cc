@@ -219,8 +219,8 @@ TEST_F(PartitionTest, OverloadedServerLosesShardsThatDoNotReturn) {
     start_reads(list_keys(shard_id, 8), 0.33);
   }
   const auto list_loaded_workers = [&] {
-    std::vector<std::vector<WorkerId>> workers;
-    for (const ShardId shard_id : loaded_ids) workers.push_back(list_primary_workers(shard_id));
+    std::map<ShardId, std::vector<WorkerId>> workers;
+    for (const ShardId shard_id : loaded_ids) workers[shard_id] = list_primary_workers(shard_id);
     return workers;
   };
   run_for(30s);

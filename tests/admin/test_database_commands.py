@@ -63,3 +63,10 @@ def test_release_of_an_absent_lease_fails(cluster):
         assert (result.returncode, b"not found" in result.stderr) == (1, True)
     assert cluster.run_json(*release, "--lsn=0/8")["leases"] == []
     assert b"not found" in cluster.run(*release, "--lsn=0/8", check=False).stderr
+
+
+def test_deletion_names_no_slot_of_a_later_name(cluster):
+    cluster.run("database", "create", "copy", "--shards=1")
+    cluster.run("database", "rename", "copy", "shop")
+    advice = cluster.run("database", "delete", "shop").stdout.decode()
+    assert "name at its import" in advice and "pagestore_shop" not in advice

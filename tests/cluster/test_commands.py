@@ -30,7 +30,7 @@ PAGE = ["db", "--relation=1663/5/16384", "--fork=main", "--block=1"]
             "the unit s, m, min, h or d",
         ),
         (["log-server", "--check-config", "--data-directory=~/data"], "'~' is not expanded"),
-        (["cluster", "up", "--object-store=~/objects"], "'~' is not expanded"),
+        (["log-server", "--check-config", "--object-store=~/objects"], "'~' is not expanded"),
     ],
 )
 def test_usage_error_has_status_2_and_names_the_cause(tmp_path, arguments, message):
