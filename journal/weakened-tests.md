@@ -27,11 +27,11 @@ the fix's entry; [ended-losses.md](ended-losses.md) lists the entries.
 |---|---|---|
 | `OverloadTest` | Its reference p99 takes 30 s instead of 5 s | The short one failed 1 of 20 seeds with and without read leases. The long one is 15% higher on average, but not at the test's seed. Kept |
 | `SlowObjectStoreReceivesEachEntryOnce` | Allows one read for each object, and 25% more writes and listings | Looser in requests, for the read-back. A new limit on uploaded bytes still detects a repeated upload |
-| The controller's repeated scrub pass | Deleted with the scrub | Its replacement has no case with 30 databases |
+| The controller's repeated scrub pass | Deleted with the scrub | `test_scrub_command_reports_skipped_data` has the case with 30 databases |
 
 Not checked by a second reader: the new setup of the test of an accepted store copy and the expected failure that it replaces, the `pg_receivewal` case of `test_wal_end.py`, and the first `ReadBackTest` cases.
 
-Four assertions went with the import's former file filter and have no replacement: its memory with a large server log, a symbolic link within a backup, a stored file above 1 MiB, and `server.crt` in a restore.
+Four assertions went with the import's former file filter. `test_import_input.py` has three again: its memory with a large server log, a symbolic link within a backup, and a stored file above 1 MiB. The fourth required `server.crt` in a restore, which no longer has that file by design.
 
 `test_backup_from_before_a_log_release_loses_no_database[True]` failed 5 of 16 concurrent runs, and 1 of 16 with 15caa1a. Both causes are inferred from the code. In three,
 the recovery succeeded, because the first pointer copy was not collected yet; the test now removes superseded copies. In two, `scrub` returned while the backup that
@@ -43,8 +43,8 @@ A model that wrote none of these changes read them, and ran no test. It skipped 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `LoadBalancerTest`, all 8 cases | Sets `max_partition_count = 1` | **Weaker, and not restored.** The assertions are the same, but no longer apply to the default options. `PartitionTest` has one split for load with partitions. It lacks the moving hot spot, short bursts, the merge of cold children, read replicas and rebalancing |
-| Python tests that start a cluster without `--workers` | d9cac1ad raises the default to at most 8 workers, and `Cluster.start` passes `--workers=2` on 16 or more cores | The same clusters as before, so **these tests do not cover the new default** |
+| `LoadBalancerTest`, all 8 cases | Sets `max_partition_count = 1` | **Weaker, and restored** by five cases of `PartitionTest`; see below. The assertions were the same, but no longer applied to the default options. `PartitionTest` has one split for load with partitions. It lacks the moving hot spot, short bursts, the merge of cold children, read replicas and rebalancing |
+| Python tests that start a cluster without `--workers` | d9cac1ad raises the default to at most 8 workers, and `Cluster.start` passes `--workers=2` on 16 or more cores | These tests did not cover the new default. **Restored:** `Cluster.start` adds no option |
 | `FaultInjector::fail_disk` | Half of the faults go to the unreliable log server, because no seed of `RunsExerciseEveryBackgroundMechanism` had a failed journal write any longer | **Stricter for that server, weaker for the others, and not restored:** each gets half as many disk failures. An additional fault for the log server would keep both |
 | `StorageModelTest` | A run can continue as a branch, except with `kObjectDamage`. After that, `merge_shards` saves the merged shard's manifest (19b00472, after seed 17 failed), and `ObjectDamage` spares barrier files that precede the branch's own log (ff3c6fbe) | As strict until a run's first branch, and **weaker after it,** with the same number of seeds. The saved manifest agrees with `MergeCoordinator`, which saves a backup. The second exemption avoids a real limit: a shard stops if it loses a barrier file that no log reproduces. **Restored:** the model searches its ancestors' logs, and has none of these exemptions |
 | `BackpressureTest` | The writer's window is 120 KiB instead of 256 KiB, for the former rate with one write for each commit | Restored to 256 KiB, together with [the second write](bugs/bug-damaged-last-entry-shortens-log.md) |
@@ -59,7 +59,7 @@ These are as strict as before:
 | `CheckerDetectsCorruptPageWithValidCrc`, and the model's planted defects | Only the new comparison of the newest-version cache is off, so the former check must still find each defect |
 | `test_lost_control_page_fails_no_other_page` | Also removes the cache's intact copy of the page |
 | `ReleaseRepeatsItsReadBackAfterReadsHaveTimedOut` | The same steps, shared with two new cases |
-| `CompactionPolicyTest`, `MergePlannerTest` | The same limits without a newest-version cache. Their bounds on rewritten bytes are not tested with that cache's limits |
+| `CompactionPolicyTest`, `MergePlannerTest` | The same limits without a newest-version cache. `MergeBoundsTest` now has their bounds on rewritten bytes with and without that cache's limits |
 
 ### After 54e35782
 
@@ -116,3 +116,16 @@ For each change, a model that had not written it compared the test with its form
 | `test_sealed_shard_refuses_a_contradicted_page` | Waits until no shard is open before the kill | As strict. Same assertions, and no child can now find the evidence by opening at the restart |
 | `test_readers_of_a_large_record_fit_the_budget` | A budget of 480 MiB instead of 384 | A higher cap, of 576 MiB, which the recorded 822 MiB without the fix still exceeds. Three runs peaked at 0.88 to 0.90 times the budget |
 | `test_truncation_and_reuse` | Runs `VACUUM (FREEZE)`, which waits for pinned pages | As strict for truncation and reuse; the surviving rows are now frozen before their eviction. Under load, plain `VACUUM` once left 192 pages instead of 3. With the background writer stopped at random, 4 of 480 runs left pages, each reported as `cleanup lock contention`; with `FREEZE`, none of 960 did |
+
+## Restorations
+
+| Test | Change |
+|---|---|
+| `PartitionTest` | Has the balancer's moving hot spot, short bursts, merge of cold children, read replicas and rebalancing with the default number of partitions. A first version required that no shard moves for 130 s, and failed: the documented rebalancing moves two idle shards after 120 s. It now requires that of the loaded ones |
+| `test_interrupted_restore_does_not_start` | Skipped if the restore had ended before the signal. A link of 1 MB/s now leaves 50 s for it. A limit on the file size was tried first, but gave an error instead of a signal |
+| `test_new_lsn_is_readable_after_brief_pause` | Skipped below 4 MB/s of appends. A hook now makes the log count as busy, and a missing migration fails the test. The simulator's `FailoverTest` has the measurement of the rate |
+| `test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key` | Skipped after a release of the log. A hook now holds releases, and the precondition is an assertion |
+| `test_fetch_needs_only_the_shard_of_its_pages` | Skipped after a failover during its setup. Its cluster now delays failovers, which the file's tests do not need |
+| `tests/security/test_limits.py` | Also bounds each node's peak resident memory, because the cap on the address space misses a heap that is already mapped |
+| `defect.metadata.publish_without_fencing` | Unchanged. The random simulation misses it, but three cases of `MetadataTest` fail with it |
+| `test_page_creates_and_shows_a_branch` | Expects the parent's name instead of its ID |

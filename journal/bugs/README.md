@@ -635,14 +635,22 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Commands, configuration and others
 
+- [After a rename, a database's token was told that the database does not exist](bug-api-token-loses-renamed-database.md)
+- [The branch form kept the input and the error of another database](bug-branch-form-keeps-other-database.md)
+- [The branch form refused the printed link's token, and offered no other](bug-branch-form-offers-no-token-field.md)
+- [The branch form reported a timeout as a refusal](bug-branch-form-reports-timeout-as-refusal.md)
+- [The branch form sent a request for each click](bug-branch-form-sends-twice.md)
+- [A branch's page named its parent by an ID that no other page shows](bug-branch-page-names-parent-by-id.md)
 - [`--check-config` accepted unusable addresses](bug-check-config-accepts-invalid-addresses.md)
 - [`--check-config` accepted six kinds of invalid configuration](bug-check-config-accepts-invalid-values.md)
 - [A chunk in parts had no limit on its decoded size](bug-chunk-in-parts-has-no-decoded-limit.md)
-- [`database delete` missed an idle writer](bug-delete-guard-misses-idle-writer.md)
 - [A delayed `database delete` deleted a database under a new writer](bug-delayed-deletion-ignores-writer.md)
+- [`database delete` missed an idle writer](bug-delete-guard-misses-idle-writer.md)
+- [`database delete` advised dropping another database's slot](bug-delete-names-slot-of-other-database.md)
 - [One append blocked two log workers for minutes](bug-directory-drops-block-router.md)
 - [A directory's listing could miss an object and its replacement](bug-directory-listing-misses-replaced-object.md)
 - [A copied `name` displaces a running log server](bug-duplicate-name-displaces-server.md)
+- [Errors of addresses, durations and replaced databases named no cause, or a wrong one](bug-errors-name-wrong-cause.md)
 - [The expiry metric omits the CA](bug-expiry-metric-omits-ca.md)
 - [A diverged source got a flush report](bug-flush-report-before-history-check.md)
 - [`wal follow` reports a diverged history while the source's WAL writer hibernates](bug-flush-wait-ignores-hibernation.md)
@@ -653,6 +661,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`page get` timed out at the insert LSN of an idle source](bug-insert-lsn-after-page-header.md)
 - [Two wrong assumptions about the kernel](bug-kernel-differences.md)
 - [A late attempt of a command undid a later command](bug-late-change-undoes-later-command.md)
+- [The manual's search for a dropped table did not work on a compute](bug-manual-finds-no-drop-on-compute.md)
 - [A stale node gave clients a deleted database under its reused name](bug-name-resolves-to-deleted-database.md)
 - [A new local cluster took the ports of a killed one](bug-new-cluster-takes-killed-clusters-ports.md)
 - [`node wait` ignored a timeout below 30 s](bug-node-wait-exceeds-timeout.md)
@@ -668,7 +677,12 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [As shipped, a node trusted every local user](bug-shipped-nodes-trust-local-users.md)
 - [A tenant can exceed its size limit](bug-size-limit-can-be-overridden.md)
 - [A shard that waits for its publications lags for seconds without slowing the writer](bug-slow-publications-prolong-lag.md)
+- [The status page linked a split to the database that had taken its name](bug-split-row-keeps-former-name.md)
 - [Redo accepted a state change with a page image](bug-state-change-with-image.md)
+- [The line of health counted only the listed page of unavailable databases](bug-status-page-counts-one-page.md)
+- [The status page listed 25 branches, and could not branch a database named `..`](bug-status-page-omits-branches.md)
+- [`data-directory = "~/data"` created a directory named `~`](bug-tilde-creates-directory.md)
+- [`--time` refused the times that a Debian server logs](bug-time-in-gmt-is-refused.md)
 - [TLS connections sent neither a server name nor `close_notify`](bug-tls-lacks-server-name.md)
 - [After a rename, a database's token could neither restore nor mount it](bug-token-cannot-restore-renamed-database.md)
 - [Commands exited 0 when their result could not be written](bug-unwritten-result-exits-zero.md)
