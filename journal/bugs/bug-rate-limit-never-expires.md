@@ -9,8 +9,10 @@
 **Fix.** The limit expires 5 s after its last reduction. A rate in full use regains its former value in 2.4 s, so a server with a real limit renews it earlier.
 The first refusal after such an interval sets no limit, since expiry alone would not help a failover that itself gets the refusal. That request still backs off.
 
-**Not fixed.** A server that refuses 10% of the requests at any rate still holds the limit near 5 requests/s. A threshold on the share of refusals
-was not tried. It conflicts with the test that allows 2% of refusals at a real limit.
+**Second fix.** A server that refused 10% of the requests at any rate still held the limit near 5 requests/s. A threshold on the share of refusals alone would allow that share at a real limit.
+But if under 30% are refused because of the rate, one reduction to 0.7 ends the refusals until the rate has grown again. So a refusal soon after such a reduction lifts the limit, until the share reaches 30% or the refusals end.
+At such a share, the first reduction stops at 20 requests/s. My first version lacked that floor, and paced ten requests of a nearly idle worker at 5 a second. It also counted responses, of which refusals arrive first.
 
-**Test.** `IdleRequestPacerTest` in `src/object_store/request_pacer_test.cc`. For the open part, `test_refusals_at_any_rate_do_not_minimize_the_rate` in
-`tests/faults/test_s3_request_rates.py` is expected to fail: the worker fell below 10 requests/s after 180 requests of a flush.
+**Limits.** Refusals of 30% or more still give the minimum. A real limit below about 20 requests/s is probed repeatedly, and one that begins during other refusals is exceeded by up to 30%.
+
+**Tests.** `IdleRequestPacerTest`, `RequestPacerTest.RefusalsAtAnyRateSetNoLimit` and `test_refusals_at_any_rate_do_not_minimize_the_rate`.

@@ -19,7 +19,7 @@ class RequestPacerTest : public testing::Test {
       const TimePoint now = runtime.get_time();
       const std::chrono::duration<double> elapsed = now - std::exchange(refill_time, now);
       token_count = std::min(server_rate / 10, token_count + elapsed.count() * server_rate);
-      const bool is_accepted = token_count >= 1;
+      const bool is_accepted = token_count >= 1 && runtime.get_random() % 100 >= refused_percent;
       if (is_accepted) --token_count;
       co_await sleep_for(runtime, 20ms);
       ++(is_accepted ? accepted_count : refused_count);
@@ -37,6 +37,7 @@ class RequestPacerTest : public testing::Test {
   Runtime& runtime = simulator.add_node("client").get_runtime();
   RequestPacer pacer{runtime};
   double server_rate = 1e6;
+  uint64_t refused_percent = 0;  // At any rate.
   double token_count = 1e5;
   TimePoint refill_time = runtime.get_time();
   int accepted_count = 0;
@@ -54,6 +55,28 @@ TEST_F(RequestPacerTest, RateFollowsTheLimitOfTheServer) {
   run_phase(1e6, 30s);
   run_phase(1e6, 1s);
   EXPECT_GT(accepted_count, 1500);
+}
+
+TEST_F(RequestPacerTest, RefusalsAtAnyRateSetNoLimit) {
+  for (const uint64_t percent : {10, 1, 3, 20}) {
+    refused_percent = percent;
+    run_phase(1e6, 30s);
+    EXPECT_GT(accepted_count, 1000 * 30) << "percent=" << percent;
+    refused_percent = 0;
+    run_phase(1e6, 6s);
+  }
+}
+
+TEST_F(RequestPacerTest, RateFollowsALimitAfterRefusalsAtAnyRate) {
+  refused_percent = 10;
+  run_phase(1e6, 10s);
+  refused_percent = 0;
+  for (const double rate : {400, 100, 30}) {
+    run_phase(rate, 5s);
+    run_phase(rate, 60s);
+    EXPECT_GT(accepted_count, 0.75 * rate * 60) << "rate=" << rate;
+    EXPECT_LT(refused_count, accepted_count / 10) << "rate=" << rate;
+  }
 }
 
 // Sets burst_duration to that of 50 requests that start idle_duration after the last refusal.

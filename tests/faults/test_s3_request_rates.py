@@ -80,7 +80,6 @@ def test_upload_takes_at_most_three_requests(proxy, start_flush):
     check_promise(ratio <= 3, f"an upload has taken {ratio:.1f} requests")
 
 
-@open_bug("bug-rate-limit-never-expires")
 def test_refusals_at_any_rate_do_not_minimize_the_rate(proxy, start_flush):
     def is_flushed_at_a_higher_rate():
         times = proxy.request_times[first_index:]
