@@ -14,4 +14,10 @@ they are deleted only if a loaded manifest omits them. Inputs that were never pu
 
 **Test.** `test_restart_in_an_outage_serves_layers_whose_rewrite_is_unpublished`.
 
-A test of the full cache would need control over the order of eviction, so that the inputs go while everything else that the reads need stays.
+## Second fix
+
+Reads also failed without a restart. During an outage, a compaction wrote its output into a full cache, evicted the layers that reads needed, and then waited for its upload.
+Before a write that needs an eviction, a compaction now requires an answer from the object store. `SmallCacheTest.CompactionEvictsNoLayerDuringAnOutage` shows it.
+It costs one request for each such write.
+
+Flushes and the merges of unpublished layers still evict during an outage, because ingest would stop otherwise. So does a compaction just before an outage: a cache cannot keep more than its size.

@@ -16,8 +16,20 @@ shards would get no term in an outage of the object store, and write their layer
 
 **Cost.** A read of etcd, a listing and a GET for each claim; concurrent claims share them.
 
-**Limits.** Uploads still wait for etcd if it fails before the comparison has ended and the backup is later than the worker's last read, because a rollback looks the same.
-They also wait if it fails before a controller has stored the server's start, which takes about 1 s.
-A test in `tests/faults/test_outage_after_server_change.py` extends that second by pausing the controller, and is expected to fail. The first limit has no test.
+## Second fix
 
-A test of the first limit would need a hook between the claim of a writer term and the worker's read of etcd's position.
+Uploads still waited if etcd failed before that comparison had ended and the backup was later than the worker's last read, or before a controller had stored the server's start.
+The first check excludes a rolled-back etcd, and the second an outdated copy of the store. Both protect publications and the release of the log, and an upload that only frees the disk causes neither.
+
+Such an upload is now *provisional*: it needs the store's identity and known markers, but no authorization, and it writes no marker. With a marker, a server on a copy would make the cluster refuse the original.
+The manifest's upload is checked as before. After it, the publisher looks up each provisional object, and the shard ingests its log again if one is missing.
+The wait for the record of the start also ends once etcd fails, and occurs at most every 10 minutes, because provisional uploads follow only a failed publication.
+
+| Rejected option | Problem |
+|---|---|
+| Refuse a claim until both checks have passed | Every first flush waits for the store, and a claim during its outage still stays unchecked |
+| Exempt only the layers without a term | A shard that has claimed one still stops |
+
+**Tests.** `test_server_with_an_unrecorded_start_ingests_without_etcd`, `test_shard_with_an_unchecked_claim_ingests_without_etcd` and `FlusherTest.NothingIsPublishedThatAProvisionalUploadHasLost`.
+
+**Cost.** One more lookup for each provisional file. A server on an outdated copy can leave unreferenced layers there. The archive uploads of a log server with an unrecorded start still wait, because its journal drops what they store.

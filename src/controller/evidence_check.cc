@@ -13,7 +13,7 @@ constexpr Duration kLeaderWait = 2s;
 constexpr Duration kCallTimeout = 10s;
 constexpr size_t kConcurrentCheckCount = 64;
 
-Task<Status> check_shard(const TermContext& context, CheckEvidenceRequest request, Lsn shared_lsn) {
+Task<Status> check_shard(const TermContext& context, CheckEvidenceRequest request) {
   const DatabaseRecord* const database = context.catalog.find_database(request.database_id);
   if (database == nullptr) co_return {};
   const ShardRecord* const shard = database->find_shard(request.shard_id);
@@ -28,7 +28,7 @@ Task<Status> check_shard(const TermContext& context, CheckEvidenceRequest reques
     LogFinding& finding = response->pending_finding;
     storage::Quarantine failures{.failed_keys = std::move(finding.failed_keys),
                                  .failed_ranges = std::move(finding.failed_ranges)};
-    if (storage::limit_quarantine(std::move(failures), shared_lsn).is_empty()) co_return {};
+    if (storage::limit_quarantine(std::move(failures), request.shared_lsn).is_empty()) co_return {};
   } else {
     cause = to_string(response.error());
   }
@@ -51,11 +51,12 @@ Task<Status> check_all_evidence(const TermContext& context, DatabaseId database_
   std::vector<CheckEvidenceRequest> requests;
   for (const ShardInfo& shard : log.map.shards) {
     const Lsn lsn = std::min(log.commit_position.lsn, shard.end_lsn);
-    if (shard.owns_lsn(lsn)) requests.push_back({database_id, shard.id, lsn});
+    if (!shard.owns_lsn(lsn)) continue;
+    requests.push_back({database_id, shard.id, lsn, {}, shared_lsn, log.commit_position.index});
   }
   co_return co_await run_concurrently(
       context.runtime, requests.size(), kConcurrentCheckCount,
-      [&](size_t index) { return check_shard(context, requests[index], shared_lsn); });
+      [&](size_t index) { return check_shard(context, requests[index]); });
 }
 
 }  // namespace pagestore

@@ -57,7 +57,23 @@ Task<Status> SharedObjects::add_references(DatabaseId ancestor_id, NameSet& name
   co_return {};
 }
 
-// Uses the pointers of the backup, from which those in etcd derive.
+// Returns the pointers of the branch's backup, from which those in etcd derive. A full store takes
+// no new backup, so the result then has the pointers of both the stored one and etcd.
+Task<Result<std::vector<ShardPointer>>> SharedObjects::load_saved_pointers(DatabaseId branch_id) {
+  auto saved = co_await backups_.save_database(branch_id);
+  if (saved || !is_store_full(saved.error())) co_return saved;
+  CO_ASSIGN_OR_RETURN(auto pointers,
+                      co_await load_manifest_pointers(context_.metadata_store, branch_id));
+  // An older backup, which such a listing can select, has no fewer references.
+  CO_ASSIGN_OR_RETURN(const DatabaseBackup backup,
+                      co_await load_database_backup(context_.object_store, branch_id,
+                                                    &ObjectStore::list_unconfirmed));
+  for (const DatabaseBackup::Shard& shard : backup.shards) {
+    pointers.push_back({shard.shard_id, shard.pointer});
+  }
+  co_return pointers;
+}
+
 Task<Status> SharedObjects::load_references(DatabaseId branch_id) {
   const Failure refusal =
       make_error(ErrorCode::kUnavailable,
@@ -70,7 +86,7 @@ Task<Status> SharedObjects::load_references(DatabaseId branch_id) {
     if (database == nullptr || !co_await context_.writer.wait_for_change(deadline))
       co_return refusal;
   }
-  CO_ASSIGN_OR_RETURN(auto pointers, co_await backups_.save_database(branch_id));
+  CO_ASSIGN_OR_RETURN(auto pointers, co_await load_saved_pointers(branch_id));
   CollectionRoots roots;
   for (ShardPointer& entry : pointers)
     roots.pointers.emplace_back(entry.shard_id, std::move(entry.pointer));

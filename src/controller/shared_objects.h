@@ -44,6 +44,7 @@ class SharedObjects {
  private:
   Task<Status> add_references(DatabaseId ancestor_id, NameSet& names, DatabaseId relative_id);
   Task<Status> load_kept_objects();
+  Task<Result<std::vector<ShardPointer>>> load_saved_pointers(DatabaseId branch_id);
   Task<Status> load_references(DatabaseId branch_id);
   void notify_ancestors(const DatabaseRecord& database);
 

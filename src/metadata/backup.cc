@@ -14,10 +14,11 @@ namespace {
 constexpr int kLoadAttemptCount = 4;
 
 template <typename Backup>
-Task<Result<Backup>> load_newest_backup(ObjectStore& object_store, std::string prefix) {
+Task<Result<Backup>> load_newest_backup(ObjectStore& object_store, std::string prefix,
+                                        ListingMethod list = &ObjectStore::list) {
   for (int attempt = 0; attempt < kLoadAttemptCount; ++attempt) {
     CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
-                        co_await list_backups(object_store, prefix));
+                        co_await list_backups(object_store, prefix, list));
     if (objects.empty()) {
       co_return make_error(ErrorCode::kNotFound, "the object store has no backup under {}", prefix);
     }
@@ -112,9 +113,10 @@ Task<Result<ClusterBackup>> load_cluster_backup(ObjectStore& object_store) {
   return load_newest_backup<ClusterBackup>(object_store, kClusterBackupPrefix);
 }
 
-Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store,
-                                                  DatabaseId database_id) {
-  return load_newest_backup<DatabaseBackup>(object_store, make_database_backup_prefix(database_id));
+Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store, DatabaseId database_id,
+                                                  ListingMethod list) {
+  return load_newest_backup<DatabaseBackup>(object_store, make_database_backup_prefix(database_id),
+                                            list);
 }
 
 Task<Status> replace_backup(ObjectStore& object_store, Format format, std::string name,

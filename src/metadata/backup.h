@@ -71,8 +71,8 @@ Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
 
 // Both return the current backup, or kNotFound.
 Task<Result<ClusterBackup>> load_cluster_backup(ObjectStore& object_store);
-Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store,
-                                                  DatabaseId database_id);
+Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store, DatabaseId database_id,
+                                                  ListingMethod list = &ObjectStore::list);
 
 // Stores content as name, and then removes those of previous that have lower names. Changes
 // nothing, and returns kUnsupportedFormat, if one of previous has a version above that of format.

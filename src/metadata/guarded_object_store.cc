@@ -223,6 +223,12 @@ Task<Status> GuardedObjectStore::link_file(std::string name, std::string path) {
   return guard_upload(name, object_store_.link_file(name, std::move(path)));
 }
 
+Task<Status> GuardedObjectStore::put_provisional_file(std::string name, std::string path,
+                                                      bool may_link) {
+  CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+  co_return co_await object_store_.put_provisional_file(std::move(name), std::move(path), may_link);
+}
+
 Task<Status> GuardedObjectStore::remove(std::string name) {
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
   co_return co_await object_store_.remove(std::move(name));

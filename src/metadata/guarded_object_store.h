@@ -30,6 +30,8 @@ class GuardedObjectStore final : public ObjectStore {
   Task<Status> put(std::string name, Buffer content) override;
   Task<Status> put_file(std::string name, std::string path) override;
   Task<Status> link_file(std::string name, std::string path) override;
+  // Needs no authorize_upload, which can need etcd, and writes no marker.
+  Task<Status> put_provisional_file(std::string name, std::string path, bool may_link) override;
   Task<Status> remove(std::string name) override;
   Task<Status> remove_partial_uploads(std::string prefix) override;
   Task<Result<Buffer>> get(std::string name) override;

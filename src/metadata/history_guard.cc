@@ -18,6 +18,7 @@ constexpr Duration kPollInterval = 3s;
 constexpr Duration kPositionReadTimeout = 2s;
 // The controller normally has a registration in its backup within 1 s.
 constexpr Duration kRegistrationBackupTimeout = 10s;
+constexpr Duration kSharingWaitInterval = 10min;
 
 // Returns kUnavailable if the cluster's backup predates this start of node.
 Task<Status> check_backup_has_node(GuardedObjectStore& object_store, NodeIdentity node) {
@@ -228,10 +229,22 @@ Task<Status> HistoryGuard::verify_backup_position() {
 // A copy of the store has the cluster's identity, but nothing that was written after this start.
 Task<Status> HistoryGuard::verify_store_is_shared() {
   if (is_store_shared_) co_return {};
-  const Status status =
-      co_await retry(runtime_, {50ms, 500ms, runtime_.get_time() + kRegistrationBackupTimeout},
-                     [this] { return check_backup_has_node(object_store_, options_.node); });
-  if (!status) log_error("object_store_unconfirmed", {{"error", status.error()}});
+  // Only one call in each interval waits, because provisional uploads follow a failed one.
+  const bool is_due = runtime_.get_time() >= next_sharing_wait_time_;
+  const TimePoint deadline = runtime_.get_time() + (is_due ? kRegistrationBackupTimeout : 0s);
+  Status status;
+  for (Backoff backoff(runtime_, 50ms, 500ms);; co_await backoff.sleep()) {
+    status = co_await check_backup_has_node(object_store_, options_.node);
+    // No controller stores a backup without etcd.
+    if (status || !is_transient(status.error().code) || runtime_.get_time() >= deadline ||
+        !co_await verification_.request_execution()) {
+      break;
+    }
+  }
+  if (!status && is_due) {
+    log_error("object_store_unconfirmed", {{"error", status.error()}});
+    next_sharing_wait_time_ = runtime_.get_time() + kSharingWaitInterval;
+  }
   is_store_shared_ = status.has_value();
   co_return status;
 }

@@ -74,6 +74,7 @@ class HistoryGuard final : public MetadataStore {
   absl::flat_hash_map<std::string, uint64_t>
       known_revisions_;  // Of the pointers that it has written.
   bool is_store_shared_ = options_.role == NodeRole::kController;
+  TimePoint next_sharing_wait_time_ = TimePoint::min();
   Status stop_status_;
   CoalescedOperation verification_{runtime_, [this] { return verify_history(); }};
   CoalescedOperation saving_{runtime_, [this] { return write_position_file(); }};

@@ -57,6 +57,12 @@ class ObjectStore {
   virtual Task<Status> link_file(std::string name, std::string path) {
     return put_file(std::move(name), std::move(path));
   }
+  // Like put_file, or link_file with may_link, for a file that the log can restore. The object can
+  // be in an outdated copy of the store, until check_object_exists finds it after a later put.
+  virtual Task<Status> put_provisional_file(std::string name, std::string path, bool may_link) {
+    return may_link ? link_file(std::move(name), std::move(path))
+                    : put_file(std::move(name), std::move(path));
+  }
   // Opens an object of such a store for reading. It stays readable after its removal.
   virtual Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool /*is_direct*/) {
     co_return make_error(ErrorCode::kInvalidArgument, "object={} is not a file", name);

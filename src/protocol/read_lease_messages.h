@@ -56,6 +56,10 @@ struct CheckEvidenceRequest {
   ShardId shard_id = ShardId::kNone;
   Lsn lsn;
   std::vector<PageKey> keys;  // Empty selects all. Those of other shards are ignored.
+  // Only without keys: the sender needs only the failures of the versions up to shared_lsn. A shard
+  // that has those, and cannot ingest more, reads the log up to commit_index without storing it.
+  Lsn shared_lsn = kMaxLsn;
+  uint64_t commit_index = 0;
 };
 
 }  // namespace pagestore

@@ -109,7 +109,7 @@ Task<Status> Flusher::unpin_unpublished_layers() {
 }
 
 Task<Status> Flusher::upload_and_unpin_file(LayerFile& file) {
-  CO_RETURN_IF_ERROR(co_await publisher_.upload_file(file));
+  CO_RETURN_IF_ERROR(co_await publisher_.upload_file(file, /*is_provisional=*/true));
   state_.context.disk_cache.unpin_file(file);
   co_return {};
 }
@@ -168,6 +168,7 @@ Task<Status> Flusher::run_job(MergeJob job, bool writes_orphan) {
   job.is_compaction = unpinned_end_index_ > state_.get_pointer().position.index &&
                       count_piece_bytes(job.stored_inputs, state_.identity.range) >
                           0.25 * state_.context.options.max_unpublished_bytes;
+  job.is_provisional = true;
   if (writes_orphan) {
     job.needs_term = job.creates_images = false;
     // No object has term 0. The sequence differs from those of the files of earlier processes.

@@ -3,6 +3,7 @@
 
 #include "storage/layered_store.h"
 #include "storage/testing/store_fixture.h"
+#include "tests/hooks/hooks.h"
 
 namespace pagestore::storage::testing {
 namespace {
@@ -157,6 +158,66 @@ TEST_F(FlusherTest, OrphansThatFillTheDiskAreIngestedAgain) {
     run_for(20ms);
   }
   expect_publication_after_outage(replica);
+}
+
+TEST_F(FlusherTest, NothingIsPublishedThatAProvisionalUploadHasLost) {
+  TestReplica& replica = cluster.add_primary();
+  const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  write_pages(kPageCount, 2);
+  const LogPosition position = flush(replica).position;
+  const std::map<std::string, Buffer> older_copy = get_objects();
+  get_object_faults().is_unavailable = true;
+  write_pages(kPageCount, 2);
+  run_for(10s);
+  get_object_faults() = {};
+  for (const LayerFilePtr& file : state.get_layers()->layers.back().layer->files) {
+    ASSERT_TRUE(cluster.simulator.run_task(
+        state.context.disk_cache.upload_file(*file, /*is_provisional=*/true)));
+    ASSERT_TRUE(file->is_provisional());
+  }
+  get_objects() = older_copy;
+  run_for(10s);
+  EXPECT_EQ(get_pointer().position, position);
+  ASSERT_TRUE(replica.ingest_log());
+  expect_publication_after_outage(replica);
+}
+
+StorageOptions make_small_cache_options() {
+  StorageOptions options = make_tiny_options();
+  options.disk_cache_bytes = 160 * kKiB;
+  options.target_file_bytes = 1 * kMiB;
+  return options;
+}
+
+class SmallCacheTest : public StoreFixture {
+ protected:
+  SmallCacheTest() : StoreFixture(make_small_cache_options()) {}
+};
+
+TEST_F(SmallCacheTest, CompactionEvictsNoLayerDuringAnOutage) {
+  TestReplica& replica = cluster.add_primary();
+  const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  BlockNumber page_count = 0;
+  {
+    const ScopedTestHook hold("hold.storage.compaction");
+    while (state.context.disk_cache.get_used_bytes() < cluster.options.disk_cache_bytes / 4 * 3) {
+      for (int index = 0; index < 250; ++index) {
+        append({make_base(make_key(page_count++), draw_content())});
+      }
+      flush(replica);
+    }
+    ASSERT_GE(state.get_layers()->layers.size(), cluster.options.compaction_fanout);
+    cluster.simulator.get_object_store_state().faults.is_unavailable = true;
+  }
+  const size_t layer_count = state.get_layers()->layers.size();
+  run_for(1min);
+  for (BlockNumber block = 0; block < page_count; ++block) {
+    ASSERT_TRUE(try_read(replica, make_key(block), get_last_lsn())) << "block=" << block;
+  }
+  cluster.simulator.get_object_store_state().faults = {};
+  run_for(10s);
+  expect_values(replica, page_count);
+  EXPECT_LT(state.get_layers()->layers.size(), layer_count);
 }
 
 }  // namespace

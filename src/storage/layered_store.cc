@@ -8,6 +8,7 @@
 #include "storage/read/key_enumeration.h"
 #include "storage/repair/read_back.h"
 #include "storage/repair/store_scrub.h"
+#include "storage/verification/log_verifier.h"
 
 namespace pagestore::storage {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 constexpr size_t kInsertPrefetchDistance = 16;
 constexpr size_t kIndexPrefetchDistance = 8;
 constexpr size_t kReadsPerMergeCheck = 256;
+constexpr Duration kMinStallDuration = 1s;  // Of a fetch.
 
 }  // namespace
 
@@ -245,6 +247,10 @@ Task<Status> LayeredStore::verify_evidence(Lsn after_lsn, Lsn last_lsn) {
   return state_.get_verifier().verify_through(last_lsn);
 }
 
+Task<Status> LayeredStore::verify_log_evidence(uint64_t last_index, Lsn last_lsn) {
+  return storage::verify_log_evidence(state_, last_index, last_lsn);
+}
+
 Task<Status> LayeredStore::verify_key_evidence(PageKey key, Lsn after_lsn) {
   if (!is_manifest_irrelevant(after_lsn)) CO_RETURN_IF_ERROR(co_await state_.load_layers());
   if (!state_.get_verifier().can_affect_read(key, after_lsn)) co_return {};
@@ -356,7 +362,6 @@ std::vector<QuarantineEntry> LayeredStore::list_quarantine() const {
 }
 
 bool LayeredStore::is_first_fetch_stalled() const {
-  constexpr Duration kMinStallDuration = 1s;
   if (state_.context.disk_cache.reads_in_place()) return false;
   TimePoint first_fetch_time = TimePoint::max();
   for (const StoredLayerEntry& entry : std::views::reverse(state_.get_layers()->layers)) {
@@ -369,6 +374,15 @@ bool LayeredStore::is_first_fetch_stalled() const {
     }
   }
   return first_fetch_time < state_.context.runtime.get_time() - kMinStallDuration;
+}
+
+bool LayeredStore::has_stalled_fetch() const {
+  const TimePoint max_start_time = state_.context.runtime.get_time() - kMinStallDuration;
+  return std::ranges::any_of(state_.get_layers()->layers, [&](const StoredLayerEntry& entry) {
+    return std::ranges::any_of(entry.layer->files, [&](const LayerFilePtr& file) {
+      return file->get_unanswered_fetch_time() < max_start_time;
+    });
+  });
 }
 
 Task<Result<std::vector<Finding>>> LayeredStore::load_quarantine_findings() {

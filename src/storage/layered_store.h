@@ -44,6 +44,7 @@ class LayeredStore final : public ShardStore, private ReadEventSink {
   [[nodiscard]] bool has_unconfirmed_failures() const override;
   Task<Status> confirm_failures() override;
   Task<Status> verify_evidence(Lsn after_lsn, Lsn last_lsn) override;
+  Task<Status> verify_log_evidence(uint64_t last_index, Lsn last_lsn) override;
   Task<Status> verify_key_evidence(PageKey key, Lsn after_lsn) override;
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Status> find_missing_objects() override;
@@ -61,6 +62,7 @@ class LayeredStore final : public ShardStore, private ReadEventSink {
   Task<> cache_stripes(std::vector<PageKey> keys, Duration timeout) override;
   [[nodiscard]] uint64_t get_stored_bytes() const override { return state_.get_stored_bytes(); }
   [[nodiscard]] bool is_first_fetch_stalled() const override;
+  [[nodiscard]] bool has_stalled_fetch() const override;
   [[nodiscard]] bool is_quiescent() const override;
   void fill_status(ShardStatus& status) const override;
   [[nodiscard]] std::vector<QuarantineEntry> list_quarantine() const override;

@@ -173,7 +173,11 @@ class ShardStore {
   // Returns when list_failures has the result of all evidence in (after_lsn, last_lsn], which the
   // store has ingested. Needs a manifest only if that can have unchecked evidence or a failure.
   virtual Task<Status> verify_evidence(Lsn after_lsn, Lsn last_lsn) = 0;
-  // The same for all ingested evidence after after_lsn that can affect key.
+  // Checks the evidence up to last_index and last_lsn that the store has not ingested, as far as it
+  // can contradict the versions up to the present position. Writes no file. Fails with kUnavailable
+  // if that position changes during a check.
+  virtual Task<Status> verify_log_evidence(uint64_t last_index, Lsn last_lsn) = 0;
+  // As verify_evidence, for all ingested evidence after after_lsn that can affect key.
   virtual Task<Status> verify_key_evidence(PageKey key, Lsn after_lsn) = 0;
 
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
@@ -214,6 +218,9 @@ class ShardStore {
   // Returns true if the worker has had no block of the loaded manifest's layers, although it has
   // requested one over a second ago.
   [[nodiscard]] virtual bool is_first_fetch_stalled() const = 0;
+  // Returns true if a read has requested a block of a layer over a second ago, and no fetch from
+  // that file has succeeded since.
+  [[nodiscard]] virtual bool has_stalled_fetch() const = 0;
   // Returns true if the store has no background work, and holds nothing but what its pointer and
   // the log would restore.
   [[nodiscard]] virtual bool is_quiescent() const = 0;
@@ -271,6 +278,10 @@ class StorageEngine {
   // Returns true if the local disk has pointer's manifest. The shard need not be open.
   virtual Task<bool> has_manifest_copy(DatabaseId database_id, ShardId shard_id,
                                        ManifestPointer pointer) = 0;
+  // Returns the bytes that it has of that manifest's layers, or 0 without the manifest. A sparse
+  // file of an earlier process counts with its length.
+  virtual Task<uint64_t> count_cached_bytes(DatabaseId database_id, ShardId shard_id,
+                                            ManifestPointer pointer) = 0;
 
   // What `pagestore scrub` reports for this worker.
   [[nodiscard]] virtual FindingLog& get_findings() = 0;

@@ -98,6 +98,30 @@ def test_deletion_on_a_full_store_checks_the_evidence(disks, create_database):
     assert delete_parent_with_evidence(database, fill_store) == "quarantined"
 
 
+def test_deletion_checks_evidence_that_the_shard_cannot_ingest(create_database):
+    database = create_database("--shard-server-options=memory-mib=128", has_hooks=True)
+    cluster = database.cluster
+    cluster.activate_hook("hold.ancestor_check")
+    lsn = database.append_altered_record()
+    branch_id = cluster.run_json("database", "branch", "copy", "--from=db")["id"]
+    cluster.activate_hook("hold.storage.flush")
+    cluster.kill_node("shard-1")  # It would slow the writer.
+    database.source.run_sql("""
+        CREATE TABLE filler (note text);
+        ALTER TABLE filler ALTER note SET STORAGE PLAIN;
+        INSERT INTO filler SELECT repeat(md5(number::text), 200)
+            FROM generate_series(1, 8000) number""")
+    database.append_evidence()
+    cluster.start()
+    wait_until(
+        lambda: cluster.run("database", "delete", "db", "--force", check=False).returncode == 0,
+        "the parent is deleted",
+    )
+    cluster.run("database", "rename", "copy", "db")
+    database.set_database_id(branch_id)
+    assert database.read_page_state(lsn) == "quarantined"
+
+
 @open_bug("bug-deletion-drops-unchecked-evidence")
 def test_forced_deletion_without_a_leader_checks_the_evidence(create_database):
     @contextlib.contextmanager

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import copy
 import itertools
 import os
 import threading
@@ -10,6 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.faults.generated_database import FAST_RETENTION_OPTION
+from tests.faults.http_proxies import HttpProxy
+from tests.faults.minio import CREDENTIALS
 from tests.faults.recovering import (
     SMALL_CLUSTER,
     append_pages,
@@ -20,6 +23,7 @@ from tests.faults.recovering import (
     read_etcd_entries,
     recover_from_archive,
 )
+from tests.faults.test_branch_faults import flush_database
 from tests.support.cluster import wait_until
 from tests.support.log_servers import move_data_directory
 from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
@@ -141,7 +145,6 @@ def test_lost_parent_is_deleted_after_its_successor(start_cluster):
     check_promise(result.returncode == 0, result.stderr.decode())
 
 
-@open_bug("bug-full-store-blocks-deletion-of-parent")
 def test_parent_is_deleted_on_a_full_store_after_its_shard_has_filled_its_disk(
     disks, start_cluster
 ):
@@ -159,3 +162,47 @@ def test_parent_is_deleted_on_a_full_store_after_its_shard_has_filled_its_disk(
     cluster.start()
     deletion = cluster.start_command("database", "delete", "db", "--force")
     wait_for_promise(lambda: deletion.poll() == 0, "the parent is deleted", 15)
+
+
+class FullStoreProxy(HttpProxy):
+    """With is_full, refuses each object that is not empty. Tracks the first database's layers."""
+
+    def __init__(self, target_address):
+        self.is_full = False
+        self.layer_bytes = {}
+        super().__init__(target_address)
+
+    def forward_request(self, path, body, send):
+        if self.is_full and body:
+            return 507, b"<Error><Code>XMinioStorageFull</Code></Error>"
+        status, content = send(body)
+        if "/databases/1/shards/" in path and (body or status == 204):
+            self.layer_bytes[path] = len(body)
+        return status, content
+
+    def count_layer_bytes(self):
+        return sum(self.layer_bytes.copy().values())
+
+
+def test_deletion_frees_a_full_store_that_takes_no_backup_of_a_branch(minio, start_small_cluster):
+    with contextlib.closing(FullStoreProxy(minio.address)) as proxy:
+        location = f"--object-store=http://{proxy.address}/pages"
+        cluster = start_small_cluster(location, environment=CREDENTIALS)
+        wal = create_loaded_database(cluster, "db")
+        cluster.run("database", "branch", "copy", "--from=db")
+        branch_wal = copy.deepcopy(wal)
+        append_new_pages(cluster, "db", wal, 8)
+        flush_database(cluster, "db")
+        assert proxy.count_layer_bytes() > 4 << 20
+        proxy.is_full = True
+        # The next term has to store each backup again.
+        cluster.restart_node("controller-1")
+        cluster.restart_node("controller-2")
+        cluster.run("database", "delete", "db", "--force")
+        wait_until(lambda: proxy.count_layer_bytes() < 1 << 20, "only shared layers remain", 30)
+        proxy.is_full = False
+        cluster.kill_node("shard-1", "shard-2")
+        for name in ("shard-1", "shard-2"):
+            cluster.erase_disk(name)
+        cluster.start()
+        assert_pages_match(cluster, "copy", branch_wal)

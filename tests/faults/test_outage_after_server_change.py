@@ -11,7 +11,7 @@ from tests.faults.http_proxies import HttpProxy
 from tests.faults.minio import CREDENTIALS
 from tests.faults.test_degradation_during_ingest import create_database_on_disk
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.wal_generator import make_key
 
 READ_TIMEOUT_SECONDS = 10
@@ -24,7 +24,6 @@ def check_page_is_readable(reader, lsn):
         check_promise(False, f"the read at lsn={lsn} fails: {error}")
 
 
-@open_bug("bug-first-upload-needs-etcd", is_race=True)
 def test_server_with_an_unrecorded_start_ingests_without_etcd(disks, start_cluster, create_client):
     cluster = start_cluster(
         "--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=128"
@@ -42,6 +41,46 @@ def test_server_with_an_unrecorded_start_ingests_without_etcd(disks, start_clust
     for _ in range(44):  # 88 MiB exceed 45% of the disk and the write buffer.
         database.append_pages(256)
     check_page_is_readable(reader, reader.get_commit_lsn())
+
+
+class OutageProxy(HttpProxy):
+    is_down = False
+
+    def forward_request(self, _path, body, send):
+        if not self.is_down:
+            return send(body)
+        return 503, b"<Error><Code>ServiceUnavailable</Code></Error>"
+
+
+def test_shard_with_an_unchecked_claim_ingests_without_etcd(
+    disks, minio, start_cluster, create_client, monkeypatch
+):
+    for name, value in CREDENTIALS.items():
+        monkeypatch.setenv(name, value)
+    with contextlib.closing(OutageProxy(minio.address)) as proxy:
+        sizes = ["--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=128"]
+        location = f"--object-store=http://{proxy.address}/pages"
+        cluster = start_cluster(*sizes, location, FAST_RETENTION_OPTION)
+        client = create_client(cluster)
+        database = create_database_on_disk(cluster, client, disks.mount_ext4("cache", 100))
+        other = GeneratedDatabase(cluster, client, "other")
+        other.append_pages()
+        other.wait_for_flush()  # The server's start is then confirmed.
+        reader = create_client(cluster, 60).open_database(database.name)
+        proxy.is_down = True
+        metric_name = "pagestore_storage_publications_total"
+        publication_count = cluster.sum_metric(metric_name)
+        database.append_pages(256)
+        wait_until(lambda: cluster.sum_metric(metric_name) > publication_count, "a term is claimed")
+        # The cluster's backup becomes later than the worker's last read of etcd.
+        cluster.pause_node("shard-1")
+        proxy.is_down = False
+        cluster.run("database", "set-retention", "other", "--retention=3600")
+        cluster.kill_node("etcd-1")
+        cluster.resume_node("shard-1")
+        for _ in range(44):
+            database.append_pages(256)
+        check_page_is_readable(reader, reader.get_commit_lsn())
 
 
 class LayerRefusingProxy(HttpProxy):

@@ -114,6 +114,11 @@ LayerFilePtr DiskCache::find_or_add_file(const std::string& local_name) {
   return file;
 }
 
+uint64_t DiskCache::get_local_bytes(const std::string& object_name) const {
+  const auto entry = files_.find(options_.cache_directory + "/" + make_local_name(object_name));
+  return entry != files_.end() ? entry->second->local_bytes_ : 0;
+}
+
 LayerFilePtr DiskCache::get_reference(const LayerFile& file) const { return files_.at(file.path_); }
 
 LayerFilePtr DiskCache::get_file(const std::string& name, uint64_t byte_count) {
@@ -121,6 +126,7 @@ LayerFilePtr DiskCache::get_file(const std::string& name, uint64_t byte_count) {
   file->name_ = name;
   file->byte_count_ = byte_count;
   file->is_uploaded_ = true;
+  file->is_provisional_ = false;
   file->is_obsolete_ = false;
   file->is_lost_ = false;
   unpin_file(*file);
@@ -326,6 +332,9 @@ std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Exte
       std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_), asks_peer);
   file.fetches_.push_back(fetch);
   file.first_fetch_time_ = std::min(file.first_fetch_time_, runtime_.get_time());
+  if (pattern == ReadPattern::kPoint) {
+    file.unanswered_fetch_time_ = std::min(file.unanswered_fetch_time_, runtime_.get_time());
+  }
   if (fetch_count_++ == 0) fetch_progress_time_ = runtime_.get_time();
   tasks_.spawn(run_fetch(get_reference(file), fetch, extent.end, pattern));
   return fetch;
@@ -346,6 +355,7 @@ Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch
     }
   }
   file->has_completed_fetch_ |= chunks.has_value();
+  if (chunks) file->unanswered_fetch_time_ = TimePoint::max();
   // A scan waits for the disk, which limits the bytes that are on their way to it.
   if (chunks && pattern == ReadPattern::kScan) {
     co_await store_fetched_bytes(file, fetch->offset, *chunks);
@@ -460,10 +470,15 @@ Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t f
   co_return status;
 }
 
-Task<Status> DiskCache::upload_file(LayerFile& file) {
+Task<Status> DiskCache::upload_file(LayerFile& file, bool is_provisional) {
   if (file.is_uploaded_) co_return {};
-  const Status status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
-                                                  : object_store_.put_file(file.name_, file.path_));
+  Status status;
+  if (is_provisional) {
+    status = co_await object_store_.put_provisional_file(file.name_, file.path_, reads_in_place_);
+  } else {
+    status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
+                                       : object_store_.put_file(file.name_, file.path_));
+  }
   if (!status) record_io_failure();
   if (!status && is_transient(status.error().code) &&
       ++file.failed_upload_count_ % kFailedUploadsPerVerification != 0) {
@@ -471,7 +486,15 @@ Task<Status> DiskCache::upload_file(LayerFile& file) {
   }
   // The check follows the upload, so it also covers damage while the upload was waiting.
   CO_RETURN_IF_ERROR(co_await verify_local_file(file));
-  file.is_uploaded_ = file.is_uploaded_ || status.has_value();
+  if (status && !std::exchange(file.is_uploaded_, true)) file.is_provisional_ = is_provisional;
+  co_return status;
+}
+
+Task<Status> DiskCache::confirm_upload(LayerFile& file) {
+  object_store_.close_object(file.name_);
+  const Status status = co_await object_store_.check_object_exists(file.name_);
+  if (status) file.is_provisional_ = false;
+  file.is_lost_ |= !status && is_damage(status.error()) && file.is_provisional_;
   co_return status;
 }
 

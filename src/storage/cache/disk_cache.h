@@ -56,12 +56,16 @@ class LayerFile {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_uploaded() const { return is_uploaded_; }
+  // Returns true from a provisional upload until DiskCache::confirm_upload has succeeded.
+  [[nodiscard]] bool is_provisional() const { return is_provisional_; }
   // Returns true if the file was written here, is not published, and has no intact copy.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
   [[nodiscard]] bool has_local_bytes() const { return local_bytes_ > 0; }
   // Returns TimePoint::max() if no fetch has started.
   [[nodiscard]] TimePoint get_first_fetch_time() const { return first_fetch_time_; }
   [[nodiscard]] bool has_completed_fetch() const { return has_completed_fetch_; }
+  // Returns the start of a point read's first fetch after the last success, or TimePoint::max().
+  [[nodiscard]] TimePoint get_unanswered_fetch_time() const { return unanswered_fetch_time_; }
   // Returns null unless a read of the stored object has failed for good.
   [[nodiscard]] const FileDamage* get_damage() const { return damage_.get(); }
   // Returns true if the whole stored object has passed a check for this LogRelease::attempt_id. Any
@@ -87,6 +91,7 @@ class LayerFile {
   uint64_t byte_count_ = 0;
   uint32_t crc_ = 0;  // Of a file that is written here.
   bool is_uploaded_ = true;
+  bool is_provisional_ = false;
   bool is_pinned_ = false;
   bool is_obsolete_ = false;
   TimePoint min_removal_time_;
@@ -94,6 +99,7 @@ class LayerFile {
   uint8_t failed_upload_count_ = 0;
   bool has_completed_fetch_ = false;
   TimePoint first_fetch_time_ = TimePoint::max();
+  TimePoint unanswered_fetch_time_ = TimePoint::max();
   std::unique_ptr<FileDamage> damage_;
   std::vector<uint64_t> read_back_ids_;
 
@@ -159,7 +165,10 @@ class DiskCache {
   // file_crc covers the whole file, bytes included.
   Task<Status> append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc);
   // Stores the file in the object store, and checks that the local copy was intact.
-  Task<Status> upload_file(LayerFile& file);
+  // is_provisional selects ObjectStore::put_provisional_file.
+  Task<Status> upload_file(LayerFile& file, bool is_provisional = false);
+  // Follows an upload that is not provisional. Marks the file as lost if its object is missing.
+  Task<Status> confirm_upload(LayerFile& file);
   void unpin_file(LayerFile& file);
 
   // Deletes the local copies without a reference that have not been scrubbed since start_time.
@@ -186,6 +195,11 @@ class DiskCache {
   [[nodiscard]] size_t get_fetch_count() const { return fetch_count_; }
   [[nodiscard]] bool reads_in_place() const { return reads_in_place_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
+  [[nodiscard]] uint64_t get_local_bytes(const std::string& object_name) const;
+  // Returns true if byte_count more bytes need no eviction.
+  [[nodiscard]] bool has_space(uint64_t byte_count) const {
+    return used_bytes_ + byte_count <= get_capacity();
+  }
   [[nodiscard]] uint64_t get_pinned_bytes() const { return pinned_bytes_; }
 
  private:

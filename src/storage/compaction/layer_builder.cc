@@ -357,6 +357,9 @@ class LayerBuilder {
   Task<Status> write_chunks(std::vector<FileChunk> chunks) {
     DiskCache& disk_cache = context_.disk_cache;
     for (FileChunk& chunk : chunks) {
+      if (job_.is_deferrable && !disk_cache.has_space(chunk.bytes.size())) {
+        CO_RETURN_IF_ERROR(co_await retry_during_outage([this] { return probe_object_store(); }));
+      }
       CO_RETURN_IF_ERROR(check_role());
       LayerFilePtr& open_file = chunk.is_duplicate ? open_duplicate_file_ : open_file_;
       if (!open_file) open_file = disk_cache.create_file(job_.allocate_name(get_extension(chunk)));
@@ -374,11 +377,17 @@ class LayerBuilder {
       const LayerFilePtr file = std::exchange(open_file, nullptr);
       add_file(file, chunk);
       if (!job_.is_compaction) continue;
-      CO_RETURN_IF_ERROR(
-          co_await retry_during_outage([&] { return disk_cache.upload_file(*file); }));
+      CO_RETURN_IF_ERROR(co_await retry_during_outage(
+          [&] { return disk_cache.upload_file(*file, job_.is_provisional); }));
       disk_cache.unpin_file(*file);
     }
     co_return {};
+  }
+
+  Task<Status> probe_object_store() {
+    const Status status = co_await context_.object_store.check_object_exists(
+        job_.stored_inputs.front().layer->files.front()->get_name());
+    co_return !status && is_transient(status.error().code) ? status : Status();
   }
 
   // A long merge outlasts an outage of the object store.

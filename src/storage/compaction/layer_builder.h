@@ -15,7 +15,10 @@ struct MergeJob {
   Lsn cutoff_lsn;  // History below it is dropped.
   // Uploads each file as soon as it is complete, and unpins it. Ends with read_back_output.
   bool is_compaction = false;
-  bool is_deferrable = false;  // The job fails with kNotLeader once StoreState::defers_compaction.
+  bool is_provisional = false;  // Of those uploads. Only Publisher may then publish the layer.
+  // The job fails with kNotLeader once StoreState::defers_compaction. It evicts no file from the
+  // disk cache during an outage of the object store.
+  bool is_deferrable = false;
   // The job fails with kNotLeader once the shard is no longer the writer of this term.
   uint64_t writer_term = 0;
   bool needs_term = true;  // Otherwise it goes on while the shard is a primary.

@@ -64,9 +64,9 @@ Task<Status> Publisher::claim_term() {
 
 // A split child shares files with its parent. An upload reads the local file, so it must not
 // overlap another one, after which that file can be evicted.
-Task<Status> Publisher::upload_file(LayerFile& file) {
+Task<Status> Publisher::upload_file(LayerFile& file, bool is_provisional) {
   const auto lock = co_await state_.context.jobs.upload_mutexes.acquire_lock(file.get_id());
-  co_return co_await state_.context.disk_cache.upload_file(file);
+  co_return co_await state_.context.disk_cache.upload_file(file, is_provisional);
 }
 
 Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer& pointer) {
@@ -88,11 +88,20 @@ Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, Manifest
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(context.runtime, files.size(), kMaxConcurrentUploadCount,
                                 [&](size_t index) { return upload_file(*files[index]); }));
+  files.clear();
+  for (const StoredLayerEntry& entry : layers.layers) {
+    for (const LayerFilePtr& file : entry.layer->files) {
+      if (file->is_provisional()) files.push_back(file.get());
+    }
+  }
   const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = std::move(manifest)] {
     return encode_versioned(kManifestFormat, manifest);
   });
   CO_RETURN_IF_ERROR(
       co_await store_manifest(context.object_store, bytes, layers.quarantine != nullptr, pointer));
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      context.runtime, files.size(), kMaxConcurrentUploadCount,
+      [&](size_t index) { return context.disk_cache.confirm_upload(*files[index]); }));
   co_return bytes;
 }
 

@@ -36,7 +36,7 @@ class Publisher {
   Task<Status> claim_term();
   Task<Status> publish_layers();
   // For a file of the store's layer set.
-  Task<Status> upload_file(LayerFile& file);
+  Task<Status> upload_file(LayerFile& file, bool is_provisional = false);
 
  private:
   // Returns the manifest's content.

@@ -75,6 +75,8 @@ class Verifier {
   [[nodiscard]] bool has_indexed_evidence(const PageKey& key, Lsn lsn) const;
   // Checks the indexed versions that can affect keys at lsn.
   Task<Status> verify_keys(std::span<const PageKey> keys, Lsn lsn);
+  // Returns true if no later attempt can load a version that has failed to load with error.
+  [[nodiscard]] bool is_unverifiable(const Error& error) const;
 
  private:
   static constexpr size_t kMaxSampleCount = 16;
@@ -106,8 +108,6 @@ class Verifier {
   // These two return an error if a version cannot be loaded yet. It stays in the index.
   Task<Status> verify_round(std::vector<PendingVersion> versions);
   Task<Status> verify_versions(std::vector<PendingVersion> versions);
-  // Returns true if no later attempt can load a version that has failed to load with error.
-  [[nodiscard]] bool is_unverifiable(const Error& error) const;
 
   StoreState& state_;
   Lsn scanned_lsn_;

@@ -94,6 +94,11 @@ std::vector<FailedVersion> find_failures(const std::vector<VersionCheck>& checks
 Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
                                               PageKey key, Lsn lsn) {
   if (lsn > state.get_position().lsn) co_return co_await state.refuse_future_lsn<VersionCheck>(lsn);
+  co_return co_await gather_version_check(state, layers, key, lsn);
+}
+
+Task<Result<VersionCheck>> gather_version_check(StoreState& state, const LayerSet& layers,
+                                                PageKey key, Lsn lsn) {
   // This is not kLsnTooOld, for which read_layers would consult etcd.
   if (lsn <= layers.oldest_lsn) {
     co_return make_error(ErrorCode::kUnavailable, "version has expired: key={} lsn={}", key, lsn);
@@ -123,13 +128,14 @@ Task<VersionChecks> load_version_checks(StoreState& state,
 }
 
 Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,
-                          const LayerSet* layers) {
+                          const LayerSet* layers, bool is_ingested) {
   const size_t check_count = checks.size();
   if (check_count == 0) co_return;
-  const std::vector<FailedVersion> failures = co_await run_offloaded(
+  std::vector<FailedVersion> failures = co_await run_offloaded(
       state.context.runtime, std::bind_front(find_failures, std::move(checks)));
   state.context.metrics.verified_versions.Increment(check_count);
-  for (const FailedVersion& version : failures) {
+  for (FailedVersion& version : failures) {
+    version.failure.is_rebuild_attempted = !is_ingested;
     state.quarantine_key(version.failure);
     quarantine_copy_sources(state, layers != nullptr ? *layers : *state.get_layers(), version);
   }
