@@ -30,7 +30,7 @@ groups:
         expr: pagestore_etcd_reachable == 0
         for: 2m
         labels: {severity: critical}
-        annotations: {description: "Publication and restarts wait. Check etcd."}
+        annotations: {description: "Failover, publication and restarts wait. Check etcd."}
       - alert: PagestoreObjectStoreUnreachable
         expr: pagestore_object_store_reachable == 0
         for: 2m
@@ -50,7 +50,17 @@ groups:
         expr: pagestore_controller_servers{role="log-server",state="down"} > 1
         for: 1m
         labels: {severity: critical}
-        annotations: {description: "Logs on two of them cannot commit."}
+        annotations: {description: "Logs on two of them can neither commit nor serve reads. Start the servers."}
+      - alert: PagestoreNodeNotReadyWithLogServerDown
+        expr: pagestore_ready == 0 and on() pagestore_controller_servers{role="log-server",state="down"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {description: "Its logs can be stopped. Start the log server that is down, or mark it lost if it is the only one."}
+      - alert: PagestoreReadLeasesMissing
+        expr: increase(pagestore_shard_read_lease_refusals_total[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations: {description: "Reads fail. A log has no majority that has caught up. Start the log servers that are down."}
       - alert: PagestoreJournalFailing
         expr: increase(pagestore_log_journal_failures_total[10m]) > 0
         labels: {severity: critical}

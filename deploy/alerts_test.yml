@@ -61,7 +61,7 @@ tests:
         alertname: PagestoreEtcdUnreachable
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {description: "Publication and restarts wait. Check etcd."}
+            exp_annotations: {description: "Failover, publication and restarts wait. Check etcd."}
   - interval: 1m
     input_series:
       - {series: 'pagestore_object_store_reachable', values: 1+0x59 0+0x60}
@@ -91,7 +91,7 @@ tests:
         alertname: PagestoreSeveralLogServersDown
         exp_alerts:
           - exp_labels: {severity: critical, state: down, role: log-server}
-            exp_annotations: {description: "Logs on two of them cannot commit."}
+            exp_annotations: {description: "Logs on two of them can neither commit nor serve reads. Start the servers."}
   - interval: 1m
     input_series:
       - {series: 'pagestore_log_journal_failures_total', values: 0+0x59 1+1x60}
@@ -276,3 +276,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {description: "The log is not archived. Check that the store accepts writes."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_ready', values: 1+0x29 0+0x90}
+      - {series: 'pagestore_controller_servers{role="log-server",state="down"}', values: 0+0x59 1+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreNodeNotReadyWithLogServerDown}
+      - eval_time: 90m
+        alertname: PagestoreNodeNotReadyWithLogServerDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "Its logs can be stopped. Start the log server that is down, or mark it lost if it is the only one."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_shard_read_lease_refusals_total', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreReadLeasesMissing}
+      - eval_time: 90m
+        alertname: PagestoreReadLeasesMissing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "Reads fail. A log has no majority that has caught up. Start the log servers that are down."}

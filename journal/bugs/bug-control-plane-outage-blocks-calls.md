@@ -11,3 +11,6 @@ The check also reported that opening by name waits for an outage of all controll
 **Attempt.** None.
 
 **Tests.** `test_shard_fails_over_without_the_control_plane` and `test_database_opens_by_name_without_etcd` in `tests/faults/test_calls_during_outages.py` are expected to fail. Both pass without the outage.
+
+**A failover in progress.** A log leader that was appointed just before the outage is not elected until etcd returns. Each voter saves etcd's position before its vote, and the candidate then confirms its appointment there.
+Without that, a rolled-back etcd could appoint a second leader of the same epoch, so the wait stays. `test_appointed_leader_is_elected_without_etcd` is expected to fail, and passes without the outage.

@@ -266,7 +266,12 @@ Failure ShardCall::make_deadline_error() const {
   }
   const RouteCache::AddressList addresses = context_.routes.get_replica_addresses(target_.shard_id);
   for (const Address* address : addresses) {
-    if (const auto* outage = context_.peers.find_outage(*address)) return Failure(outage->error);
+    if (const auto* outage = context_.peers.find_outage(*address)) {
+      return wrap_error(outage->error,
+                        "{}; start that server, or check the controllers and etcd, without which "
+                        "{} does not fail over",
+                        outage->error.message, name);
+    }
     const ShardCaller::Replica* replica = caller_.find_replica(target_.shard_id, *address);
     if (replica != nullptr && replica->refusal) return Failure(*replica->refusal);
   }

@@ -5,6 +5,8 @@ import time
 import pytest
 from pagestore import PagestoreError
 
+from tests.faults.test_log_elections import list_followers
+from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
 from tests.support.open_bugs import check_promise, open_bug
 from tests.support.wal_generator import WalGenerator, make_key
@@ -38,6 +40,18 @@ def check_call_succeeds(function):
         check_promise(False, str(error))
 
 
+def test_errors_name_the_step_that_ends_the_wait(start_cluster, create_client):
+    cluster = start_cluster(*SIZE_OPTIONS)
+    cluster.run("database", "create", "db", "--shards=1")
+    writer, wal = create_client(cluster).open_database("db").open_writer(), WalGenerator()
+    lsn = writer.append(wal.make_chunk())
+    reader = create_client(cluster, 3).open_database("db")
+    kill_role(cluster, "controller")
+    kill_role(cluster, "shard-server")
+    with pytest.raises(PagestoreError, match="check the controllers and etcd"):
+        reader.get_page(make_key(0), lsn)
+
+
 @open_bug("bug-reads-need-log-majority")
 def test_cached_page_is_readable_without_a_log_majority(start_cluster, create_client):
     cluster = start_cluster(*SIZE_OPTIONS)
@@ -64,6 +78,25 @@ def test_shard_fails_over_without_the_control_plane(start_cluster, create_client
     kill_role(cluster, role)
     cluster.kill_node(primary_name)
     check_call_succeeds(read_page)
+
+
+@open_bug("bug-control-plane-outage-blocks-calls")
+def test_appointed_leader_is_elected_without_etcd(start_cluster, create_client):
+    def count_appointments():
+        metrics = cluster.read_metrics("controller-1")
+        return metrics["pagestore_controller_leader_appointments_total"]
+
+    cluster = start_cluster(*SIZE_OPTIONS)
+    cluster.run("database", "create", "db", "--shards=1")
+    writer = create_client(cluster, RETRY_SECONDS).open_database("db").open_writer()
+    log, follower_names = cluster.show_database("db")["log"], list_followers(cluster)
+    appointment_count = count_appointments()
+    cluster.pause_node(*follower_names)
+    cluster.restart_node(log["leader"])
+    wait_until(lambda: count_appointments() > appointment_count, "a leader is appointed")
+    kill_role(cluster, "etcd")
+    cluster.resume_node(*follower_names)
+    check_call_succeeds(lambda: writer.append(WalGenerator().make_chunk()))
 
 
 @open_bug("bug-read-waits-for-retry-timeout")
