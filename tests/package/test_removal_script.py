@@ -3,10 +3,9 @@
 import subprocess
 
 from tests.support.cluster import REPOSITORY_DIRECTORY
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
-@open_bug("bug-package-removal-keeps-computes-enabled")
 def test_removal_disables_the_compute_units(tmp_path):
     script = (REPOSITORY_DIRECTORY / "deploy/debian/prerm").read_text()
     # The shell function replaces the program, and tmp_path the directory of a running systemd.
