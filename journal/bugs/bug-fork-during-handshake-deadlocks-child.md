@@ -1,6 +1,6 @@
 # A child that is forked during a TLS handshake deadlocks
 
-Found by an independent test of the client libraries, by a model. **Open.**
+Found by an independent test of the client libraries, by a model. Fixed.
 
 **Symptom.** A program forked while other threads opened connections. The calls of a new client in the child failed with `no reply to a probe`, and `close`
 never returned. On 2 cores it took 21 to 112 forks, and on 5 cores 2,766. It did not occur in 1,937 forks without concurrent handshakes.
@@ -8,7 +8,14 @@ never returned. On 2 cores it took 21 to 112 forks, and on 5 cores 2,766. It did
 **Cause.** `src/net/handshake.cc` runs OpenSSL on a thread pool. The `pthread_atfork` handlers in `src/net/thread_pool.cc` and `src/sdk/client_thread.cc` have
 no prepare step, so the child inherits locks of OpenSSL without their owners.
 
-**Proposed fix.** Hold a shared lock during each call into OpenSSL, and take it exclusively in a prepare handler. Or use a new `OSSL_LIB_CTX` after `fork`.
+**Fix.** `ForkGuard` in `src/base/fork_guard.h` holds a shared lock, which a prepare handler takes exclusively. It covers the steps of a handshake, and the
+siblings: loading credentials, encryption and decryption (a key update fetches algorithms), freeing sessions and contexts, and OpenSSL's cleanup at the end of a
+client's thread. Only the client libraries enable it, so the workers of a server share no cache line for it.
 
-**Test.** `tests/clients/test_fork_during_handshake.py` is expected to fail. A preloaded library delays a handshake thread within its first write lock, and the program forks meanwhile.
-Without the delay, the child connects.
+A new `OSSL_LIB_CTX` in the child would not have replaced the process-wide locks, such as those of the error strings and the thread handlers.
+
+**Remaining.** By the code, a fork within the first initialization of a function-local static, such as a thread pool, can still block the child. That takes microseconds, once in a process.
+
+**Test.** `tests/clients/test_fork_during_handshake.py`. A preloaded library delays a handshake thread within its first write lock, and the program forks meanwhile.
+
+**Cost.** `fork` waits for the running calls into OpenSSL, and for a read of the credential files. A client takes a shared lock for each TLS read and write.

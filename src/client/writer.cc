@@ -51,6 +51,11 @@ Future<std::optional<Buffer>> start_compression(Scheduler& scheduler, const Appe
 
 }  // namespace
 
+Duration compute_rate_limit_delay(const DatabaseRoute& route, size_t byte_count) {
+  const uint64_t rate = route.max_log_bytes_per_second;
+  return rate == 0 ? 0ms : 1ms * static_cast<int64_t>(1000 * byte_count / rate);
+}
+
 Writer::Writer(Runtime& runtime, RpcEndpoint& endpoint, RouteCache& routes, uint64_t writer_epoch,
                const postgres::WalCursor& initial_cursor, Duration retry_timeout)
     : runtime_(runtime),
@@ -251,6 +256,7 @@ void Writer::fail(uint64_t first_sequence, const Error& error) {
 
 void Writer::record_progress() {
   progress_time_ = runtime_.get_time();
+  rate_limit_delay_ = {};
   restart_attempt_timer();
 }
 
@@ -259,10 +265,13 @@ void Writer::restart_attempt_timer() {
   if (channel_) received_frame_count_ = channel_->get_received_frame_count();
 }
 
-Duration Writer::get_attempt_timeout() const {
+size_t Writer::get_awaited_bytes() const {
   const PendingAppend& first = pending_.front();
-  const size_t byte_count = needs_parts(first.entry.content) ? kPartBytes : first.byte_count;
-  return kAppendTimeout + std::chrono::seconds(byte_count / kMinBytesPerSecond);
+  return needs_parts(first.entry.content) ? kPartBytes : first.byte_count;
+}
+
+Duration Writer::get_attempt_timeout() const {
+  return kAppendTimeout + std::chrono::seconds(get_awaited_bytes() / kMinBytesPerSecond);
 }
 
 void Writer::expire_attempt() {
@@ -292,9 +301,11 @@ Task<> Writer::monitor_progress() {
       routes_.request_refresh();
     }
     if (channel_ && now >= timer_start_time_ + get_attempt_timeout()) expire_attempt();
+    rate_limit_delay_ = std::max(
+        rate_limit_delay_, compute_rate_limit_delay(routes_.get_route(), get_awaited_bytes()));
     if (const Status status = routes_.check_exists(); !status) {
       fail(0, status.error());
-    } else if (stall_duration >= retry_timeout_) {
+    } else if (stall_duration >= retry_timeout_ + rate_limit_delay_) {
       fail(0, {ErrorCode::kTimeout, fmt::format("append was not acknowledged within {} s: {}",
                                                 retry_timeout_ / 1s, last_error_)});
     } else if (attempt_epoch_ != routes_.get_route().log.epoch ||

@@ -7,6 +7,10 @@
 
 namespace pagestore {
 
+// Returns how long the log rate limit of route can delay the acknowledgement of byte_count bytes.
+// No timeout of an append includes that time.
+[[nodiscard]] Duration compute_rate_limit_delay(const DatabaseRoute& route, size_t byte_count);
+
 // The one writer of a database's log.
 class Writer {
  public:
@@ -56,6 +60,8 @@ class Writer {
   void fail(uint64_t first_sequence, const Error& error);
   void record_progress();
   void restart_attempt_timer();
+  // Returns the size of the request whose response is the next progress.
+  [[nodiscard]] size_t get_awaited_bytes() const;
   [[nodiscard]] Duration get_attempt_timeout() const;
   void expire_attempt();
   Task<> monitor_progress();
@@ -81,7 +87,8 @@ class Writer {
   size_t sent_count_ = 0;    // The first pending appends, which this attempt has sent.
   size_t sent_bytes_ = 0;
   TimePoint progress_time_;
-  TimePoint timer_start_time_;         // The later of progress_time_ and the start of the attempt.
+  Duration rate_limit_delay_{};  // The longest for the first pending append since progress_time_.
+  TimePoint timer_start_time_;   // The later of progress_time_ and the start of the attempt.
   uint64_t received_frame_count_ = 0;  // Of channel_ at timer_start_time_.
   Error last_error_;
   TaskGroup compression_tasks_;

@@ -3,6 +3,8 @@
 #include <openssl/ssl3.h>
 #include <sys/socket.h>
 
+#include "base/fork_guard.h"
+
 namespace pagestore {
 namespace {
 
@@ -101,6 +103,7 @@ void Handshake::start_step() {
 }
 
 Result<bool> Handshake::run_step() {
+  const ForkGuard guard;
   if (!session_->is_started()) {
     credential_set_ = credentials_->get_current_set();
     if (is_server()) {

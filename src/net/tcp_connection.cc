@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "base/fork_guard.h"
 #include "net/authenticator.h"
 
 namespace pagestore {
@@ -85,7 +86,10 @@ void TcpConnection::connect(std::string host, std::deque<Endpoint> endpoints) {
   }
   boost::system::error_code error;
   std::ignore = socket_.close(error);
-  if (!socket_.open(endpoint.protocol(), error)) configure_socket(socket_.native_handle());
+  if (const ForkGuard guard; !socket_.open(endpoint.protocol(), error)) {
+    configure_socket(socket_.native_handle());
+    disconnect_socket_in_children(socket_.native_handle());
+  }
   socket_.async_connect(
       endpoint, [self = shared_from_this(), host = std::move(host),
                  endpoints = std::move(endpoints)](boost::system::error_code error) mutable {

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/fork_guard.h"
 #include "base/quote.h"
 #include "security/token_clock.h"
 
@@ -131,6 +132,7 @@ ByteSpan TlsSession::get_input() const {
 bool TlsSession::can_decrypt() const { return !get_input().empty() || SSL_pending(ssl_.get()) > 0; }
 
 Result<size_t> TlsSession::decrypt(MutableByteSpan plaintext) {
+  const ForkGuard guard;
   size_t total_bytes = 0;
   while (total_bytes < plaintext.size() && can_decrypt()) {
     size_t byte_count = 0;
@@ -148,6 +150,7 @@ Result<size_t> TlsSession::decrypt(MutableByteSpan plaintext) {
 }
 
 bool TlsSession::encrypt(ByteSpan plaintext) {
+  const ForkGuard guard;
   if (key_record_count_ >= records_per_key_) {
     key_record_count_ = 0;
     if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return false;
@@ -194,12 +197,14 @@ bool TlsSession::send_output(int descriptor) {
 }
 
 void TlsSession::send_close_notify(int descriptor) {
+  const ForkGuard guard;
   if (!is_started() || !output_.empty()) return;
   if (SSL_shutdown(ssl_.get()) >= 0) std::ignore = send_output(descriptor);
   ERR_clear_error();
 }
 
 ssize_t TlsSession::write_segments(int descriptor, std::span<const iovec> segments) {
+  const ForkGuard guard;
   if (output_plaintext_bytes_ == 0) {
     if (output_.empty()) output_.swap(spare_output);
     if (!encrypt_segments(segments)) {

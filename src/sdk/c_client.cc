@@ -1,6 +1,7 @@
 // Implements the clients, databases and writers of pagestore/pagestore.h on a ClientThread.
 #include <absl/strings/str_split.h>
 
+#include "base/fork_guard.h"
 #include "client/insert_lsn_reader.h"
 #include "net/cluster_binding.h"
 #include "protocol/admin_messages.h"
@@ -35,6 +36,7 @@ struct WriterState {
 
 struct PagestoreClient {
   std::shared_ptr<ClientThread> thread;
+  CredentialsPtr credentials;
 };
 
 // The session owns each state, so only its tasks may use one.
@@ -86,7 +88,17 @@ PagestoreCursor convert_cursor(const postgres::WalCursor& cursor) {
           cursor.consistent_lsn.value};
 }
 
-Result<ClientThread::Options> convert_options(const PagestoreOptions& options) {
+Result<CredentialsPtr> load_credentials(const PagestoreOptions& options) {
+  Result<CredentialsPtr> credentials =
+      Credentials::load_client({convert_string(options.ca_file), convert_string(options.token_file),
+                                convert_string(options.token)},
+                               /*reload_interval=*/0s);
+  if (credentials) return credentials;
+  return make_error(ErrorCode::kUnauthenticated, "{}", credentials.error().message);
+}
+
+Result<ClientThread::Options> convert_options(const PagestoreOptions& options,
+                                              const PagestoreClient* former) {
   ClientOptions client_options;
   client_options.seed_addresses =
       absl::StrSplit(convert_string(options.seed_addresses), ',', absl::SkipEmpty());
@@ -97,14 +109,9 @@ Result<ClientThread::Options> convert_options(const PagestoreOptions& options) {
     client_options.retry_timeout = std::chrono::milliseconds(
         std::min<uint64_t>(options.retry_timeout_ms, kMaxRetryTimeout.count()));
   }
-  Result<CredentialsPtr> credentials =
-      Credentials::load_client({convert_string(options.ca_file), convert_string(options.token_file),
-                                convert_string(options.token)},
-                               /*reload_interval=*/0s);
-  if (!credentials) {
-    return make_error(ErrorCode::kUnauthenticated, "{}", credentials.error().message);
-  }
-  return ClientThread::Options{std::move(*credentials), std::move(client_options),
+  ASSIGN_OR_RETURN(CredentialsPtr credentials,
+                   former != nullptr ? former->credentials : load_credentials(options));
+  return ClientThread::Options{std::move(credentials), std::move(client_options),
                                convert_string(options.cluster_uuid)};
 }
 
@@ -150,14 +157,25 @@ Task<Status> store_saved_lsn(Task<Status> append, const StreamAppender& appender
 
 // The writer's own timeout is restarted by each part of a large chunk. It states the cause, and so
 // gets the time to expire first.
-Task<Status> limit_append_duration(Session& session, Task<Status> append) {
+Task<Status> limit_append_duration(Session& session, const Database& database, size_t byte_count,
+                                   Task<Status> append) {
   constexpr Duration kWriterTimeoutLatency = 50ms;
+  constexpr Duration kRoutePollInterval = 1s;
   const TimePoint deadline = session.runtime.get_time() + session.retry_timeout;
   std::optional<Status> status;
   Signal completion_signal(session.runtime);
   TaskGroup task;
   task.spawn(store_result(std::move(append), status, completion_signal));
-  if (!status) co_await completion_signal.wait_until(deadline + kWriterTimeoutLatency);
+  // The rate limit can change, and the route can learn of it, during the append.
+  Duration rate_limit_delay{};
+  while (!status) {
+    rate_limit_delay =
+        std::max(rate_limit_delay, compute_rate_limit_delay(database.get_route(), byte_count));
+    const TimePoint end_time = deadline + rate_limit_delay + kWriterTimeoutLatency;
+    const TimePoint now = session.runtime.get_time();
+    if (now >= end_time) break;
+    co_await completion_signal.wait_until(std::min(end_time, now + kRoutePollInterval));
+  }
   if (status) co_return *status;
   co_return make_error(ErrorCode::kTimeout, "append was not complete within retry_timeout_ms={}",
                        session.retry_timeout / 1ms);
@@ -195,11 +213,18 @@ void pagestore_free_buffer(PagestoreBuffer* buffer) {
 
 PagestoreStatus pagestore_create_client(const PagestoreOptions* options, PagestoreClient** client,
                                         PagestoreContext* context) {
+  return pagestore_recreate_client(nullptr, options, client, context);
+}
+
+PagestoreStatus pagestore_recreate_client(const PagestoreClient* former,
+                                          const PagestoreOptions* options, PagestoreClient** client,
+                                          PagestoreContext* context) {
   return run_c_function(context, [&]() -> Status {
+    enable_fork_guards();
     redirect_initial_logger();
-    ASSIGN_OR_RETURN(auto converted_options, convert_options(*options));
-    ASSIGN_OR_RETURN(auto thread, ClientThread::start(std::move(converted_options)));
-    *client = new PagestoreClient{std::move(thread)};
+    ASSIGN_OR_RETURN(const auto converted_options, convert_options(*options, former));
+    ASSIGN_OR_RETURN(auto thread, ClientThread::start(converted_options));
+    *client = new PagestoreClient{std::move(thread), converted_options.credentials};
     return {};
   });
 }
@@ -353,8 +378,10 @@ PagestoreStatus pagestore_append_chunk(PagestoreWriter* writer, uint64_t start_l
                          Buffer::copy_from({digests, digest_byte_count})};
     return run_task(writer, context, [&](Session& session) {
       StreamAppender& appender = writer->state->appender;
-      return store_saved_lsn(limit_append_duration(session, appender.append_chunk(chunk)), appender,
-                             *saved_lsn);
+      return store_saved_lsn(
+          limit_append_duration(session, *writer->state->owner->database,
+                                byte_count + digest_byte_count, appender.append_chunk(chunk)),
+          appender, *saved_lsn);
     });
   });
 }

@@ -74,6 +74,7 @@ Result<std::shared_ptr<ClientThread>> ClientThread::start(Options options) {
 
 void ClientThread::run_loop(const Options& options, std::promise<Status> start_promise) {
   ::pthread_setname_np(::pthread_self(), "pagestore");
+  const absl::Cleanup release_state = release_openssl_thread_state;
   auto runtime = SystemRuntime::create(options.credentials);
   if (!runtime) return start_promise.set_value(Failure(runtime.error()));
   runtime_ = std::move(*runtime);

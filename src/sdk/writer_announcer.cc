@@ -1,5 +1,7 @@
 #include "sdk/writer_announcer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "client/database.h"
 #include "client/route_fetcher.h"
@@ -20,6 +22,7 @@ Task<> announce_periodically(Runtime& runtime, Database& database) {
 }
 
 void run_announcer(const std::stop_token& stop_token, const AnnouncedWriter& writer) {
+  const absl::Cleanup release_state = release_openssl_thread_state;
   const auto created_runtime = SystemRuntime::create(writer.credentials);
   if (!created_runtime) {
     return log_warning("writer_unannounced", {{"error", created_runtime.error()}});

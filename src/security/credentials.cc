@@ -6,6 +6,7 @@
 
 #include "base/blocking_file.h"
 #include "base/environment.h"
+#include "base/fork_guard.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "security/tls_context.h"
@@ -189,6 +190,7 @@ Result<CredentialsPtr> Credentials::load_node(const std::string& directory) {
 }
 
 Status Credentials::reload() {
+  const ForkGuard guard;
   next_reload_time_ = std::chrono::steady_clock::now() + reload_interval_;
   ASSIGN_OR_RETURN(TextsByName texts, read_files(sources_, node_directory_));
   if (texts == texts_by_name_) return {};
@@ -209,6 +211,7 @@ Status Credentials::reload() {
 }
 
 std::shared_ptr<const CredentialSet> Credentials::get_current_set() {
+  const ForkGuard guard;  // A child can use this object, and so its mutexes.
   // Without an interval, the previous set is outdated also during another thread's reload.
   if (const auto lock = reload_interval_.count() == 0
                             ? std::unique_lock(reload_mutex_)

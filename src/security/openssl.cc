@@ -4,6 +4,8 @@
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
+#include "base/fork_guard.h"
+
 namespace pagestore {
 namespace {
 
@@ -41,9 +43,20 @@ std::string format_object(Writer write_object) {
 void OpenSslDeleter::operator()(BIO* object) const { BIO_free(object); }
 void OpenSslDeleter::operator()(EVP_MD_CTX* object) const { EVP_MD_CTX_free(object); }
 void OpenSslDeleter::operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
-void OpenSslDeleter::operator()(SSL* object) const { SSL_free(object); }
-void OpenSslDeleter::operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
+void OpenSslDeleter::operator()(SSL* object) const {
+  const ForkGuard guard;
+  SSL_free(object);
+}
+void OpenSslDeleter::operator()(SSL_CTX* object) const {
+  const ForkGuard guard;
+  SSL_CTX_free(object);
+}
 void OpenSslDeleter::operator()(X509* object) const { X509_free(object); }
+
+void release_openssl_thread_state() {
+  const ForkGuard guard;
+  OPENSSL_thread_stop();
+}
 
 std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_get_error());

@@ -25,6 +25,9 @@ using OpenSslPtr = std::unique_ptr<T, OpenSslDeleter>;
 // Immutable, so threads may share it.
 using Key = std::shared_ptr<EVP_PKEY>;
 
+// Call at the end of a client library's thread. OpenSSL would do it later, without a ForkGuard.
+void release_openssl_thread_state();
+
 // Returns the first reason in this thread's OpenSSL error queue, and clears the queue.
 [[nodiscard]] std::string take_openssl_error();
 

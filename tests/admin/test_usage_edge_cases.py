@@ -15,7 +15,6 @@ from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
 from tests.support.wal_generator import XLOG_MANAGER, WalGenerator
 
 
-@open_bug("bug-rate-limit-fails-large-append")
 def test_rate_limit_only_delays_a_large_append(start_cluster, create_client):
     cluster = start_cluster(*SIZE_OPTIONS)
     cluster.run("database", "create", "db", "--shards=1")

@@ -3,9 +3,11 @@
 import subprocess
 import sys
 
+import pytest
+
 from tests.support.cluster import REPOSITORY_DIRECTORY
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import open_bug, wait_for_promise
+from tests.support.open_bugs import wait_for_promise
 
 SCRIPT = """
 import os, sys
@@ -16,13 +18,19 @@ with Client(sys.argv[2:], Credentials.load_directory(sys.argv[1])) as client:
     if os.fork() == 0:
         sys.stdin.read()
         os._exit(0)
+    if os.environ["PARENT_EXITS"] == "True":
+        print("closed", flush=True)
+        os._exit(0)
 print("closed", flush=True)
 os.wait()
 """
 
 
-@open_bug("bug-closed-writer-stays-live-after-fork")
-def test_closed_writer_is_not_live_while_a_forked_child_exists(start_cluster, monkeypatch):
+@pytest.mark.parametrize("parent_exits", [False, True])
+def test_closed_writer_is_not_live_while_a_forked_child_exists(
+    start_cluster, monkeypatch, parent_exits
+):
+    monkeypatch.setenv("PARENT_EXITS", str(parent_exits))
     cluster = start_cluster(*SIZE_OPTIONS)
     cluster.run("database", "create", "db", "--shards=1")
     monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_DIRECTORY / "clients/python"))

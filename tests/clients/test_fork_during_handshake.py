@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 # The first write lock of a handshake thread is held for 30 s, as by a preempted thread.
 LOCK_DELAY_SOURCE = r"""
@@ -50,7 +50,6 @@ os._exit(0)
 """
 
 
-@open_bug("bug-fork-during-handshake-deadlocks-child")
 def test_child_connects_after_a_fork_during_a_handshake(start_cluster, tmp_path):
     cluster = start_cluster(*SIZE_OPTIONS)
     cluster.run("database", "create", "db", "--shards=1")

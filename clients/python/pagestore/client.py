@@ -52,6 +52,7 @@ class Client:
         for name, text in texts.items():
             setattr(self._options, name, check_text(name, os.fsencode(text or "")))
         self._handles_by_process_id: dict[int, Handle] = {}
+        self._last_handle: Handle | None = None  # Has the last valid content of the credentials.
 
     def __enter__(self) -> "Client":
         return self
@@ -81,7 +82,10 @@ class Client:
         if handle := self._handles_by_process_id.get(os.getpid()):
             return handle
         handle = Handle(library.pagestore_free_client)
-        call_function(library.pagestore_create_client, self._options, handle.output)
+        call_function(
+            library.pagestore_recreate_client, self._last_handle, self._options, handle.output
+        )
+        self._last_handle = handle
         return self._handles_by_process_id.setdefault(os.getpid(), handle)
 
     def _record_cluster_uuid(self) -> None:

@@ -75,6 +75,7 @@ _ARRAY = (c_void_p, c_size_t)
 # Without the prefix of each name, and without the context.
 _ARGUMENT_TYPES: dict[str, list[object]] = {
     "create_client": [POINTER(Options), _NEW_HANDLE],
+    "recreate_client": [_HANDLE, POINTER(Options), _NEW_HANDLE],
     "get_cluster_uuid": [_HANDLE, POINTER(_Buffer)],
     "list_databases": [_HANDLE, POINTER(_Buffer)],
     "open_database": [_HANDLE, c_char_p, c_uint64, _NEW_HANDLE],

@@ -120,6 +120,11 @@ void pagestore_free_buffer(PagestoreBuffer* buffer);
 // Loads the credentials and starts the client's thread. Sends nothing.
 PagestoreStatus pagestore_create_client(const PagestoreOptions* options, PagestoreClient** client,
                                         PagestoreContext* context);
+// The same, but with the credentials of former unless that is NULL, so their files need not be
+// valid any more. former may be stopped, or inherited from the parent process.
+PagestoreStatus pagestore_recreate_client(const PagestoreClient* former,
+                                          const PagestoreOptions* options, PagestoreClient** client,
+                                          PagestoreContext* context);
 // Closes the connections and ends the thread. The running and later calls of the client, and of its
 // databases and writers, fail. This also happens when the last of those handles is freed.
 void pagestore_stop_client(PagestoreClient* client);
