@@ -71,7 +71,8 @@ typedef struct PagestoreOptions {
   // From pagestore_get_cluster_uuid. By default, the client uses the first cluster that serves it.
   const char* cluster_uuid;
   // Every call ends within this time, and retries transient failures until then. 0 stands for 30 s.
-  // pagestore_append_wal ends after this long without progress.
+  // pagestore_append_wal ends after this long without progress. Under a log rate limit, an append
+  // also has its size divided by that rate.
   uint64_t retry_timeout_ms;
 } PagestoreOptions;
 
