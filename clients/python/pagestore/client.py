@@ -10,7 +10,7 @@ from .codec import decode_payload
 from .credentials import Credentials
 from .database import Database
 from .messages import DatabaseSummary
-from .native import Handle, Options, call_function, check_text, fetch_buffer, library
+from .native import Handle, Options, check_text, create_client, fetch_buffer, library
 
 
 def _validate_address(address: str) -> None:
@@ -81,11 +81,7 @@ class Client:
         """Creates the library's client on first use, and again after close or fork."""
         if handle := self._handles_by_process_id.get(os.getpid()):
             return handle
-        handle = Handle(library.pagestore_free_client)
-        call_function(
-            library.pagestore_recreate_client, self._last_handle, self._options, handle.output
-        )
-        self._last_handle = handle
+        handle = self._last_handle = create_client(self._options, self._last_handle)
         return self._handles_by_process_id.setdefault(os.getpid(), handle)
 
     def _record_cluster_uuid(self) -> None:

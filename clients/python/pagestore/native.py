@@ -75,7 +75,6 @@ _ARRAY = (c_void_p, c_size_t)
 # Without the prefix of each name, and without the context.
 _ARGUMENT_TYPES: dict[str, list[object]] = {
     "create_client": [POINTER(Options), _NEW_HANDLE],
-    "recreate_client": [_HANDLE, POINTER(Options), _NEW_HANDLE],
     "get_cluster_uuid": [_HANDLE, POINTER(_Buffer)],
     "list_databases": [_HANDLE, POINTER(_Buffer)],
     "open_database": [_HANDLE, c_char_p, c_uint64, _NEW_HANDLE],
@@ -184,6 +183,15 @@ def call_function(function: Callable[..., int], *arguments: object) -> None:
     if status != 0:
         message = context.error_message.decode(errors="surrogateescape")
         raise PagestoreError(ErrorCode(status), message, context.error_reason)
+
+
+def create_client(options: Options, former_handle: Handle | None) -> Handle:
+    """The new client has the credentials of former_handle, if there is one."""
+    handle = Handle(library.pagestore_free_client)
+    function = library.pagestore_recreate_client
+    function.argtypes = [_HANDLE, POINTER(Options), _NEW_HANDLE, POINTER(_Context)]
+    call_function(function, former_handle, options, handle.output)
+    return handle
 
 
 def fetch_buffer(function: Callable[..., int], handle: Handle) -> bytes:
