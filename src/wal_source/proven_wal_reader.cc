@@ -2,6 +2,7 @@
 
 #include "postgres/backup_manifest.h"
 #include "postgres/wal_format.h"
+#include "wal_source/commit_time_check.h"
 
 namespace pagestore::wal_source {
 namespace {
@@ -183,6 +184,8 @@ Result<OptionalChunk> ProvenWalReader::read_last_page() {
                                chunk->record_count + next_chunk->record_count};
   }
   Status status = check_end();
+  if (status && chunk && options_.until_lsn)
+    status = check_commit_times(reader_->get_directory(), *chunk);
   const bool is_exact = options_.has_complete_segments || reader_->is_reported_end_lsn(end_lsn_);
   if (status && is_exact) return chunk;
   if (!status && !options_.until_lsn) return Failure(status.error());

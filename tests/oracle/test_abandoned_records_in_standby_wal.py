@@ -77,14 +77,31 @@ def test_append_ends_with_the_wal_that_a_standby_has_received(sources, wal_recyc
     assert sources.query_restore() == expected_notes
 
 
-@open_bug("bug-until-lsn-of-primary-takes-abandoned-records", is_race=True)
-def test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby(sources):
+@pytest.mark.parametrize(
+    "has_promotion_record",
+    [
+        True,
+        pytest.param(
+            False, marks=open_bug("bug-until-lsn-of-primary-takes-abandoned-records", is_race=True)
+        ),
+    ],
+)
+def test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby(
+    sources, has_promotion_record
+):
     standby, primary = start_rewound_pair(sources, "on", old_note_count=3)
     primary.run_sql("SELECT FROM event FOR UPDATE; SELECT pg_switch_wal()")
     lsn = insert_note(primary, "new_1")
     wait_for_replay(standby, lsn)
     standby.stop()
     options = [f"--wal-directory={standby.wal_directory}"]
+    if not has_promotion_record:  # As after a later restartpoint.
+        segment_number = parse_lsn(lsn) // SEGMENT_SIZE
+        start_lsn = format_lsn(segment_number * SEGMENT_SIZE)
+        sources.append_wal(standby.wal_directory, f"--until-lsn={start_lsn}")
+        for path in standby.wal_directory.glob("0" * 7 + "?" * 17):
+            if int(path.name[8:], 16) < segment_number:
+                path.unlink()
     sources.run_command(
         "wal append", *options, f"--until-lsn={insert_note(primary, 'new_2')}", check=False
     )
