@@ -14,8 +14,10 @@ first, and the others must suffice for the log, the saved slots and `pg_twophase
 
 **Cost.** Five more short processes before a running compute is fenced.
 
-## Still open
+## A syntax error in `hba_file`
 
-A syntax error in `hba_file` still ends both computes, because PostgreSQL parses that file only in a running server.
-`test_compute_with_an_unparsable_file_fences_nobody` is expected to fail for it. Its case of an unusable TLS certificate passes: PostgreSQL
-loads that before it answers `-C shared_memory_size`.
+That still ended both computes, because only a postmaster parses the file. The check now starts one on a directory with only `PG_VERSION`, `pg_control` and `pg_notify`, with an abstract socket of a random name
+(`src/compute/hba_check.cc`). It loads the file, and then fails for the lack of `pg_wal`. Only its error `could not load` refuses the compute. This replaces the check that the file is readable.
+My first version lacked `pg_notify`, so that postmaster failed before it read the file. It was run only with PostgreSQL 15. A parser of our own would have to follow each version's methods and options.
+
+The test is `test_compute_with_an_unparsable_file_fences_nobody`. Its case of an unusable TLS certificate passed before: PostgreSQL loads that before it answers `-C shared_memory_size`.

@@ -49,6 +49,11 @@ Result<ChildProcess> start_setting_query(std::vector<std::string> command,
                                          const std::string& setting_name,
                                          const fuse::FileOwner& owner) {
   command.insert(command.end(), {"-C", setting_name});
+  return start_postgres_process(std::move(command), owner);
+}
+
+Result<ChildProcess> start_postgres_process(std::vector<std::string> command,
+                                            const fuse::FileOwner& owner) {
   // As for the server, which fails in a working directory that owner cannot enter.
   command.insert(command.begin(), {"env", "--chdir=/", "--unset=PAGESTORE_TOKEN"});
   return ChildProcess::start(command, {.user = ChildProcess::User{owner.user_id, owner.group_id}});

@@ -20,6 +20,10 @@ Status check_program_version(const std::string& program, uint16_t major_version)
     const std::string& program, const std::string& data_directory,
     std::span<const std::string> user_options);
 
+// Runs command as owner, without the token.
+Result<ChildProcess> start_postgres_process(std::vector<std::string> command,
+                                            const fuse::FileOwner& owner);
+
 // The process prints the value of a setting. It fails if command has an invalid option, or if owner
 // cannot reach its data directory.
 Result<ChildProcess> start_setting_query(std::vector<std::string> command,

@@ -3,6 +3,7 @@
 #include "base/parse_number.h"
 #include "client/follower_mark.h"
 #include "compute/archive_mode.h"
+#include "compute/hba_check.h"
 #include "compute/listener_check.h"
 #include "compute/mounted_directory.h"
 #include "compute/path_rules.h"
@@ -129,6 +130,7 @@ Task<Status> check_configuration(const ComputeContext& context,
   std::error_code error;
   const auto prepared_count = static_cast<size_t>(std::distance(
       std::filesystem::directory_iterator(writer.get_directory() / "pg_twophase", error), {}));
+  CO_RETURN_IF_ERROR(write_hba_check_directory(writer, state.control_file));
   std::vector<ChildProcess> queries;  // Their destructors block, so the mount must end first.
   ReceivedWal wal(context.runtime, context.database, cursor, cursor.end_lsn);
   CO_ASSIGN_OR_RETURN(const ComputeFiles saved, co_await context.database.get_compute_files());
@@ -153,17 +155,12 @@ Task<Status> check_configuration(const ComputeContext& context,
   }
   CO_RETURN_IF_ERROR(check_state_settings(values, saved, prepared_count));
   // The file can be on the mount, which this thread serves.
-  const fuse::FileOwner& owner = context.options.owner;
-  CO_ASSIGN_OR_RETURN(
-      auto file_check,
-      ChildProcess::start({"test", "-r", values["hba_file"]},
-                          {.user = ChildProcess::User{owner.user_id, owner.group_id}}));
-  queries.push_back(std::move(file_check));
+  CO_ASSIGN_OR_RETURN(auto hba_check,
+                      start_hba_check(context, command.front(), values["hba_file"]));
+  queries.push_back(std::move(hba_check));
   while (!queries.back().has_exited()) co_await sleep_for(context.runtime, 1ms);
-  if (!queries.back().wait_for_output()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "user_id={} cannot read hba_file={}",
-                         owner.user_id, values["hba_file"]);
-  }
+  CO_RETURN_IF_ERROR(
+      read_hba_check_result(queries.back(), values["hba_file"], context.options.owner));
   const ListenSettings settings{parse_number<uint16_t>(values["port"]).value_or(0),
                                 values["listen_addresses"], values["unix_socket_directories"]};
   const bool is_port_of_predecessor =

@@ -32,13 +32,7 @@ def test_compute_with_an_unusable_configuration_fences_nobody(
     compute.run_sql("create table item ()")
 
 
-@pytest.mark.parametrize(
-    "setting_name",
-    [
-        pytest.param("hba_file", marks=open_bug("bug-unusable-configuration-fences-compute")),
-        "ssl_cert_file",
-    ],
-)
+@pytest.mark.parametrize("setting_name", ["hba_file", "ssl_cert_file"])
 def test_compute_with_an_unparsable_file_fences_nobody(
     create_database, start_compute, scratch_directory, setting_name
 ):
@@ -89,3 +83,14 @@ def test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_f
         )
         check_promise(not compute.is_running(), "the compute has fenced the later writer")
         assert compute.wait_for_exit() == 1
+
+
+def test_successor_with_rules_for_tls_passes_the_check(
+    create_database, start_compute, scratch_directory
+):
+    create_database()
+    start_compute()
+    path = scratch_directory / "rules"
+    path.write_text("local all all trust\nhostssl all all all cert clientcert=verify-full\n")
+    path.chmod(0o644)
+    start_compute(hba_file=path).run_sql("create table item ()")
