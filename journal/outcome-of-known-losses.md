@@ -18,7 +18,7 @@ The attempts on leads were made by three independent tests, by models, on the un
 | Known | A parent's deletion dropped its unchecked evidence | Fixed with a test, from version 8 on. Open after an attempt without a log leader; impossible for a finding that only lost disks had | [bug](bugs/bug-deletion-drops-unchecked-evidence.md), [regression](bugs/bug-deletion-ignores-incomplete-check.md) |
 | Known | `wal append` of a diverged source exited with 0 | Fixed with a test. [A sibling](bugs/bug-diverged-wal-accepted-after-switch.md) is partly open | [bug](bugs/bug-append-accepts-uncompared-source.md) |
 | Known | `wal append` followed a test restore's timeline | Fixed with a test | [bug](bugs/bug-append-follows-test-restore.md) |
-| Known | `--until-lsn` on a rewound standby stores abandoned records; a library call without `end_lsn` accepts a zeroed end | Impossible: both inputs equal valid ones | [bug](bugs/bug-until-lsn-of-primary-takes-abandoned-records.md), [design](proven-wal-end.md) |
+| Known | `--until-lsn` on a rewound standby stores abandoned records; a library call without `end_lsn` accepts a zeroed end | Impossible: both inputs equal valid ones. The first is now refused if a commit is older than the promotion | [bug](bugs/bug-until-lsn-of-primary-takes-abandoned-records.md), [design](proven-wal-end.md) |
 | Known | Damage to a layer after its log's release loses its pages | Impossible; the reads fail | [bug](bugs/bug-single-copy-after-release.md) |
 | Known | Damage between a read-back and the release was lost | Fixed with a test | [bug](bugs/bug-damage-between-read-back-and-release.md) |
 | Known | An older copy of the store was accepted without the last uploader | Fixed with a test. Impossible if neither etcd nor a returning disk has a later marker | [bug](bugs/bug-nodes-on-two-copies-of-the-store.md) |

@@ -129,3 +129,4 @@ For each change, a model that had not written it compared the test with its form
 | `tests/security/test_limits.py` | Also bounds each node's peak resident memory, because the cap on the address space misses a heap that is already mapped |
 | `defect.metadata.publish_without_fencing` | Unchanged. The random simulation misses it, but three cases of `MetadataTest` fail with it |
 | `test_page_creates_and_shows_a_branch` | Expects the parent's name instead of its ID |
+| `test_mount_repeats_no_value_of_a_restored_sequence` | No longer an expected failure. It accepted a failed read or a repaired page, and now requires the first, also after a remount, and the second in a new overlay | Stricter, by its author. Not checked by a second reader |

@@ -8,12 +8,13 @@ both statements.
 
 **Cause.** PostgreSQL's `movedb_failure_callback` removes the logged copy without a record, so `src/cli/compute_command.cc` lists it again.
 
-**Proposed fix.** At each start of a writer, log the drop of the files that `pg_class` lacks in a directory that has a relation map but is not in its
-database's default tablespace.
+**Fix.** Each start of a writer logs the drop of a directory that has a relation map outside of its database's default tablespace. It keeps the directory while any row version of the
+database's `pg_class` names a relation there, since later statements can have created one. A start after that relation's drop and a `VACUUM` removes it.
+Dropping the other files of such a directory would need a transaction ID, and the relation there prevents both statements anyway.
 
-**Siblings.** By the code, the copy also outlives a `DROP DATABASE` before the restart. [A cancelled
-drop](bug-cancelled-database-drop-stays-in-store.md) has the same kind of cause.
+**Siblings.** The rule also covers a kill during the move, on either side of its commit; that was not run. The copy of a database that was dropped before the restart had already been covered by
+[the fix of a cancelled drop](bug-cancelled-database-drop-stays-in-store.md). A restore or mount of an LSN before the next start has the copy, as stock recovery does.
 
-**Test.** `test_cancelled_database_move_can_be_repeated_after_a_restart` in `tests/compute/test_cancelled_statements.py` is expected to fail.
+**Tests.** `test_cancelled_database_move_can_be_repeated_after_a_restart` and `test_table_in_the_destination_of_a_cancelled_move_is_kept` in `tests/compute/test_cancelled_statements.py`.
 
-**Open.** No fix has been attempted.
+**Cost.** None: a start already reads both catalogs.

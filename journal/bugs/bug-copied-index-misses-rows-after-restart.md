@@ -30,12 +30,20 @@ The repair sets an undefined bit in `pd_flags` of such a page, so PostgreSQL fai
 
 The test is `test_posting_trees_of_version_9_3_are_copied_whole_or_unreadable`; it has no internal posting page. Each start reads all of such an index, and the first holds its old posting pages in memory.
 
-## Pages of extensions: open
+## Pages of extensions
+
+A compute now refuses such a copy, before its first relation (`src/compute/template_check.cc`). I had thought that it does not know the template, so that a refusal would have to cover every database.
+But the process that creates `PG_VERSION` next opens the template's relation map, and FUSE names that process. The compute reads the template's `pg_class`, and then every page of each relation whose access method
+is an extension's. A byte that is not zero between `pd_lower` and `pd_upper` fails the statement, and the log names `STRATEGY FILE_COPY`. Generic WAL zeroes that range, so extensions that use it are not refused.
+Access methods with the heap's handler are exempt, because heap pages keep stale bytes there.
+
+A repair is not possible: a compute can append an image only while no server runs, so a kill would still lose the bytes.
+
+The test is `tests/compute/test_extension_templates.py`. The cost is one more read of the template's `pg_class` and of its extensions' relations, and the refusal of an extension that leaves stale bytes in that range.
+
+### Open
 
 No fix can cover a followed source. Its WAL lacks the bytes, and does not name the template, so two templates that differ only in those bytes give the same log. Nothing detects the loss either:
-a standard page has the same image. Stock standbys lose them too. A compute sees the written page, but most standard pages have stale bytes there, and it can append an image only while no server runs,
-so a kill would still lose them. `test_copy_keeps_data_between_the_bounds_of_a_page` is expected to fail.
+a standard page has the same image. Stock standbys lose them too. A second reader, a model, agreed.
 
-**Second reading, by a model.** The argument holds for a followed source. For a compute it excludes only a repair after the copy. A refusal remains possible: a compute could fail `STRATEGY WAL_LOG` at its `PG_VERSION` while any database has
-a relation of an extension's access method with bytes between the bounds. It does not know the template, so that would also refuse harmless copies, and it is not built. The test uses a heap page, which no such rule can tell from one with stale bytes.
-A clean stop appends those pages of an unknown layout that the compute has evicted and compared, but no others.
+Nor can a rule tell an extension's data in the page of an ordinary table from stale bytes. `test_copy_keeps_data_between_the_bounds_of_a_page` has that case, and is expected to fail.

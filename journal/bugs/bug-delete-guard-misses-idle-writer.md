@@ -75,3 +75,6 @@ Neither writer can commit between the check and the deletion, but its earlier co
 
 The first was not kept. A complete form must commit the mark before `open_writer` returns. It then adds an entry at the close of every writer, at a time that the program does not control, and that change was not run against the whole suite.
 `tests/admin/test_delete_guard_of_libraries.py` has the expected failure.
+
+A later review, by a model, considered the mark in the entry of `open_writer` itself, which needs no further entry. The leader cannot see the end of a writer that closes within 250 ms while its client stays connected.
+Its mark would survive the next rolling restart, and plain deletions would then need `--force`. So both libraries would need a request at the close, which a killed program never sends. It was not built.

@@ -22,3 +22,6 @@ IDs have put the next ID into another segment. Stock PostgreSQL has this bug onl
 expected to fail.
 
 **Open.** Once the transaction's ID and the next one are in different segments, this is a bug of PostgreSQL.
+
+A later review, by a model, considered a restore without the skip where the log ends with a shutdown checkpoint, whose next ID is exact. That would pass the test, but not cover a restore of a running server,
+nor a transaction that has been prepared before a compute's last start. It was not built.

@@ -1,6 +1,6 @@
 # A sequence that was corrupt at a start repeated values after its page was restored
 
-Found by an independent test of [page repairs](bug-sequence-repeats-values-after-restart.md), by a model's reading, and reproduced on real processes. Fixed for computes and restores, and **open** for mounts.
+Found by an independent test of [page repairs](bug-sequence-repeats-values-after-restart.md), by a model's reading, and reproduced on real processes.
 
 ## How it showed
 
@@ -19,15 +19,19 @@ My first version aborted the compute: the page cache assumed that every read of 
 An independent test, by a model, found that `restore` then also failed at the page of a dropped sequence, which it does not copy: the repairs read the files of every row version of `pg_class`.
 It now fails only at a fork that exists.
 
-## What remains
+## Mounts
 
-A mount makes its repairs once, when it creates the overlay, and later fetches the restored page without them. Refusing the creation would take away the way to read a damaged database without writing to it.
-The overlay would have to store the skipped keys, which changes its format; that was not built.
+A mount made its repairs once, when it created the overlay, and later fetched the restored page without them. Refusing the creation would take away the way to read a damaged database without writing to it.
+The overlay now stores the skipped keys, and refuses them. They are in a file of their own, because a field of the description would have worked only after `version activate 8`.
+
+Each later mount of such an overlay repeats the search. If no page is corrupt any more and no inherited fork needs a repair, it serves those pages. Repeating the search without stored keys is not enough:
+while a page of `pg_class` is corrupt, `--copy` fetches the unrepaired pages of its sequences, and only the refusal of that catalog page protects them later.
 
 ## Tests
 
-`tests/compute/test_unchecked_pages.py`, whose test of a mount is expected to fail.
+`tests/compute/test_unchecked_pages.py`.
 
 ## Cost
 
-A page that was corrupt at a compute's start stays unreadable there until the next start.
+A page that was corrupt at a compute's start stays unreadable there until the next start. In an overlay it does until the next mount, and for good if a skipped repair was needed; a new overlay reads it.
+Overlays that skipped a page before this fix have no list.

@@ -50,6 +50,10 @@ with the disks, and within an outage of etcd, where commits must continue with t
 
 Another reader noted that the last case needs the store to be down too. While only etcd is, a worker could write its durable end to the store, which would reduce the undetected lag from the whole outage to a second. That was not built.
 
+A later review, by a model, looked for a rule without that write: a disk whose durable end is far above etcd's copy has run without a witness, and could count as rolled back. That misses a copy from the start of the outage,
+which equals etcd's, and it stops a log with intact disks after an outage of etcd, a power loss and one lost disk. The write to the store has its own gap: a start must not wait for the store, so it would have to skip
+the comparison whenever the store is slow. Neither ends the bug, and neither was built.
+
 ## Tests
 
 `src/log/rollback_test.cc`, and `tests/faults/test_rolled_back_log_disks.py`, where `test_rollback_within_an_outage_of_etcd_does_not_shorten_the_log` is expected to fail.

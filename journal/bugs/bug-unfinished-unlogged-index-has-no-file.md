@@ -9,10 +9,9 @@ table. Stock PostgreSQL accepts both.
 **Cause.** PostgreSQL creates an unlogged main fork without a record, and the init fork only at the end of the build.
 `src/compute/relation_catalog.cc` makes main forks only from init forks.
 
-**Proposed fix.** Before clients connect, create an empty file for each unlogged row of `pg_class` that has none.
+**Fix.** A compute's start logs the creation of an empty init fork for each visible unlogged row of `pg_class` that has none. A restore and a mount create the same files.
+A local main fork alone would have needed a rule in each of the three, and would not reach a standby.
 
-**Siblings.** By the code, `CREATE INDEX CONCURRENTLY`, `restore` and `mount`.
+**Test.** `test_unlogged_table_with_a_cancelled_reindex_moves_after_a_restart` in `tests/compute/test_cancelled_statements.py`, on a restore, a mount, a branch and the next compute.
 
-**Test.** `test_unlogged_table_with_a_cancelled_reindex_moves_after_a_restart` in `tests/compute/test_cancelled_statements.py` is expected to fail.
-
-**Open.** No fix has been attempted.
+**Cost.** Each start reads the size of every unlogged relation.

@@ -112,3 +112,6 @@ The second reader agreed only for a server that may cut any page. If only long r
 receipt, and follow no token. That was not built.
 
 `test_foreign_page_with_an_accepted_token_is_not_believed` in `tests/faults/test_s3_receipts.py` is expected to fail. With MinIO, whose token is an encoded key, `scrub` reports an intact object as lost.
+
+A later review, by a model, considered refusing a first page that lacks even its receipt. `TruncatedPageTest` requires that page to be believed, since a bucket whose receipts leave delete markers returns it.
+The descent into longer prefixes does not end on that server either, and both leave the empty middle pages. Neither was built.

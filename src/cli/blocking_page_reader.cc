@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "postgres/page_repair.h"
+
 namespace pagestore {
 
 struct BlockingPageReader::PendingRead {
@@ -16,6 +18,13 @@ Result<Bytes> BlockingPageReader::read_pages(const PageKey& first_key, BlockNumb
   auto read = std::make_unique<PendingRead>();
   for (BlockNumber index = 0; index < block_count; ++index) {
     read->keys.push_back(make_page_key(first_key.get_fork_id(), first_key.block + index));
+    if (const PageKey& key = read->keys.back(); postgres::is_key_unchecked(unchecked_keys_, key)) {
+      return make_error(
+          ErrorCode::kCorruption,
+          "key={} was corrupt at the overlay's creation, and can lack a page repair; "
+          "mount again once the page is restored, and if this error stays, create a new overlay",
+          key);
+    }
   }
   auto future = read->promise.get_future();
   ++posted_read_count_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "cli/fork_export.h"
 #include "net/system_runtime.h"
@@ -12,15 +13,18 @@ namespace pagestore {
 class BlockingPageReader {
  public:
   BlockingPageReader(SystemRuntime& runtime, SnapshotReader& reader, Database& database, Lsn lsn,
-                     std::optional<ChecksumOptions> checksums, const postgres::ControlState& state)
+                     std::optional<ChecksumOptions> checksums, const postgres::ControlState& state,
+                     std::set<PageKey> unchecked_keys)
       : runtime_(runtime),
         reader_(reader),
         database_(database),
         lsn_(lsn),
         checksums_(checksums),
-        state_(state) {}
+        state_(state),
+        unchecked_keys_(std::move(unchecked_keys)) {}
 
-  // Returns consecutive pages as a restore writes them. For any thread except the loop's.
+  // Returns consecutive pages as a restore writes them. Refuses unchecked_keys, which the page
+  // repairs have skipped. For any thread except the loop's.
   Result<Bytes> read_pages(const PageKey& first_key, BlockNumber block_count);
 
   // Fails all present and future reads. Must have returned before the destruction.
@@ -40,6 +44,7 @@ class BlockingPageReader {
   const Lsn lsn_;
   const std::optional<ChecksumOptions> checksums_;
   const postgres::ControlState state_;
+  const std::set<PageKey> unchecked_keys_;
   TimePoint identity_expiry_time_;
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<size_t> posted_read_count_ = 0;  // Reads that the loop has not yet started.

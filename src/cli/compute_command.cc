@@ -62,16 +62,25 @@ class CommandHost final : public compute::ComputeHost {
                         co_await read_restore_content(*reader, postgres::ForkScope::kState));
     CO_ASSIGN_OR_RETURN(const uint64_t first_id, co_await read_first_unfinished_id(
                                                      *reader, content.state, content.state_forks));
+    compute::StartupChanges changes{{first_id, get_unused_transaction_id(content.state)}};
     unchecked_keys_.clear();
-    CO_ASSIGN_OR_RETURN(auto repairs, co_await read_page_repairs(
-                                          *reader, content, RepairScope::kLog, &unchecked_keys_));
-    CO_ASSIGN_OR_RETURN(auto prepared_ids,
+    ClassCatalogs catalogs;
+    CO_ASSIGN_OR_RETURN(changes.page_repairs,
+                        co_await read_page_repairs(*reader, content, RepairScope::kLog,
+                                                   &unchecked_keys_, catalogs));
+    CO_ASSIGN_OR_RETURN(changes.prepared_ids,
                         co_await read_prepared_ids(*reader, content.state, content.state_forks));
-    CO_ASSIGN_OR_RETURN(auto directories, co_await read_orphaned_directories(*reader, content));
-    co_return compute::StartupChanges{{first_id, get_unused_transaction_id(content.state)},
-                                      std::move(repairs),
-                                      std::move(prepared_ids),
-                                      std::move(directories)};
+    // A skipped page of pg_class can name any relation.
+    if (!unchecked_keys_.empty()) catalogs.clear();
+    CO_ASSIGN_OR_RETURN(changes.orphaned_directories,
+                        co_await read_orphaned_directories(*reader, content, catalogs));
+    for (const DirectoryId& directory : changes.orphaned_directories) catalogs.erase(directory);
+    CO_ASSIGN_OR_RETURN(changes.missing_init_forks,
+                        co_await read_missing_init_forks(*reader, catalogs));
+    CO_ASSIGN_OR_RETURN(
+        changes.aborted_relations,
+        co_await read_aborted_relations(*reader, content, catalogs, changes.prepared_ids));
+    co_return changes;
   }
 
   void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {

@@ -45,6 +45,24 @@ void log_finished_copy(const mount::Overlay& overlay) {
   log_info("copy_finished", {{"data_directory", overlay.get_local_path("")}});
 }
 
+// Repeats the search for repairs of an overlay whose creation has skipped refused_keys. Clears
+// them if no key is skipped now, and no inherited fork needs a repair.
+Task<Status> recheck_keys(SnapshotReader& reader, const RestoreContent& content,
+                          const OverlayDescription& description, std::set<PageKey>& refused_keys) {
+  std::set<PageKey> unchecked_keys;
+  ClassCatalogs catalogs;
+  CO_ASSIGN_OR_RETURN(const auto repairs,
+                      co_await read_page_repairs(reader, content, RepairScope::kDataDirectory,
+                                                 &unchecked_keys, catalogs));
+  std::set<ForkId> repaired_forks;
+  for (const postgres::PageRepair& repair : repairs)
+    repaired_forks.insert(repair.key.get_fork_id());
+  const bool lacks_repair = std::ranges::any_of(
+      description.forks, [&](const auto& fork) { return repaired_forks.contains(fork.fork_id); });
+  if (!lacks_repair && unchecked_keys.empty()) refused_keys.clear();
+  co_return {};
+}
+
 class MountCommand : public DatabaseCommand {
  public:
   void declare_options(ArgumentList& arguments) override {
@@ -135,8 +153,12 @@ class MountCommand : public DatabaseCommand {
                            "pages that the overlay has",
                            point.lsn, status.error().message);
     }
+    CO_ASSIGN_OR_RETURN(std::set<PageKey> unchecked_keys, directory.read_unchecked_keys());
+    if (stored_description_ && !unchecked_keys.empty())
+      CO_RETURN_IF_ERROR(co_await recheck_keys(reader, content, *description, unchecked_keys));
     BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader, database,
-                                   point.lsn, content.checksums, content.state);
+                                   point.lsn, content.checksums, content.state,
+                                   std::move(unchecked_keys));
     const auto open = [&] {
       return open_overlay(directory, *description,
                           std::bind_front(&BlockingPageReader::read_pages, &page_reader));
@@ -199,9 +221,11 @@ class MountCommand : public DatabaseCommand {
     description.major_version = content.major_version;
     remove_unlogged_content(content.relation_forks);
     std::set<PageKey> unchecked_keys;  // A mount also starts with corrupt pages.
-    CO_ASSIGN_OR_RETURN(
-        const auto repairs,
-        co_await read_page_repairs(reader, content, RepairScope::kDataDirectory, &unchecked_keys));
+    ClassCatalogs catalogs;
+    CO_ASSIGN_OR_RETURN(const auto repairs,
+                        co_await read_page_repairs(reader, content, RepairScope::kDataDirectory,
+                                                   &unchecked_keys, catalogs));
+    CO_RETURN_IF_ERROR(co_await add_missing_init_forks(reader, catalogs, content));
     std::set<ForkId> repaired_forks;
     for (const postgres::PageRepair& repair : repairs)
       repaired_forks.insert(repair.key.get_fork_id());
@@ -223,6 +247,7 @@ class MountCommand : public DatabaseCommand {
                         co_await write_restore_content(reader, writer, content, point));
     co_return co_await reader.run_blocking_work([&]() -> Status {
       RETURN_IF_ERROR(write_page_repairs(writer, repairs, content.checksums.has_value()));
+      RETURN_IF_ERROR(directory.write_unchecked_keys(unchecked_keys));
       return directory.finish_creation(description, control_file, owner_);
     });
   }

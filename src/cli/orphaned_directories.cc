@@ -10,10 +10,16 @@
 namespace pagestore {
 namespace {
 
+constexpr size_t kTablespaceOffset = 92;  // Of dattablespace.
+
 struct DatabaseRow {
   postgres::heap::TupleHeader header{};
   uint32_t oid = 0;
+  uint32_t tablespace_oid = 0;
 };
+
+// The default tablespaces, by the OID of the database.
+using DatabaseTablespaces = std::map<uint32_t, std::set<uint32_t>>;
 
 Task<Result<std::vector<PageData>>> read_present_pages(SnapshotReader& reader,
                                                        std::vector<PageKey> keys) {
@@ -60,14 +66,16 @@ Task<Result<std::vector<DatabaseRow>>> read_database_rows(SnapshotReader& reader
   std::vector<DatabaseRow> rows;
   for (Page& page : pages) {
     for (const auto& [header, data] : postgres::list_catalog_tuples(page)) {
-      if (data.size() >= sizeof(uint32_t)) rows.push_back({header, load<uint32_t>(data.data())});
+      if (data.size() < kTablespaceOffset + sizeof(uint32_t)) continue;
+      rows.push_back(
+          {header, load<uint32_t>(data.data()), load<uint32_t>(&data[kTablespaceOffset])});
     }
   }
   co_return rows;
 }
 
-// Returns a superset of the OIDs of the visible rows.
-Task<Result<std::set<uint32_t>>> read_database_oids(SnapshotReader& reader) {
+// Uses a superset of the visible rows.
+Task<Result<DatabaseTablespaces>> read_database_tablespaces(SnapshotReader& reader) {
   CO_ASSIGN_OR_RETURN(const auto rows, co_await read_database_rows(reader));
   // The first pass collects the pages of pg_xact that the hint bits do not replace.
   std::map<PageKey, Buffer> status_pages;
@@ -88,31 +96,55 @@ Task<Result<std::set<uint32_t>>> read_database_oids(SnapshotReader& reader) {
     return postgres::get_status(status_pages.at(postgres::get_status_key(id)), id) ==
            postgres::TransactionStatus::kCommitted;
   };
-  std::set<uint32_t> oids;
-  for (const auto& [header, oid] : rows) {
+  DatabaseTablespaces tablespaces;
+  for (const auto& [header, oid, tablespace_oid] : rows) {
     if ((header.infomask & postgres::heap::kXmaxIsMulti) != 0 ||
         postgres::is_row_visible(is_committed, header)) {
-      oids.insert(oid);
+      tablespaces[oid].insert(tablespace_oid);
     }
   }
-  co_return oids;
+  co_return tablespaces;
+}
+
+// A move fails if its destination has a relation, but later statements can have added some.
+std::vector<DirectoryId> list_abandoned_copies(const DatabaseTablespaces& tablespaces,
+                                               const ClassCatalogs& catalogs) {
+  std::vector<DirectoryId> directories;
+  for (const auto& [directory, copied_catalog] : catalogs) {
+    const auto database = tablespaces.find(directory.database_oid);
+    if (database == tablespaces.end() || database->second.size() != 1 ||
+        database->second.contains(directory.tablespace_oid))
+      continue;
+    const auto catalog = catalogs.find({*database->second.begin(), directory.database_oid});
+    if (catalog == catalogs.end() || catalog->second.rows.empty()) continue;
+    if (std::ranges::none_of(catalog->second.rows, [&](const postgres::ClassRow& row) {
+          return row.fork_id.relation.directory == directory;
+        })) {
+      log_info("abandoned_database_copy_dropped",
+               {{"oid", directory.database_oid}, {"tablespace_oid", directory.tablespace_oid}});
+      directories.push_back(directory);
+    }
+  }
+  return directories;
 }
 
 }  // namespace
 
 Task<Result<std::vector<DirectoryId>>> read_orphaned_directories(SnapshotReader& reader,
-                                                                 const RestoreContent& content) {
+                                                                 const RestoreContent& content,
+                                                                 const ClassCatalogs& catalogs) {
   std::vector<DirectoryId> directories;
-  const Result<std::set<uint32_t>> live_oids = co_await read_database_oids(reader);
-  if (!live_oids && live_oids.error().code != ErrorCode::kCorruption)
-    co_return Failure(live_oids.error());
-  if (!live_oids) log_warning("databases_not_checked", {{"error", live_oids.error()}});
-  if (!live_oids || live_oids->empty()) co_return directories;
+  const Result<DatabaseTablespaces> live_databases = co_await read_database_tablespaces(reader);
+  if (!live_databases && live_databases.error().code != ErrorCode::kCorruption)
+    co_return Failure(live_databases.error());
+  if (!live_databases) log_warning("databases_not_checked", {{"error", live_databases.error()}});
+  if (!live_databases || live_databases->empty()) co_return directories;
+  directories = list_abandoned_copies(*live_databases, catalogs);
   std::set<uint32_t> orphaned_oids;
   for (const ForkListing& fork : content.state_forks) {
     const auto& [directory, relation_number] = fork.fork_id.relation;
     if (directory.tablespace_oid != 0 && directory.database_oid != 0 && relation_number == 0 &&
-        !live_oids->contains(directory.database_oid)) {
+        !live_databases->contains(directory.database_oid)) {
       orphaned_oids.insert(directory.database_oid);
       directories.push_back(directory);
     }

@@ -78,13 +78,14 @@ Task<Status> PageScanner::scan_fork(ForkId fork_id, PageConsumer consume_page) {
 class DatabaseCheck {
  public:
   DatabaseCheck(PageScanner& scanner, const RestoreContent& content, RepairScope scope,
-                Lsn first_unlogged_lsn, const DirectoryId& directory)
+                Lsn first_unlogged_lsn, const DirectoryId& directory, ClassCatalog& catalog)
       : scanner_(scanner),
         reader_(scanner.reader),
         content_(content),
         scope_(scope),
         first_unlogged_lsn_(first_unlogged_lsn),
-        directory_(directory) {}
+        directory_(directory),
+        catalog_(catalog) {}
 
   Task<Result<std::vector<PageRepair>>> read_repairs() {
     CO_RETURN_IF_ERROR(co_await read_class_catalog());
@@ -113,7 +114,6 @@ class DatabaseCheck {
   Task<Status> check_catalog_maps();
   // Replaces a multixact that has an update by that transaction.
   Task<Status> add_transaction_ids(postgres::heap::TupleHeader& header, std::set<uint32_t>& ids);
-  Task<Result<std::set<uint32_t>>> read_committed_ids(std::set<uint32_t> ids);
   Task<Status> repair_sequences();
   Task<Status> repair_index(postgres::IndexRepair& index);
 
@@ -123,8 +123,8 @@ class DatabaseCheck {
   const RepairScope scope_;
   const Lsn first_unlogged_lsn_;
   const DirectoryId directory_;
-  // Every version, since a page's content mostly shows that its row's visibility does not matter.
-  std::vector<ClassRow> class_rows_;
+  // A page's content mostly shows that its row's visibility does not matter.
+  ClassCatalog& catalog_;
   std::map<ForkId, Page> sequence_pages_;  // Those that allow unlogged values.
   std::vector<postgres::IndexRepair> indexes_;
   std::map<PageKey, std::vector<BlockNumber>> all_visible_blocks_;  // Of catalogs, by map page.
@@ -136,19 +136,21 @@ Task<Status> DatabaseCheck::read_class_catalog() {
   const PageKey map_key{postgres::make_relation_map_id(directory_), Fork::kMain, 0};
   CO_ASSIGN_OR_RETURN(const auto map_pages, co_await reader_.get_pages({&map_key, 1}));
   CO_ASSIGN_OR_RETURN(const Buffer map, postgres::decode_state_file(map_pages.front().bytes));
+  for (const auto& [oid, number] : postgres::parse_relation_map(map))
+    catalog_.mapped_relations.push_back({directory_, number});
   std::optional<ForkId> fork_id = postgres::find_shared_catalog(map, postgres::kClassCatalogOid);
   if (!fork_id) co_return {};
   fork_id->relation.directory = directory_;
   co_return co_await scanner_.scan_fork(*fork_id, [this](const PageKey& key, Page page) {
     add_catalog_page(key, page);
     std::ranges::copy(postgres::parse_class_rows(page, directory_, content_.major_version),
-                      std::back_inserter(class_rows_));
+                      std::back_inserter(catalog_.rows));
   });
 }
 
 Task<Status> DatabaseCheck::read_first_pages() {
   std::set<PageKey> key_set;
-  for (const ClassRow& row : class_rows_) {
+  for (const ClassRow& row : catalog_.rows) {
     // An unlogged sequence restarts, as after any crash.
     if (row.kind == ClassRow::Kind::kBrinGinOrSpgistIndex ||
         (row.kind == ClassRow::Kind::kSequence && row.fork_id.fork == Fork::kMain)) {
@@ -182,7 +184,7 @@ void DatabaseCheck::add_catalog_page(const PageKey& key, Page page) {
 // former, and pg_class the latter.
 Task<Status> DatabaseCheck::check_catalog_maps() {
   std::set<ForkId> fork_ids;
-  for (const ClassRow& row : class_rows_) {
+  for (const ClassRow& row : catalog_.rows) {
     if (row.oid == postgres::kConversionCatalogOid) fork_ids.insert(row.fork_id);
   }
   for (const ForkId& fork_id : fork_ids) {
@@ -213,27 +215,12 @@ Task<Status> DatabaseCheck::add_transaction_ids(postgres::heap::TupleHeader& hea
   co_return {};
 }
 
-// Returns those of ids that pg_xact has as committed.
-Task<Result<std::set<uint32_t>>> DatabaseCheck::read_committed_ids(std::set<uint32_t> ids) {
-  std::set<uint32_t> committed_ids;
-  std::optional<PageKey> page_key;
-  std::vector<PageData> pages;
-  for (const uint32_t id : ids) {
-    if (const PageKey key = postgres::get_status_key(id); std::exchange(page_key, key) != key) {
-      CO_ASSIGN_OR_RETURN(pages, co_await reader_.get_pages({&key, 1}));
-    }
-    if (postgres::get_status(pages.front().bytes, id) == postgres::TransactionStatus::kCommitted)
-      committed_ids.insert(id);
-  }
-  co_return committed_ids;
-}
-
 Task<Status> DatabaseCheck::repair_sequences() {
   std::set<ForkId> catalog_ids;
   std::set<uint32_t> oids;
   std::set<uint32_t> transaction_ids;
   std::vector<ClassRow> class_rows;
-  for (const ClassRow& row : class_rows_) {
+  for (const ClassRow& row : catalog_.rows) {
     if (row.oid == postgres::kSequenceCatalogOid) {
       catalog_ids.insert(row.fork_id);
     } else if (row.kind == ClassRow::Kind::kSequence && sequence_pages_.contains(row.fork_id)) {
@@ -257,7 +244,7 @@ Task<Status> DatabaseCheck::repair_sequences() {
     }
   }
   CO_ASSIGN_OR_RETURN(std::set<uint32_t> committed_ids,
-                      co_await read_committed_ids(std::move(transaction_ids)));
+                      co_await read_committed_ids(reader_, std::move(transaction_ids)));
   const postgres::CommitPredicate is_committed = [&](uint32_t id) {
     return committed_ids.contains(id);
   };
@@ -344,7 +331,8 @@ Task<Status> add_visibility_maps(PageScanner& scanner,
 Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
                                                         const RestoreContent& content,
                                                         RepairScope scope,
-                                                        std::set<PageKey>* unchecked_keys) {
+                                                        std::set<PageKey>* unchecked_keys,
+                                                        ClassCatalogs& catalogs) {
   PageScanner scanner{reader, content, unchecked_keys};
   // A primary's backup has each sequence as of its checkpoint, after which nextval writes WAL.
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(content.state));
@@ -359,7 +347,8 @@ Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
   std::vector<PageRepair> repairs;
   std::multimap<uint32_t, PageRepair> catalog_map_repairs;
   const auto check_database = [&](size_t index) {
-    return add_database_repairs({scanner, content, scope, first_unlogged_lsn, directories[index]},
+    return add_database_repairs({scanner, content, scope, first_unlogged_lsn, directories[index],
+                                 catalogs[directories[index]]},
                                 repairs, catalog_map_repairs);
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(reader.get_scheduler(), directories.size(),

@@ -49,11 +49,13 @@ class RestoreCommand : public DatabaseCommand {
   // Returns the number of relation pages.
   static Task<Result<uint64_t>> write_directory(SnapshotReader& reader,
                                                 const DataDirectoryWriter& writer,
-                                                const RestoreContent& content,
+                                                RestoreContent content,
                                                 const postgres::RestorePoint& point) {
+    ClassCatalogs catalogs;
     CO_ASSIGN_OR_RETURN(const auto repairs,
                         co_await read_page_repairs(reader, content, RepairScope::kDataDirectory,
-                                                   /*unchecked_keys=*/nullptr));
+                                                   /*unchecked_keys=*/nullptr, catalogs));
+    CO_RETURN_IF_ERROR(co_await add_missing_init_forks(reader, catalogs, content));
     CO_ASSIGN_OR_RETURN(const Bytes control_file,
                         co_await write_restore_content(reader, writer, content, point));
     CO_RETURN_IF_ERROR(write_page_repairs(writer, repairs, content.checksums.has_value()));

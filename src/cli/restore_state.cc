@@ -116,6 +116,29 @@ Task<Result<uint32_t>> read_member_offset(SnapshotReader& reader, const ControlS
 
 }  // namespace
 
+Task<Result<std::set<uint32_t>>> read_committed_ids(SnapshotReader& reader, std::set<uint32_t> ids,
+                                                    std::set<uint32_t>* unknown_ids) {
+  std::set<uint32_t> committed_ids;
+  for (auto next_id = ids.begin(); next_id != ids.end();) {
+    auto id = next_id;
+    std::vector<PageKey> keys;
+    for (; next_id != ids.end(); ++next_id) {
+      const PageKey key = postgres::get_status_key(*next_id);
+      if (!keys.empty() && keys.back() == key) continue;
+      if (keys.size() == kMaxPagesPerRead) break;
+      keys.push_back(key);
+    }
+    CO_ASSIGN_OR_RETURN(const std::vector<PageData> pages, co_await reader.get_pages(keys));
+    for (size_t index = 0; id != next_id; ++id) {
+      if (keys[index] != postgres::get_status_key(*id)) ++index;
+      if (!pages[index].is_present && unknown_ids != nullptr) unknown_ids->insert(*id);
+      if (postgres::get_status(pages[index].bytes, *id) == postgres::TransactionStatus::kCommitted)
+        committed_ids.insert(*id);
+    }
+  }
+  co_return committed_ids;
+}
+
 Task<Result<uint32_t>> read_updater_id(SnapshotReader& reader, const ControlState& state,
                                        uint32_t multixact_id) {
   using postgres::kMembersPerGroup;

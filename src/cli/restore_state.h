@@ -1,11 +1,18 @@
 // Copies the state outside relation files from the store into a data directory.
 #pragma once
 
+#include <set>
+
 #include "admin/snapshot/restore_point.h"
 #include "postgres/data_directory.h"
 #include "postgres/state/slru_segments.h"
 
 namespace pagestore {
+
+// Returns those of ids that pg_xact has as committed. Unless unknown_ids is null, it receives those
+// whose page is absent.
+Task<Result<std::set<uint32_t>>> read_committed_ids(SnapshotReader& reader, std::set<uint32_t> ids,
+                                                    std::set<uint32_t>* unknown_ids = nullptr);
 
 // Returns the IDs of the prepared transactions and their subtransactions.
 Task<Result<std::vector<uint32_t>>> read_prepared_ids(SnapshotReader& reader,

@@ -122,6 +122,7 @@ Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
     const Result<bool> is_stored = co_await parts_.catalog.has_stored_database(directory.path);
     if (!is_stored) co_return ErrorReply(std::errc::io_error);
     if (*is_stored) reused_directory_paths_.insert(directory.path);
+    parts_.template_check.start_copy(directory.path);
   }
   // The statement flushes the WAL before its first relation, and so any record of the removal.
   if (segment && reused_directory_paths_.erase(directory.path) != 0) {
@@ -134,6 +135,10 @@ Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
                       directory.path),
           "repeat the statement, since its failure logs the removal");
     }
+  }
+  if (segment) {
+    const Reply<> reply = co_await parts_.template_check.check_copy(directory.path);
+    if (!reply) co_return ErrorReply(reply.error());
   }
   Node& node = tree_.create_node(mode, S_ISREG(mode) ? create_content(path) : nullptr);
   tree_.add_entry(directory, name.name, node);
@@ -192,6 +197,7 @@ Task<Reply<>> DataDirectory::remove_entry(EntryName name) {
   if (!co_await parts_.catalog.load_directory(path)) co_return ErrorReply(std::errc::io_error);
   if (!directory.children.at(name.name)->children.empty())
     co_return ErrorReply(std::errc::directory_not_empty);
+  parts_.template_check.cancel_copy(path);
   tree_.remove_entry(directory, name.name);
   co_return {};
 }
@@ -291,8 +297,9 @@ Task<Reply<fuse::Statistics>> DataDirectory::get_statistics() {
   co_return statistics;
 }
 
-Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags) {
+Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags, pid_t caller_id) {
   Node& node = tree_.get_node(node_id);
+  parts_.template_check.record_open(node.path, caller_id);
   // PostgreSQL opens these for writing only to sync them, so each write is refused instead.
   const bool is_synced = is_synced_read_only_path(node.path);
   if ((flags & O_ACCMODE) != O_RDONLY && !is_synced) {

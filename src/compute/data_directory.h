@@ -5,6 +5,7 @@
 
 #include "compute/relation_catalog.h"
 #include "compute/saved_files.h"
+#include "compute/template_check.h"
 #include "compute/wal_segment.h"
 
 namespace pagestore::compute {
@@ -14,6 +15,7 @@ class DataDirectory final : public fuse::FileSystem {
   struct Parts {
     FileTree& tree;
     RelationCatalog& catalog;
+    TemplateCheck& template_check;
     PageCache& cache;
     BlockFile& state_blocks;
     ServerWal& wal;
@@ -51,7 +53,8 @@ class DataDirectory final : public fuse::FileSystem {
                                                                 pid_t caller_id) override;
   Task<Reply<>> sync_directory(fuse::NodeId node_id) override;
   Task<Reply<fuse::Statistics>> get_statistics() override;
-  Task<Reply<fuse::OpenResult>> open_file(fuse::NodeId node_id, int flags) override;
+  Task<Reply<fuse::OpenResult>> open_file(fuse::NodeId node_id, int flags,
+                                          pid_t caller_id) override;
   void close_file(fuse::OpenFile file) override;
   Task<Reply<std::vector<Buffer>>> read_file(fuse::OpenFile file, uint64_t offset,
                                              size_t byte_count) override;

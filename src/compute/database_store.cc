@@ -26,8 +26,7 @@ auto DatabaseStore::retry_read(Read read) {
 }
 
 Status DatabaseStore::check_repaired(const PageKey& key) const {
-  if (!unchecked_keys_.contains(key) && !unchecked_keys_.contains(make_size_key(key.get_fork_id())))
-    return {};
+  if (!postgres::is_key_unchecked(unchecked_keys_, key)) return {};
   Failure failure =
       make_error(ErrorCode::kCorruption,
                  "key={} was corrupt at this server's start, and so has not been checked for "

@@ -74,8 +74,9 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
                                 on_failure),
              page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
       catalog_(store_, cache_, tree_, state.fork_ids),
-      directory_(
-          {tree_, catalog_, cache_, state_blocks_, wal, saved_files, context.options.owner}) {
+      template_check_(store_, tree_, wal.get_start_cursor().major_version),
+      directory_({tree_, catalog_, template_check_, cache_, state_blocks_, wal, saved_files,
+                  context.options.owner}) {
   local_space_.raise_min_base_lsn(start_lsn_);
   const postgres::WalCursor& cursor = wal.get_start_cursor();
   // pg_basebackup and a WAL receiver request this file. It is empty because every segment in pg_wal

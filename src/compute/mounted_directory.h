@@ -58,6 +58,7 @@ class MountedDirectory {
   PageCache cache_;
   FileTree tree_;
   RelationCatalog catalog_;
+  TemplateCheck template_check_;
   DataDirectory directory_;
   std::vector<std::shared_ptr<LocalFile>> unloaded_files_;
   const std::shared_ptr<SizeLimitSettings> size_limit_settings_ =

@@ -59,7 +59,14 @@ class PrimaryRole final : public Role {
     append_timestamp_pages(startup_wal_, changes.prepared_ids);
     for (const DirectoryId& directory : changes.orphaned_directories)
       postgres::append_directory_drop(startup_wal_, directory);
+    for (const ForkId& fork_id : changes.missing_init_forks)
+      postgres::append_fork_creation(startup_wal_, fork_id);
     append_aborts(startup_wal_, changes.skipped_ids);
+    for (const AbortedRelation& relation : changes.aborted_relations) {
+      append_relation_drop(startup_wal_, relation);
+      if (startup_wal_.get_chunk_size() >= kRepairChunkSize)
+        CO_RETURN_IF_ERROR(co_await append_startup_wal());
+    }
     // PostgreSQL rewrites the page at which it continues. In a new segment, that page is known.
     startup_wal_.append_segment_switch();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());

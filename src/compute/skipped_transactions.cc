@@ -32,7 +32,25 @@ void append_zero_pages(WalWriter& writer, const Slru& slru, uint8_t resource_man
   }
 }
 
+template <typename Element>
+void append_abort(WalWriter& writer, uint32_t transaction_id, uint32_t section,
+                  std::span<const Element> elements) {
+  Bytes data;
+  append_fixed(data, int64_t{0});  // A timestamp at which no restore by time stops.
+  append_fixed(data, section);
+  append_fixed(data, static_cast<uint32_t>(elements.size()));
+  for (const Element& element : elements) append_fixed(data, element);
+  writer.append_record({.transaction_id = transaction_id,
+                        .resource_manager = kTransactionId,
+                        .info = kTransactionAbort | kTransactionHasSections,
+                        .main_data = data});
+}
+
 }  // namespace
+
+void append_relation_drop(WalWriter& writer, const AbortedRelation& aborted) {
+  append_abort<RelationId>(writer, aborted.transaction_id, kHasRelations, {&aborted.relation, 1});
+}
 
 void append_aborts(WalWriter& writer, TransactionIdRange ids) {
   for (uint64_t next_id = ids.first_id; next_id < ids.end_id;) {
@@ -44,15 +62,7 @@ void append_aborts(WalWriter& writer, TransactionIdRange ids) {
     append_zero_pages(writer, kTransactionSlru, kClogId, batch);
     if (writer.get_cursor().tracks_commit_timestamps)
       append_zero_pages(writer, kCommitTimestampSlru, kCommitTsId, batch);
-    Bytes data;
-    append_fixed(data, int64_t{0});  // A timestamp at which no restore by time stops.
-    append_fixed(data, kHasSubtransactions);
-    append_fixed(data, static_cast<uint32_t>(batch.size() - 1));
-    for (const uint32_t id : std::span(batch).subspan(1)) append_fixed(data, id);
-    writer.append_record({.transaction_id = batch.front(),
-                          .resource_manager = kTransactionId,
-                          .info = kTransactionAbort | kTransactionHasSections,
-                          .main_data = data});
+    append_abort<uint32_t>(writer, batch.front(), kHasSubtransactions, std::span(batch).subspan(1));
   }
 }
 

@@ -12,6 +12,15 @@ struct TransactionIdRange {
   uint64_t end_id = 0;
 };
 
+// A relation that a transaction has created before a crash.
+struct AbortedRelation {
+  uint32_t transaction_id = 0;
+  RelationId relation;
+};
+
+// Appends an abort of the transaction that drops the relation. The transaction can have another.
+void append_relation_drop(postgres::WalWriter& writer, const AbortedRelation& aborted);
+
 // Appends what a server logs if it assigns and aborts the IDs.
 void append_aborts(postgres::WalWriter& writer, TransactionIdRange ids);
 

@@ -144,22 +144,24 @@ void rename_entry(fuse_req_t request, NodeId old_parent_id, const char* old_name
 }
 
 void open_file(fuse_req_t request, NodeId node_id, fuse_file_info* info) {
-  start_operation(request, get_file_system(request).open_file(node_id, info->flags),
-                  [](fuse_req_t pending, const OpenResult& result) {
-                    const fuse_file_info opened = make_file_info(result);
-                    fuse_reply_open(pending, &opened);
-                  });
+  start_operation(
+      request, get_file_system(request).open_file(node_id, info->flags, fuse_req_ctx(request)->pid),
+      [](fuse_req_t pending, const OpenResult& result) {
+        const fuse_file_info opened = make_file_info(result);
+        fuse_reply_open(pending, &opened);
+      });
 }
 
 void create_file(fuse_req_t request, NodeId parent_id, const char* name, mode_t mode,
                  fuse_file_info* info) {
-  start_operation(
-      request, get_file_system(request).create_file({parent_id, name}, mode | S_IFREG, info->flags),
-      [](fuse_req_t pending, const CreatedFile& file) {
-        const fuse_entry_param entry = make_entry(file.attributes);
-        const fuse_file_info opened = make_file_info(file.open_result);
-        fuse_reply_create(pending, &entry, &opened);
-      });
+  start_operation(request,
+                  get_file_system(request).create_file({parent_id, name}, mode | S_IFREG,
+                                                       info->flags, fuse_req_ctx(request)->pid),
+                  [](fuse_req_t pending, const CreatedFile& file) {
+                    const fuse_entry_param entry = make_entry(file.attributes);
+                    const fuse_file_info opened = make_file_info(file.open_result);
+                    fuse_reply_create(pending, &entry, &opened);
+                  });
 }
 
 void close_file(fuse_req_t request, NodeId node_id, fuse_file_info* info) {

@@ -77,10 +77,11 @@ class FileSystem {
                                               std::string link_target) = 0;
   virtual Task<Reply<Attributes>> create_hard_link(NodeId node_id, EntryName name) = 0;
   // open(2) of a new regular file.
-  virtual Task<Reply<CreatedFile>> create_file(EntryName name, mode_t mode, int flags) {
+  virtual Task<Reply<CreatedFile>> create_file(EntryName name, mode_t mode, int flags,
+                                               pid_t caller_id) {
     const Reply<Attributes> attributes = co_await create_node(std::move(name), mode, "");
     if (!attributes) co_return ErrorReply(attributes.error());
-    const Reply<OpenResult> result = co_await open_file(attributes->st_ino, flags);
+    const Reply<OpenResult> result = co_await open_file(attributes->st_ino, flags, caller_id);
     if (result) co_return CreatedFile{*attributes, *result};
     release_references(attributes->st_ino, 1);
     co_return ErrorReply(result.error());
@@ -106,7 +107,7 @@ class FileSystem {
   virtual Task<Reply<Statistics>> get_statistics() = 0;
 
   // flags are those of open(2). The kernel implements O_CREAT, O_TRUNC and O_APPEND.
-  virtual Task<Reply<OpenResult>> open_file(NodeId node_id, int flags) = 0;
+  virtual Task<Reply<OpenResult>> open_file(NodeId node_id, int flags, pid_t caller_id) = 0;
   virtual void close_file(OpenFile file) = 0;
   // Returns consecutive parts, with fewer than byte_count bytes only at the end of the file.
   virtual Task<Reply<std::vector<Buffer>>> read_file(OpenFile file, uint64_t offset,

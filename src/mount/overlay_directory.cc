@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 
 constexpr Format kDescriptionFormat{"PSOV", 6, 2};
 constexpr std::string_view kDescriptionName = "description";
+constexpr Format kUncheckedKeysFormat{"PSOU", 1};
+constexpr std::string_view kUncheckedKeysName = "unchecked-keys";
 // Is created before anything else, and becomes the description by a rename.
 constexpr std::string_view kCreationMarkerName = "pagestore-overlay.incomplete";
 
@@ -146,6 +148,29 @@ Result<postgres::DataDirectoryWriter> OverlayDirectory::start_creation(
     RETURN_IF_ERROR(make_status(handle_->sync_data(), "sync", path_));
   }
   return postgres::DataDirectoryWriter::create_private(get_data_path(), major_version);
+}
+
+Status OverlayDirectory::write_unchecked_keys(const std::set<PageKey>& keys) const {
+  const fs::path path = path_ / kUncheckedKeysName;
+  if (keys.empty()) {
+    std::error_code error;
+    fs::remove(path, error);  // Of an interrupted creation.
+    return make_status(error, "remove", path);
+  }
+  const Buffer stored =
+      encode_versioned(kUncheckedKeysFormat, std::vector(keys.begin(), keys.end()));
+  return write_new_file(path, stored, stored.size());
+}
+
+Result<std::set<PageKey>> OverlayDirectory::read_unchecked_keys() const {
+  const fs::path path = path_ / kUncheckedKeysName;
+  Result<Bytes> stored = read_whole_file(path);
+  if (!stored && stored.error().code == ErrorCode::kNotFound) return std::set<PageKey>();
+  if (!stored) return Failure(stored.error());
+  const auto keys =
+      decode_versioned<std::vector<PageKey>>(kUncheckedKeysFormat, std::move(*stored));
+  if (!keys) return wrap_error(keys.error(), "{}: {}", path.string(), keys.error().message);
+  return std::set(keys->begin(), keys->end());
 }
 
 Status OverlayDirectory::finish_creation(const OverlayDescription& description,

@@ -1,6 +1,8 @@
 // The layout, the lock and the creation of an overlay directory.
 #pragma once
 
+#include <set>
+
 #include "base/lsn.h"
 #include "base/since.h"
 #include "fuse/file_owner.h"
@@ -58,6 +60,9 @@ class OverlayDirectory {
   // Removes the remains of an interrupted creation, and returns the writer of the data directory.
   // Returns kAlreadyExists if the directory has any other content.
   Result<postgres::DataDirectoryWriter> start_creation(uint16_t major_version) const;
+  // Stores the keys that the page repairs have skipped. Precedes finish_creation.
+  Status write_unchecked_keys(const std::set<PageKey>& keys) const;
+  Result<std::set<PageKey>> read_unchecked_keys() const;
   // The caller has written the data directory except pg_control, with holes for description.forks.
   Status finish_creation(const OverlayDescription& description, ByteSpan control_file,
                          const fuse::FileOwner& owner) const;

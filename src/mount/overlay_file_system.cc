@@ -144,7 +144,7 @@ Task<Reply<Attributes>> OverlayFileSystem::look_up_entry(EntryName name) {
 Task<Reply<Attributes>> OverlayFileSystem::create_node(EntryName name, mode_t mode,
                                                        std::string link_target) {
   if (S_ISREG(mode)) {
-    const auto file = co_await create_file(name, mode, O_RDWR);
+    const auto file = co_await create_file(name, mode, O_RDWR, /*caller_id=*/0);
     if (!file) co_return fuse::ErrorReply(file.error());
     close_file({file->attributes.st_ino, file->open_result.handle});
     co_return file->attributes;
@@ -169,7 +169,7 @@ Task<Reply<Attributes>> OverlayFileSystem::create_node(EntryName name, mode_t mo
 
 // The descriptor of the creation is writable even if mode is not.
 Task<Reply<fuse::CreatedFile>> OverlayFileSystem::create_file(EntryName name, mode_t mode,
-                                                              int flags) {
+                                                              int flags, pid_t /*caller_id*/) {
   const auto directory = nodes_.lock_path(name.parent_id);
   if (!directory) co_return make_failure(directory.error());
   const std::string path = directory->get_child_path(name.name);
@@ -356,7 +356,8 @@ SystemResult<Handle> OverlayFileSystem::open_shared_file(NodeId node_id, int acc
   return open_node(overlay_, *node, locked->path, access_mode);
 }
 
-Task<Reply<fuse::OpenResult>> OverlayFileSystem::open_file(NodeId node_id, int flags) {
+Task<Reply<fuse::OpenResult>> OverlayFileSystem::open_file(NodeId node_id, int flags,
+                                                           pid_t /*caller_id*/) {
   // The kernel still has the name of a removed node if the sync of the removal has failed.
   if (const auto locked = nodes_.lock_path(node_id);
       !locked && !has_removed_file(*nodes_.get_node(node_id))) {

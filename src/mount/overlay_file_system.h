@@ -22,7 +22,8 @@ class OverlayFileSystem final : public fuse::FileSystem {
   Operation<Attributes> look_up_entry(EntryName name) override;
   Operation<Attributes> create_node(EntryName name, mode_t mode, std::string link_target) override;
   Operation<Attributes> create_hard_link(NodeId node_id, EntryName name) override;
-  Operation<fuse::CreatedFile> create_file(EntryName name, mode_t mode, int flags) override;
+  Operation<fuse::CreatedFile> create_file(EntryName name, mode_t mode, int flags,
+                                           pid_t caller_id) override;
   void release_references(NodeId node_id, uint64_t reference_count) override;
   Operation<> remove_entry(EntryName name) override;
   Operation<> rename_entry(EntryName old_name, EntryName new_name, unsigned flags) override;
@@ -34,7 +35,7 @@ class OverlayFileSystem final : public fuse::FileSystem {
                                                               pid_t caller_id) override;
   Operation<> sync_directory(NodeId node_id) override;
   Operation<fuse::Statistics> get_statistics() override;
-  Operation<fuse::OpenResult> open_file(NodeId node_id, int flags) override;
+  Operation<fuse::OpenResult> open_file(NodeId node_id, int flags, pid_t caller_id) override;
   void close_file(fuse::OpenFile file) override;
   Operation<std::vector<Buffer>> read_file(fuse::OpenFile file, uint64_t offset,
                                            size_t byte_count) override;

@@ -34,6 +34,12 @@ struct SequenceColumns {
   SequenceOptions options;
 };
 
+struct AccessMethodColumns {
+  uint32_t oid;
+  std::array<char, 64> name;
+  uint32_t handler_oid;
+};
+
 }  // namespace
 
 std::vector<ClassRow> parse_class_rows(Page page, const DirectoryId& directory,
@@ -47,7 +53,7 @@ std::vector<ClassRow> parse_class_rows(Page page, const DirectoryId& directory,
     const auto columns = load<ClassColumns>(data.data());
     const auto kind_columns = load<ClassKindColumns>(&data[kind_offset]);
     if (columns.relation_number == 0 || kind_columns.persistence == 't') continue;
-    ClassRow& row = rows.emplace_back(ClassRow{header, columns.oid});
+    ClassRow& row = rows.emplace_back(ClassRow{header, columns.oid, columns.access_method_oid});
     row.fork_id = {{directory, columns.relation_number},
                    kind_columns.persistence == 'u' ? Fork::kInit : Fork::kMain};
     if (columns.tablespace_oid != 0)
@@ -69,6 +75,17 @@ std::vector<SequenceRow> parse_sequence_rows(Page page) {
     rows.push_back({header, columns.oid, columns.options});
   }
   return rows;
+}
+
+std::set<uint32_t> parse_heap_method_oids(Page page) {
+  constexpr uint32_t kHeapHandlerOid = 3;
+  std::set<uint32_t> oids;
+  for (const auto& [header, data] : list_catalog_tuples(page)) {
+    if (data.size() < sizeof(AccessMethodColumns)) continue;
+    const auto columns = load<AccessMethodColumns>(data.data());
+    if (columns.handler_oid == kHeapHandlerOid) oids.insert(columns.oid);
+  }
+  return oids;
 }
 
 }  // namespace pagestore::postgres

@@ -1,6 +1,7 @@
-// Reads the catalogs pg_class and pg_sequence of one database.
+// Reads the catalogs pg_class, pg_sequence and pg_am of one database.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "base/page_key.h"
@@ -10,6 +11,7 @@ namespace pagestore::postgres {
 
 constexpr uint32_t kClassCatalogOid = 1259;
 constexpr uint32_t kSequenceCatalogOid = 2224;
+constexpr uint32_t kAccessMethodCatalogOid = 2601;
 constexpr uint32_t kConversionCatalogOid = 2607;
 
 // One version of a row of pg_class.
@@ -18,6 +20,7 @@ struct ClassRow {
 
   heap::TupleHeader header{};
   uint32_t oid = 0;
+  uint32_t access_method_oid = 0;
   Kind kind = Kind::kOther;
   ForkId fork_id;  // The init fork of an unlogged relation, and otherwise the main fork.
 };
@@ -39,5 +42,7 @@ struct SequenceRow {
 [[nodiscard]] std::vector<ClassRow> parse_class_rows(Page page, const DirectoryId& directory,
                                                      uint16_t major_version);
 [[nodiscard]] std::vector<SequenceRow> parse_sequence_rows(Page page);
+// Returns the access methods in a page of pg_am whose handler is that of heap tables.
+[[nodiscard]] std::set<uint32_t> parse_heap_method_oids(Page page);
 
 }  // namespace pagestore::postgres

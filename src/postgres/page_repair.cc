@@ -22,6 +22,7 @@ using index_redo::write_page_contents;
 constexpr size_t kSpecialOffset = kPageSize - 8;
 
 constexpr uint8_t kDatabaseDrop = 0x20;
+constexpr uint8_t kStorageCreate = 0x10;
 
 constexpr uint64_t kSequenceMagic = 0x1717;
 
@@ -167,6 +168,22 @@ void append_directory_drop(WalWriter& writer, const DirectoryId& directory) {
                std::array{directory.database_oid, uint32_t{1}, directory.tablespace_oid});
   writer.append_record(
       {.resource_manager = kDatabaseId, .info = kDatabaseDrop, .main_data = main_data});
+}
+
+void append_fork_creation(WalWriter& writer, const ForkId& fork_id) {
+  Bytes main_data;
+  append_fixed(main_data, fork_id.relation);
+  append_fixed(main_data, static_cast<uint32_t>(fork_id.fork));
+  writer.append_record(
+      {.resource_manager = kStorageId, .info = kStorageCreate, .main_data = main_data});
+}
+
+bool has_data_between_bounds(Page page) {
+  const PageView view(page);
+  const size_t lower = view.get_lower();
+  const size_t upper = view.get_upper();
+  if (lower < kPageHeaderSize || lower >= upper || upper > kPageSize) return false;
+  return std::ranges::any_of(ByteSpan(page).subspan(lower, upper - lower), std::identity());
 }
 
 bool allows_unlogged_values(Page page) {

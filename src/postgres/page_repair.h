@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/page_key.h"
@@ -17,12 +18,25 @@ struct PageRepair {
   Buffer page;
 };
 
+// unchecked_keys has the pages, and the size keys of the forks, that the search for repairs could
+// not read.
+[[nodiscard]] inline bool is_key_unchecked(const std::set<PageKey>& unchecked_keys,
+                                           const PageKey& key) {
+  return unchecked_keys.contains(key) || unchecked_keys.contains(make_size_key(key.get_fork_id()));
+}
+
 // Appends a full-page image. With is_evidence, it also states that the page is unchanged, so that
 // the store verifies its previous version against the image.
 void append_page_repair(WalWriter& writer, const PageRepair& repair, bool is_evidence = false);
 
 // Appends the record with which DROP DATABASE removes a directory.
 void append_directory_drop(WalWriter& writer, const DirectoryId& directory);
+
+// Appends the creation of an empty fork.
+void append_fork_creation(WalWriter& writer, const ForkId& fork_id);
+
+// Returns true if a standard image of page would omit a byte that is not zero.
+[[nodiscard]] bool has_data_between_bounds(Page page);
 
 // Returns true if page is a sequence whose next calls of nextval write no WAL.
 [[nodiscard]] bool allows_unlogged_values(Page page);

@@ -29,10 +29,14 @@ bool has_committed(const CommitPredicate& is_committed, uint32_t transaction_id,
 
 }  // namespace
 
-bool is_row_visible(const CommitPredicate& is_committed, const heap::TupleHeader& header) {
+bool has_committed_insertion(const CommitPredicate& is_committed, const heap::TupleHeader& header) {
   constexpr uint16_t kXminCommitted = 0x100;
+  return has_committed(is_committed, header.xmin, (header.infomask & kXminCommitted) != 0);
+}
+
+bool is_row_visible(const CommitPredicate& is_committed, const heap::TupleHeader& header) {
   const auto has_flag = [&](uint16_t flag) { return (header.infomask & flag) != 0; };
-  if (!has_committed(is_committed, header.xmin, has_flag(kXminCommitted))) return false;
+  if (!has_committed_insertion(is_committed, header)) return false;
   if (has_flag(heap::kXmaxInvalid) || has_flag(heap::kXmaxLockOnly)) return true;
   return !has_flag(heap::kXmaxIsMulti) &&
          !has_committed(is_committed, header.xmax, has_flag(heap::kXmaxCommitted));
@@ -43,17 +47,25 @@ std::optional<ForkId> find_tablespace_catalog(const fs::path& directory) {
   return map ? find_shared_catalog(*map, kTablespaceCatalogOid) : std::nullopt;
 }
 
-std::optional<ForkId> find_shared_catalog(ByteSpan relation_map, uint32_t catalog_oid) {
+std::map<uint32_t, uint32_t> parse_relation_map(ByteSpan relation_map) {
+  std::map<uint32_t, uint32_t> relation_numbers;
   ByteReader reader{relation_map};
   std::ignore = reader.read_fixed<uint32_t>();  // The magic number.
   for (auto entry_count = reader.read_fixed<uint32_t>(); entry_count != 0 && !reader.has_failed();
        --entry_count) {
     const auto oid = reader.read_fixed<uint32_t>();
-    const auto segment = parse_segment_path(fmt::format("global/{}", reader.read_fixed<uint32_t>()),
-                                            kOldestMajorVersion);
-    if (oid == catalog_oid && segment) return segment->fork_id;
+    relation_numbers.try_emplace(oid, reader.read_fixed<uint32_t>());
   }
-  return std::nullopt;
+  return relation_numbers;
+}
+
+std::optional<ForkId> find_shared_catalog(ByteSpan relation_map, uint32_t catalog_oid) {
+  const std::map<uint32_t, uint32_t> relation_numbers = parse_relation_map(relation_map);
+  const auto entry = relation_numbers.find(catalog_oid);
+  if (entry == relation_numbers.end()) return std::nullopt;
+  const auto segment =
+      parse_segment_path(fmt::format("global/{}", entry->second), kOldestMajorVersion);
+  return segment ? std::optional(segment->fork_id) : std::nullopt;
 }
 
 CatalogRows read_tablespace_rows(const fs::path& directory, Page page) {

@@ -27,6 +27,8 @@ struct CatalogRow {
 };
 using CatalogRows = std::map<uint32_t, CatalogRow>;  // By OID.
 
+// Returns the relation numbers in the content of any pg_filenode.map, by the catalogs' OIDs.
+[[nodiscard]] std::map<uint32_t, uint32_t> parse_relation_map(ByteSpan relation_map);
 // Returns nullopt if relation_map, the content of global/pg_filenode.map, does not name the
 // catalog.
 [[nodiscard]] std::optional<ForkId> find_shared_catalog(ByteSpan relation_map,
@@ -47,6 +49,8 @@ struct CatalogTuple {
 [[nodiscard]] bool has_dangling_entry(Page index_page, std::span<Page> catalog_pages);
 
 using CommitPredicate = std::function<bool(uint32_t transaction_id)>;
+[[nodiscard]] bool has_committed_insertion(const CommitPredicate& is_committed,
+                                           const heap::TupleHeader& header);
 [[nodiscard]] bool is_row_visible(const CommitPredicate& is_committed,
                                   const heap::TupleHeader& header);
 

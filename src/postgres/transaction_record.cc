@@ -10,7 +10,6 @@ namespace {
 
 // The optional sections.
 constexpr uint32_t kHasDatabase = 0x001;
-constexpr uint32_t kHasRelations = 0x004;
 constexpr uint32_t kHasInvalidations = 0x008;
 constexpr uint32_t kHasPreparedId = 0x010;
 constexpr uint32_t kHasOrigin = 0x020;

@@ -15,8 +15,9 @@ constexpr uint8_t kTransactionAbort = 0x20;
 constexpr uint8_t kTransactionCommitPrepared = 0x30;
 constexpr uint8_t kTransactionAbortPrepared = 0x40;
 constexpr uint8_t kTransactionHasSections = 0x80;
-// One of the flags of the sections, which follow the timestamp.
+// Flags of the sections, which follow the timestamp.
 constexpr uint32_t kHasSubtransactions = 0x002;
+constexpr uint32_t kHasRelations = 0x004;
 
 // The position and time of a transaction on the server from which it was replicated.
 struct OriginPosition {

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg2
 import pytest
 
+from tests.compute.test_page_repairs import check_each_successor, run_script
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import check_promise, open_bug
 
@@ -20,10 +21,8 @@ def check_statement_succeeds(server, statement, known_error):
         raise
 
 
-@open_bug("bug-cancelled-database-move-reappears")
-def test_cancelled_database_move_can_be_repeated_after_a_restart(create_database, start_compute):
-    create_database()
-    compute = start_compute(autovacuum="off")
+def cancel_database_move(compute):
+    """Returns the cancelled statement."""
     compute.run_sql(*CREATE_TABLESPACE, "create database shop")
     statement = "alter database shop set tablespace space"
     with (
@@ -39,13 +38,32 @@ def test_cancelled_database_move_can_be_repeated_after_a_restart(create_database
         )
         mover.connection.cancel()
         assert isinstance(move.exception(), psycopg2.errors.QueryCanceled)
+    return statement
+
+
+def test_cancelled_database_move_can_be_repeated_after_a_restart(create_database, start_compute):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    statement = cancel_database_move(compute)
     compute.stop()
     check_statement_succeeds(start_compute(), statement, "are already in tablespace")
 
 
-@open_bug("bug-unfinished-unlogged-index-has-no-file")
+def test_table_in_the_destination_of_a_cancelled_move_is_kept(create_database, start_compute):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    cancel_database_move(compute)
+    compute.run_sql("create table item tablespace space as select 7", database="shop")
+    compute.stop()
+    compute = start_compute(autovacuum="off")
+    assert compute.run_sql("table item", database="shop") == [(7,)]
+    compute.run_sql("drop table item", "vacuum pg_class", database="shop")
+    compute.stop()
+    start_compute().run_sql("drop tablespace space")
+
+
 def test_unlogged_table_with_a_cancelled_reindex_moves_after_a_restart(
-    create_database, start_compute
+    cluster, create_database, start_compute, scratch_directory
 ):
     create_database()
     compute = start_compute(autovacuum="off")
@@ -59,7 +77,12 @@ def test_unlogged_table_with_a_cancelled_reindex_moves_after_a_restart(
     assert compute.run_sql("select count(*) from pg_index where not indisvalid") == [(2,)]
     compute.stop()
     statement = "alter table item set tablespace space"
-    check_statement_succeeds(start_compute(), statement, "could not open file")
+
+    def check_server(server):
+        run_script(server, "create database copy template postgres", "template1")
+        run_script(server, statement, "postgres")
+
+    check_each_successor(cluster, start_compute, scratch_directory, check_server)
 
 
 @open_bug("bug-index-beyond-quota-fails-other-sessions")

@@ -319,7 +319,7 @@ def start_standby(start_wal_server, scratch_directory):
     directory = scratch_directory / "standby"
 
     @contextmanager
-    def start(compute):
+    def start(compute, *options):
         compute.run_client("pg_basebackup", "-cfast", "--no-sync", "-D", directory)
         (directory / "standby.signal").touch()
         with PostgresServer(directory) as standby:
@@ -327,7 +327,7 @@ def start_standby(start_wal_server, scratch_directory):
             standby.add_settings(
                 {"primary_conninfo": conninfo, "listen_addresses": "", "shared_buffers": "1MB"}
             )
-            standby.start("--fsync=off", ready_message="started streaming WAL")
+            standby.start("--fsync=off", *options, ready_message="started streaming WAL")
             yield standby
 
     return start

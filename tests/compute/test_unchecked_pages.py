@@ -1,5 +1,6 @@
 """A page that is corrupt while the page repairs read it, and that is restored later."""
 
+import shutil
 from types import SimpleNamespace
 
 import psycopg2
@@ -8,10 +9,11 @@ import pytest
 from tests.mount.mounting import Mount
 from tests.mount.test_copy_of_repaired_page import replace_stored_bytes
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.stored_objects import list_objects
 
 INTACT_BYTES, DAMAGED_BYTES = b"intact1", b"broken1"
+# The damaged block of the layer has only pages of these tables besides the sequence.
+PADDING = "create table {} as select generate_series(1, 20000)"
 
 
 @pytest.fixture
@@ -45,10 +47,8 @@ def sequence(cluster, create_database, start_compute):
     create_database()
     compute = start_compute(autovacuum="off")
     first_value = int.from_bytes(b"\0" + INTACT_BYTES, "little")
-    # The damaged block of the layer has only pages of these tables besides the sequence.
-    padding = "create table {} as select generate_series(1, 20000)"
-    compute.run_sql(padding.format("before"), f"create sequence s start {first_value}")
-    compute.run_sql(padding.format("after"), "select nextval('s')", "alter sequence s start 2")
+    compute.run_sql(PADDING.format("before"), f"create sequence s start {first_value}")
+    compute.run_sql(PADDING.format("after"), "select nextval('s')", "alter sequence s start 2")
     ((last_value, path),) = compute.run_sql(
         "select max(nextval('s')), pg_relation_filepath('s') from generate_series(1, 10)"
     )
@@ -86,7 +86,6 @@ def test_restore_ignores_the_page_of_a_dropped_sequence(
     assert f"/{number}:main:0".encode() not in result.stderr
 
 
-@open_bug("bug-restored-sequence-repeats-values")
 def test_mount_repeats_no_value_of_a_restored_sequence(cluster, sequence, scratch_directory):
     lsn = cluster.show_database("db")["commit_lsn"]
     with Mount(
@@ -94,10 +93,36 @@ def test_mount_repeats_no_value_of_a_restored_sequence(cluster, sequence, scratc
     ) as mount:
         mount.start()
         replace_in_layers(cluster, DAMAGED_BYTES, INTACT_BYTES)
-        try:
-            page = (mount.mount_point / sequence.path).read_bytes()
-        except OSError:
-            return
+        for _ in range(2):
+            with pytest.raises(OSError, match="Input/output error"):
+                (mount.mount_point / sequence.path).read_bytes()
+            assert "create a new overlay" in mount.log_path.read_text()
+            mount.stop()
+            mount.start()
+        mount.stop()
+        shutil.rmtree(mount.overlay_directory)
+        mount.start()
+        page = (mount.mount_point / sequence.path).read_bytes()
     offset = page.rindex(INTACT_BYTES) - 1
-    value = int.from_bytes(page[offset : offset + 8], "little")
-    check_promise(value >= sequence.last_value, f"{value=} is below {sequence.last_value=}")
+    assert int.from_bytes(page[offset : offset + 8], "little") >= sequence.last_value
+
+
+def test_next_mount_reads_a_restored_page_that_needs_no_repair(
+    cluster, create_database, start_compute, scratch_directory
+):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    value = int.from_bytes(b"\0" + INTACT_BYTES, "little")
+    compute.run_sql(PADDING.format("before"), "create sequence s")
+    compute.run_sql(PADDING.format("after"), f"select setval('s', {value})")
+    ((path,),) = compute.run_sql("select pg_relation_filepath('s')")
+    compute.stop()
+    damage_marked_page(cluster)
+    database = SimpleNamespace(cluster=cluster, name="db")
+    with Mount(database, "--read-timeout=30", scratch_directory) as mount:
+        mount.start()
+        assert "page_not_checked" in mount.log_path.read_text()
+        mount.stop()
+        replace_in_layers(cluster, DAMAGED_BYTES, INTACT_BYTES)
+        mount.start()
+        assert INTACT_BYTES in (mount.mount_point / path).read_bytes()
