@@ -73,7 +73,7 @@ In three further runs, MinIO was not ready within 60 s of its pause.
 ## Cost and limits
 
 - At most four long chains of a worker are gathered at once, plus four for each second that those take. In an outage, a long chain of local layers can
-  wait behind others that need the object store.
+  wait behind others that need the object store, if it is of an FSM key or [no hedge](bug-slow-reads-after-overload-with-branch.md#fix) can start.
 - One chain is still held whole, and a finished chain is not charged while it waits for its replay.
 - The effect on the speed of cold reads was not measured.
 

@@ -1,4 +1,6 @@
-# Reads stay slow after an overload, beside a branch (open)
+# Reads stay slow after an overload, beside a branch
+
+Fixed by [a hedge of long chains](#fix). The sections before that are in the order of the attempts.
 
 At 4067d703, `simulate_cluster --first-seed 535 --seed-count 1` fails: after the overload, reading every key of the parent takes 11,196 ms. Every answer is right. The run has two shard servers that stay 16 times slower
 than normal, a branch with 18 shards, most of them with a warm replica, and one recovery of the metadata. It takes 30 CPU-seconds, where the mean seed takes 0.5.
@@ -100,3 +102,40 @@ Seeds 5000001 to 5100000 had 1,409,095 faults, 410,297 splits, 24,617 branches a
 After the fixes of version 8, seed 268 of CI fails that check: reading every key takes 5,052 ms against 5,000, and every answer is right. The overload starts divisions, merges and moves that
 keep being abandoned on the slow servers. It is not traced further. 191 other seeds with an overload passed, so the rate has not visibly risen, but the new checks of FSM leaves and of sealed
 shards do add requests. It was an expected failure until later changes shifted its trace. It now passes in `simulated_seeds`, although the bug is not fixed.
+
+## Fix
+
+Seeds with an overload have their small first attempt and step again. At 79fb639c, 3 of the first 200 such seeds then failed: 895, 2985 and 3441. A log of the phases of each slow read showed the same in all three.
+
+| Read | Wait for the lock | Wait for a permit | Gathering |
+|---|---|---|---|
+| 3441: a chain of one piece, in one block | 1,681 ms | 0 | 13 ms |
+| 3441: the holder of that key, 137 pieces | 1,175 ms | 0 | 2,016 ms |
+| 895: a current page, 95 pieces | 0 | 1,110 ms | 1,495 ms |
+| 2985: an old page, 115 pieces | 3,950 ms | 362 ms | 1,961 ms |
+
+The guess had been that the queues keep work whose caller has given up. They do not: `ReadCanceller` removes such reads, and those in the queues had live deadlines. The earlier conclusion, that the servers lacked capacity, was wrong too:
+the requests had their turns in the scheduler at once. The lock, the four permits and the steps exist to save CPU time and memory, but they also serialize the waits for the device and the object store. A holder reads about one layer
+in each round, and all others wait for it. The earlier attempts each removed only some of those three serializations.
+
+The defaults have the same defect. A chain of 512 pieces in each of 24 layers took 48 consecutive device reads, under the lock and a permit.
+
+A long read that has not finished after 200 ms is now hedged. It keeps its position in the queues, and also gathers its whole chain from all layers concurrently, charged to the `ChainBudget`. The first complete chain wins, and a hedge's
+chain stays charged until the end of its replay. No hedge starts while the event loop has a backlog of 20 ms, the store's device is busy, memory is short, a quarter of the budget is in use, or the worker runs 64 hedges. The queues therefore remain
+whenever they save a resource that is scarce.
+
+| Rejected option | Why |
+|---|---|
+| Steps that grow up to the default size | It would only hide the simulator's option again, and change nothing under the defaults |
+| Leave the queues after a timeout | A chain that the budget then refuses would lose its position and its steps |
+| Refuse reads when a queue is long | The reads would fail on an idle server |
+
+**Result.** The first 250 seeds with an overload passed with the hedge, and the next 300 with it and the fixes of the [lag limit](bug-slow-publications-prolong-lag.md) and the [FSM permits](bug-fsm-reads-wait-for-unrelated-shard.md).
+The five seeds of feb4559a have other traces by now, so their own cause is not known.
+
+**Cost.** A hedged read can read its blocks twice, and concurrent readers of one slow key can each replay its chain. A hedge sorts its chain in one step of the event loop. Neither was measured.
+
+**Limits.** FSM pages and sizes are not hedged. Neither is a chain above half of the budget.
+
+**Tests.** `SlowLayerTest.LongChainTakesFewerRoundsOfReadsThanItHasLayers` and `ChainBudgetTest.ReadBehindStalledLockHolderIsHedgedAfterADelay`, which both fail without the hedge, and
+`simulate_cluster --first-seed 2 --seed-step 19`.

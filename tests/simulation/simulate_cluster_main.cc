@@ -23,6 +23,7 @@ constexpr time_t kSeedCpuTimeoutSeconds = 120;
 struct Options {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1000;
+  uint64_t seed_step = 1;
   size_t job_count = std::min<size_t>(std::thread::hardware_concurrency(), kMaxJobCount);
   uint64_t max_failure_count = 20;
   bool checks_determinism = false;
@@ -64,7 +65,7 @@ void run_job(const Options& options, Progress& progress, Progress::Job& job) {
   while (progress.failure_count < options.max_failure_count) {
     const uint64_t index = progress.claimed_count++;
     if (index >= options.seed_count) return;
-    job.seed = options.first_seed + index;
+    job.seed = options.first_seed + index * options.seed_step;
     ++(run_seed(options, job) ? progress.passed_count : progress.failure_count);
   }
 }
@@ -137,6 +138,8 @@ int main(int argument_count, char** arguments) {
   application.option_defaults()->always_capture_default();
   application.add_option("--first-seed", options.first_seed);
   application.add_option("--seed-count", options.seed_count)->check(CLI::PositiveNumber);
+  application.add_option("--seed-step", options.seed_step, "Difference of consecutive seeds")
+      ->check(CLI::PositiveNumber);
   application.add_option("--jobs", options.job_count)->check(CLI::Range(size_t{1}, kMaxJobCount));
   application.add_option("--max-failures", options.max_failure_count, "Stop after this many")
       ->check(CLI::PositiveNumber);

@@ -102,13 +102,6 @@ class SimulationRun {
         server_options_(draw_server_options(random_)),
         creates_branches_(seed % 5 == 0),
         has_overload_(seed % 19 == 2) {
-    // Each step of a chain is a round of device reads, so lower counts multiply a read's duration.
-    // See journal/bugs/bug-slow-reads-after-overload-with-branch.md.
-    if (has_overload_) {
-      StorageOptions& storage = server_options_.shard.storage;
-      storage.first_attempt_piece_count = StorageOptions().first_attempt_piece_count;
-      storage.chain_step_piece_count = StorageOptions().chain_step_piece_count;
-    }
     simulator_.get_object_store_state().shares_file_system = seed % 4 == 0;
     add_servers("controller", NodeRole::kController, 2, 1);
     add_servers("log", NodeRole::kLogServer, random_.draw_between(3, 4),

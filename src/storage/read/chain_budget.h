@@ -29,9 +29,13 @@ class ChainBudget {
           budget_.max_bytes_ / (byte_count_ + byte_count > kShortChainBytes ? 2 : 1);
       is_refused_ = is_refused_ || budget_.used_bytes_ + byte_count > max_bytes;
       if (is_refused_) return false;
+      add_held_bytes(byte_count);
+      return true;
+    }
+    // For memory that is already allocated. The sum can exceed the budget.
+    void add_held_bytes(size_t byte_count) {
       byte_count_ += byte_count;
       budget_.used_bytes_ += byte_count;
-      return true;
     }
     [[nodiscard]] bool is_refused() const { return is_refused_; }
 
@@ -70,6 +74,9 @@ class ChainBudget {
 
   // A task that holds more bytes of finished chains replays them before it loads another.
   [[nodiscard]] size_t get_max_batch_bytes() const { return max_bytes_ / 16; }
+
+  // Returns true if optional work would leave most of the budget to first attempts.
+  [[nodiscard]] bool has_spare_bytes() const { return used_bytes_ < max_bytes_ / 4; }
 
   Task<std::unique_ptr<Permit>> acquire_permit() {
     Semaphore::Permit permit = co_await permits_.acquire();

@@ -113,11 +113,28 @@ TEST_F(ChainBudgetTest, ReadsOfLockedUncachedPageWaitWithoutReadingBlocks) {
   std::optional lock(
       cluster.simulator.run_task(state.reader.acquire_replay_lock(make_key(0), get_last_lsn())));
   const CounterIncrease block_reads(metrics.block_reads);
+  is_short_of_memory = true;  // Prevents a hedge.
   Future<Status> status = start_task(runtime, tasks, check_page(make_key(0)));
   run_for(1s);
   EXPECT_FALSE(status.is_ready());
   EXPECT_EQ(block_reads.get_value(), 0);
   lock.reset();
+  EXPECT_TRUE(cluster.simulator.run_task(std::move(status)));
+}
+
+TEST_F(ChainBudgetTest, ReadBehindStalledLockHolderIsHedgedAfterADelay) {
+  write_pages(kPageCount, 2);
+  flush(replica);
+  run_for(30s);  // For the reads of the verifier.
+  state.reader.erase_cached_value(make_key(0));
+  const auto lock =
+      cluster.simulator.run_task(state.reader.acquire_replay_lock(make_key(0), get_last_lsn()));
+  const CounterIncrease block_reads(metrics.block_reads);
+  Future<Status> status = start_task(runtime, tasks, check_page(make_key(0)));
+  run_for(190ms);
+  EXPECT_EQ(block_reads.get_value(), 0);
+  run_for(100ms);
+  ASSERT_TRUE(status.is_ready());
   EXPECT_TRUE(cluster.simulator.run_task(std::move(status)));
 }
 
@@ -187,6 +204,60 @@ TEST_F(ChainBudgetTest, PermitsExpireOnlyWithoutRenewal) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DeltaCounts, ChainBudgetTest, ::testing::Values(250, 1000));
+
+// With the default sizes of the first attempt, the steps and the budget.
+class SlowLayerTest : public StoreFixture {
+ protected:
+  SlowLayerTest()
+      : StoreFixture({.cache_directory = make_tiny_options().cache_directory,
+                      .image_delta_count = 1'000'000}) {}
+
+  StoreState& get_state() { return static_cast<LayeredStore&>(*replica.store).get_state(); }
+
+  const ScopedTestHook compaction_hold{"hold.storage.compaction"};
+  TestReplica& replica = cluster.add_primary();
+};
+
+TEST_F(SlowLayerTest, LongChainTakesFewerRoundsOfReadsThanItHasLayers) {
+  constexpr Duration kLatency = 50ms;
+  constexpr int kLayerCount = 24;
+  for (int layer_index = 0; layer_index < kLayerCount; ++layer_index) {
+    write_pages(1, cluster.options.chain_step_piece_count);
+    flush(replica);
+  }
+  run_for(30s);  // For the reads of the verifier.
+  get_state().reader.erase_cached_value(make_key(0));
+  replica.node.get_disk().get_faults() = {.min_latency = kLatency, .max_latency = kLatency};
+  const TimePoint start_time = cluster.simulator.get_time();
+  read(replica, make_key(0), get_last_lsn());
+  EXPECT_LT((cluster.simulator.get_time() - start_time) / kLatency, kLayerCount / 2);
+}
+
+TEST_F(SlowLayerTest, ReplaysThatWaitForTheObjectStoreDelayNoReplayFromMemory) {
+  constexpr BlockNumber kUncachedPageCount = 8;
+  write_pages(kUncachedPageCount, 2);
+  flush(replica);
+  restart(replica);
+  append({make_base(make_key(kUncachedPageCount), 7)});
+  read(replica, make_key(kUncachedPageCount), get_last_lsn());  // Loads the manifest.
+  cluster.simulator.get_object_store_state().faults = {.is_unavailable = true,
+                                                       .failure_delay = 10s};
+  std::vector<PageVersion> versions;
+  for (BlockNumber block = 0; block <= kUncachedPageCount; ++block) {
+    versions.push_back({make_key(block), get_last_lsn()});
+  }
+  TaskGroup tasks;
+  std::vector<Future<std::vector<Result<ReplayedUpdates>>>> replays;
+  replays.reserve(versions.size());
+  for (const PageVersion& version : versions) {
+    replays.push_back(start_task(replica.node.get_runtime(), tasks,
+                                 replay_heap_pages(get_state(), {&version, 1})));
+  }
+  run_for(1s);
+  EXPECT_FALSE(replays.front().is_ready());
+  ASSERT_TRUE(replays.back().is_ready());
+  EXPECT_TRUE(cluster.simulator.run_task(std::move(replays.back())).at(0));
+}
 
 class WarmPageTest : public StoreFixture {};
 

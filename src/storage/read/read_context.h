@@ -21,6 +21,7 @@ class ReadContext : public CacheContext {
   StoreKeyMutexes replay_mutexes{runtime};
   ChainBudget chain_budget{runtime, options.chain_buffer_bytes,
                            [this] { return should_renew_chain_permit(); }};
+  size_t hedged_chain_count = 0;  // Calls of VersionReader::gather_at_once in progress.
   Semaphore prefetch_permits{runtime, 1};
   // For the device reads of VersionReader::load_chains, behind which those of cache misses wait.
   Semaphore batch_read_permits{runtime, 4};

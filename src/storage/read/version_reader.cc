@@ -1,7 +1,10 @@
 #include "storage/read/version_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/error_reason.h"
 #include "base/test_hook.h"
+#include "runtime/concurrency.h"
 #include "runtime/foreground_yield.h"
 #include "storage/verification/evidence.h"
 
@@ -13,6 +16,12 @@ namespace {
 constexpr size_t kStepPieceCount = 1024;
 // Longer chains are replayed on the thread pool.
 constexpr size_t kMaxInlinePieceCount = 4096;
+// The lock of a key, the permits and the steps save CPU time and memory, but serialize the waits
+// for the device and the object store. A read that has spent kHedgeDelay in them is therefore
+// hedged, unless the worker lacks one of those resources.
+constexpr Duration kHedgeDelay = 200ms;
+constexpr Duration kMaxHedgeBacklog = 20ms;
+constexpr size_t kMaxHedgedChainCount = 64;
 // A shorter replay is not worth a second entry in the page cache.
 constexpr size_t kMinOlderVersionPieceCount = 16;
 
@@ -641,6 +650,75 @@ Result<ValuePtr> VersionReader::finish_read(const LayerSet& layers, const Versio
   return value;
 }
 
+Task<Status> VersionReader::gather_in_turn(const LayerSet& layers, VersionRead& read,
+                                           LongReadResources& resources) {
+  // Waiting misses count as device reads, so that further ones wait in the bounded MissQueue, which
+  // slows the writer. That would not shorten a wait behind a fetch from the object store, nor the
+  // warming of a cold page cache.
+  std::optional<MissQueue::Ticket> ticket;
+  if (!read.cached.value && context_.page_cache.is_nearly_full() &&
+      context_.disk_cache.get_fetch_count() == 0) {
+    ticket.emplace(get_miss_queue());
+  }
+  resources.lock = co_await acquire_replay_lock(read.key, read.lsn);
+  // The version that an earlier holder has cached usually makes a permit unnecessary.
+  read.chain.is_partial = find_cached_lsn(layers, read.key, read.lsn) <= read.cached.last_lsn;
+  if (!read.chain.is_partial) {
+    CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/false, read));
+  }
+  if (read.chain.is_partial) {
+    read.chain = {};
+    const TimePoint arrival_time = context_.runtime.get_time();
+    resources.permit = co_await context_.chain_budget.acquire_permit();
+    if (ticket && context_.disk_cache.get_fetch_count() == 0) miss_queue->record_wait(arrival_time);
+    CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/true, read));
+  }
+  if (ticket) ticket->record_completion();
+  co_return {};
+}
+
+bool VersionReader::can_start_hedge() const {
+  return context_.hedged_chain_count < kMaxHedgedChainCount &&
+         context_.chain_budget.has_spare_bytes() && !context_.options.is_short_of_memory() &&
+         context_.runtime.get_backlog_duration() < kMaxHedgeBacklog &&
+         !(miss_queue && miss_queue->is_device_busy());
+}
+
+Task<Status> VersionReader::gather_at_once(const LayerSet& layers, VersionRead& read) {
+  ++context_.hedged_chain_count;
+  const absl::Cleanup remove_hedge = [this] { --context_.hedged_chain_count; };
+  read.chain = start_chain(layers, read.key, read.lsn, read.cached);
+  read.chain.max_piece_count = SIZE_MAX;
+  co_return co_await complete_chain(layers, read.key, read.lsn, read.chain, nullptr,
+                                    /*is_metered=*/true);
+}
+
+Task<Status> VersionReader::gather_long_chain(const LayerSet& layers, VersionRead& read,
+                                              LongReadResources& resources) {
+  Runtime& runtime = context_.runtime;
+  VersionRead hedge{read.key, read.lsn};
+  std::optional<Status> status;
+  std::optional<Status> hedge_status;
+  Signal finished(runtime);
+  TaskGroup tasks;
+  tasks.spawn(store_result(gather_in_turn(layers, read, resources), status, finished));
+  while (!status) {
+    co_await finished.wait_until(runtime.get_time() + kHedgeDelay);
+    if (can_start_hedge()) break;
+  }
+  if (!status) tasks.spawn(store_result(gather_at_once(layers, hedge), hedge_status, finished));
+  // After a refusal by the ChainBudget or an error, the first task decides.
+  while (!status && !(hedge_status && *hedge_status && !hedge.chain.is_partial)) {
+    co_await finished.wait();
+  }
+  if (status) co_return *status;
+  tasks.cancel_all();
+  read = std::move(hedge);
+  resources.account = std::make_unique<ChainBudget::Account>(context_.chain_budget);
+  resources.account->add_held_bytes(count_owned_bytes(read.chain));
+  co_return {};
+}
+
 Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, PageKey key,
                                                         Lsn lsn, ValuePtr copy_source) {
   CHECK(!is_dependent(key), "key={}", key);
@@ -658,39 +736,13 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
   if (!chain.is_partial) {
     CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/false, read));
   }
-  std::optional<StoreKeyMutexes::Lock> lock;
-  std::unique_ptr<ChainBudget::Permit> permit;
-  // Waiting misses count as device reads, so that further ones wait in the bounded MissQueue, which
-  // slows the writer. That would not shorten a wait behind a fetch from the object store, nor the
-  // warming of a cold page cache.
-  std::optional<MissQueue::Ticket> ticket;
+  LongReadResources resources;
   if (chain.is_partial) [[unlikely]] {
     chain = {};
-    if (!read.cached.value && context_.page_cache.is_nearly_full() &&
-        context_.disk_cache.get_fetch_count() == 0) {
-      ticket.emplace(get_miss_queue());
-    }
-    lock.emplace(co_await acquire_replay_lock(key, lsn));
-    // The version that an earlier holder has cached usually makes a permit unnecessary.
-    chain.is_partial = find_cached_lsn(layers, key, lsn) <= read.cached.last_lsn;
-    if (!chain.is_partial) {
-      CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/false, read));
-    }
+    CO_RETURN_IF_ERROR(co_await gather_long_chain(layers, read, resources));
   }
-  if (chain.is_partial) [[unlikely]] {
-    chain = {};
-    const TimePoint arrival_time = context_.runtime.get_time();
-    permit = co_await context_.chain_budget.acquire_permit();
-    if (ticket && context_.disk_cache.get_fetch_count() == 0) miss_queue->record_wait(arrival_time);
-    CO_RETURN_IF_ERROR(co_await gather_versions(layers, /*is_long=*/true, read));
-  }
-  if (ticket) ticket->record_completion();
-  ticket.reset();
   // The source can in turn be a copy of an earlier version of this key.
-  if (chain.barrier && chain.barrier->is_copy()) {
-    permit.reset();
-    lock.reset();
-  }
+  if (chain.barrier && chain.barrier->is_copy()) resources = {};
   if (ValuePtr value = prepare_replay(layers, read)) co_return value;
   if (chain.barrier) {
     convert_materialized_copy_to_drop(layers, lsn, chain);
@@ -704,8 +756,7 @@ Task<Result<ValuePtr>> VersionReader::read_copied_value(const LayerSet& layers, 
   } else {
     value = replay_chain(key, chain);
   }
-  permit.reset();
-  lock.reset();
+  resources = {};
   value = finish_read(layers, read, std::move(value));
   if (!value || *value) co_return value;
   co_return co_await read_value(layers, key, lsn);

@@ -112,6 +112,13 @@ class VersionReader final : public CopySourceReader {
   std::unique_ptr<CacheRoller> cache_roller;  // Null until it has a key.
 
  private:
+  // What the read of a long chain holds until the end of its replay. Each can be null.
+  struct LongReadResources {
+    StoreKeyMutexes::Lock lock;
+    std::unique_ptr<ChainBudget::Permit> permit;
+    std::unique_ptr<ChainBudget::Account> account;  // Of a hedge's chain.
+  };
+
   [[nodiscard]] PageCacheKey make_cache_key(const PageKey& key, uint64_t key_hash) const {
     return {key_hash ^ cache_hash_, cache_id_, key};
   }
@@ -133,6 +140,16 @@ class VersionReader final : public CopySourceReader {
                               std::vector<const Layer*>* buffer_layers, bool is_metered = false);
   // As complete_chain in short steps, for a chain of any length.
   Task<Status> complete_chain_in_steps(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
+  // Follows a first attempt that has left read.chain partial. Runs gather_in_turn, and if that is
+  // slow, gather_at_once beside it. The first complete chain is the result.
+  Task<Status> gather_long_chain(const LayerSet& layers, VersionRead& read,
+                                 LongReadResources& resources);
+  // Takes the key's lock and, unless a cached version shortens the chain, a permit.
+  Task<Status> gather_in_turn(const LayerSet& layers, VersionRead& read,
+                              LongReadResources& resources);
+  // Reads all layers concurrently. Leaves read.chain partial if the ChainBudget refuses.
+  Task<Status> gather_at_once(const LayerSet& layers, VersionRead& read);
+  [[nodiscard]] bool can_start_hedge() const;
   // Checks value, which key has from version_lsn to lsn, against its next piece if that is in
   // memory.
   Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn version_lsn, Lsn lsn,
