@@ -25,9 +25,13 @@ A read that has waited 250 ms for a permit starts a probe of the object store. W
 
 Two requests a second to the object store from a worker whose FSM reads wait that long.
 
-By reading, one wait remains: four replays of uncached heap pages can hold all `fsm_replay_permits` of a worker, and then delay lookups whose entries
-are unresolved. That was not reproduced.
+## The permits of heap replays
+
+Four replays of uncached heap pages held all `fsm_replay_permits` of a worker, and so delayed the replay of a page that was in memory. That was first only read in the code, and a test then showed it.
+
+A batch now releases its permit if none of its loads has ended for 100 ms while fetches are in progress, and takes one again before it uses the thread pool. Its loaded chains are charged to the `ChainBudget` meanwhile.
+It keeps the permit if a quarter of that budget is in use or memory is short. Each four stalled batches ahead of a replay thus delay it by 100 to 200 ms, instead of until their deadlines.
 
 ## Tests
 
-The last read of `tests/faults/test_cached_fsm_reads_in_outage.py`.
+The last read of `tests/faults/test_cached_fsm_reads_in_outage.py`, and `SlowLayerTest.ReplaysThatWaitForTheObjectStoreDelayNoReplayFromMemory`.

@@ -272,11 +272,13 @@ bool needs_fsm_permit(const ReadSource& source, const Request& request) {
          });
 }
 
-Task<Status> acquire_fsm_permit(const ReadSource& source, StoreOutageDetector& detector,
-                                std::optional<Semaphore::Permit>& output) {
+Task<Status> acquire_fsm_permit(const ReadSource& source, const PageKey& first_key,
+                                StoreOutageDetector& detector,
+                                std::optional<FsmReadLimiter::Permit>& output) {
   HostedDatabase& database = source.replica->get_database();
   FsmReadLimiter& limiter = database.get_fsm_read_limiter(source.is_delayed);
-  return limiter.acquire_permit(source.deadline, detector, database.get_client(), output);
+  return limiter.acquire_permit({first_key, source.lsn, source.deadline}, detector,
+                                database.get_client(), output);
 }
 
 template <typename T>
@@ -524,10 +526,11 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     if (permit) listing_permit.emplace(std::move(*permit));
   }
   // Other clients need this permit, so it is never held during a wait for the connection.
-  std::optional<Semaphore::Permit> fsm_permit;
+  std::optional<FsmReadLimiter::Permit> fsm_permit;
   bool needs_permit = needs_fsm_permit(source, request);
   if (needs_permit) [[unlikely]] {
-    CO_RETURN_IF_ERROR(co_await acquire_fsm_permit(source, outage_detector_, fsm_permit));
+    CO_RETURN_IF_ERROR(
+        co_await acquire_fsm_permit(source, request.keys.front(), outage_detector_, fsm_permit));
   }
   const ReadScheduler::FlowId flow_id = get_flow_id(request, source);
   CO_ASSIGN_OR_RETURN(AdmissionQueue::Entry entry, scheduler_.admit_request(flow_id, deadline));
@@ -543,7 +546,8 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
                         co_await reply_limiter_.reserve_bytes(channel, kPageSize, deadline));
     needs_permit = needs_fsm_permit(source, request);
     if (needs_permit) {
-      CO_RETURN_IF_ERROR(co_await acquire_fsm_permit(source, outage_detector_, fsm_permit));
+      CO_RETURN_IF_ERROR(
+          co_await acquire_fsm_permit(source, request.keys.front(), outage_detector_, fsm_permit));
     }
     slot.emplace(co_await scheduler_.wait_for_turn(flow_id));
   }

@@ -1,5 +1,4 @@
 // FSM reads that wait for another shard hold all permits of their database.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "postgres/free_space_map.h"
@@ -90,14 +89,8 @@ TEST_P(LaggingFsmPermitTest, LaggingShardDelaysNoFsmReadOfOtherShards) {
   }
   simulator.run_for(2s);
   const TimePoint start_time = runtime.get_time();
-  const bool is_served_in_time =
-      simulator.run_task(database->get_page(leaves_by_heap_owner[ShardId{1}], lsn)) &&
-      runtime.get_time() - start_time < 100ms;
-  if (GetParam() < FsmReadLimiter::kMaxRequestCount) {
-    EXPECT_TRUE(is_served_in_time);
-  } else {  // Open bug: journal/bugs/bug-fsm-reads-wait-for-unrelated-shard.md.
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served_in_time), "is_served_in_time");
-  }
+  EXPECT_TRUE(simulator.run_task(database->get_page(leaves_by_heap_owner[ShardId{1}], lsn)));
+  EXPECT_LT(runtime.get_time() - start_time, 100ms);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kConcurrentLoadCount = 16;
+constexpr Duration kStallCheckInterval = 100ms;
 
 // Owns everything that it uses, so it runs on the thread pool.
 struct ReplayJob {
@@ -149,14 +150,42 @@ Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
   co_return {};
 }
 
+// Releases permit once no load of the jobs ends while fetches are in progress, as in an outage of
+// the object store. From then on the ChainBudget bounds the loaded chains. Runs until cancelled.
+Task<> release_permit_on_stall(StorageContext& context, std::span<const ReplayJob> jobs,
+                               std::optional<Semaphore::Permit>& permit) {
+  const auto count_loaded_jobs = [&] { return std::ranges::count_if(jobs, &ReplayJob::is_loaded); };
+  ChainBudget::Account account(context.chain_budget);
+  for (size_t charged_bytes = 0;;) {
+    const auto previous_count = count_loaded_jobs();
+    co_await sleep_for(context.runtime, kStallCheckInterval);
+    if (count_loaded_jobs() == previous_count && context.disk_cache.get_fetch_count() > 0 &&
+        context.chain_budget.has_spare_bytes() && !context.options.is_short_of_memory()) {
+      permit.reset();
+    }
+    if (permit) continue;
+    size_t byte_count = 0;
+    for (const ReplayJob& job : jobs) byte_count += count_owned_bytes(job.chain);
+    account.add_held_bytes(byte_count - std::exchange(charged_bytes, byte_count));
+  }
+}
+
 Task<> load_and_run_jobs(StoreState& state, std::vector<ReplayJob>& jobs) {
   Runtime& runtime = state.context.runtime;
-  const Semaphore::Permit permit = co_await state.context.jobs.fsm_replay_permits.acquire();
+  Semaphore& permits = state.context.jobs.fsm_replay_permits;
+  std::optional<Semaphore::Permit> permit(co_await permits.acquire());
   co_await load_jobs_together(state, jobs);
   for (size_t remaining_count = jobs.size(); remaining_count > 0;) {
     JobBatch batch{std::span(jobs).last(remaining_count)};
+    TaskGroup stall_check;
+    stall_check.spawn(release_permit_on_stall(state.context, jobs, permit));
     (void)co_await run_concurrently(runtime, remaining_count, kConcurrentLoadCount,
                                     [&](size_t /*index*/) { return load_next_job(state, batch); });
+    if (!permit) {
+      Semaphore::Permit next_permit = co_await permits.acquire();
+      permit.emplace(std::move(next_permit));
+    }
+    stall_check.cancel_all();
     remaining_count = batch.remaining_jobs.size();
     jobs = co_await run_offloaded(runtime, [jobs = std::move(jobs)]() mutable {
       OutlineTable table(SIZE_MAX);
