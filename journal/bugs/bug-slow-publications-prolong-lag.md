@@ -1,6 +1,6 @@
 # A shard that waits for its publications lags for seconds without slowing the writer
 
-Found by the cluster simulator, in seed 201,365 of commit 74d69ec and seed 9,140 of da3cc13. Open.
+Found by the cluster simulator, in seed 201,365 of commit 74d69ec and seed 9,140 of da3cc13. The writer is [now slowed](#fix-of-the-lag-limit), but the catch-up can still take minutes.
 
 ## How it shows
 
@@ -21,7 +21,7 @@ A real server allows unpublished layers on 45% of its disk. It is affected only 
 
 ## Options
 
-None was tried, because each changes all servers for the sake of this case.
+At first none was tried, because each changes all servers for the sake of this case.
 
 | Option | Risk |
 |---|---|
@@ -35,3 +35,18 @@ None was tried, because each changes all servers for the sake of this case.
 The simulator's check is unchanged, so a long run can still have such seeds.
 Of seeds 1 to 100,000 at 71694f7, only 46,407 failed. It has this symptom, with 9.5 s; its cause was not traced.
 Seed 3012642 of 4dff9b8c has it too, as the only failure of about 14,000 seeds: for 11 s its shard reports a write pressure near 1 and ingests 25 kB/s, while the writer continues.
+
+## Fix of the lag limit
+
+The bug was worse than its title. In `SlowPublicationTest` the shard ingests 85 kB/s and the writer sends 350, so the lag grew for as long as the test ran. The leader always allowed 24 MiB more than the lag with which
+a shard returned, and 24 MiB are five minutes of such a shard's ingest.
+
+That allowance exists because a healthy shard reports only every 8 MiB. One under write pressure reports every 10 ms. While a shard reports pressure, and for 1 s afterwards, the allowance is now what it ingests in 0.5 s, and at least 64 KiB.
+The existing rule then applies at every rate: the writer gets 3/4 of the shard's rate until the shard has caught up. No message changes.
+
+`SlowPublicationTest.ShardThatIngestsLessThanTheWriterSendsSlowsItAndCatchesUp` fails without that.
+
+**Cost.** A writer loses that burst of 24 MiB under write pressure. If a recovering shard can ingest nothing, the writer waits until the shard stops reporting, for 10 s. Before, only a log above 2.4 MB/s did.
+
+**Still open.** The test's shard has a lag of 3 MB when its grace period of 5 s ends, and reduces it by 20 kB/s. `ShardAtItsLimitOfUnpublishedBytesCatchesUp` therefore still expects its failure. No limit on the writer can pass it:
+the outage alone leaves 1 MB, which takes 12 s to ingest, and the test allows 7. It needs faster publications.

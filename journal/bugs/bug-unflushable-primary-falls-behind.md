@@ -17,6 +17,9 @@ cluster without a healthy server, and an outage of the object store that fills 4
 With nowhere to store the pieces, either appends or reads of new LSNs have to stop. Stopping the writer would break the promise that appends continue without a
 shard server, and without the object store until the journal is full.
 
+The two tests below run the same fault for the same 12 s without a read, so no rule for the writer passes both. Stopping the writer only while reads wait would not help either: the
+shard cannot ingest the LSNs that were acknowledged before the first read. The only remedy is to serve a page from the log without ingesting it, which needs a scan of the whole lag for each read.
+
 ## Tests
 
 `BackpressureTest.OnlyServerThatCannotFlushServesAcknowledgedLsn` expects the failure. `ShardThatCannotFlushStopsThrottling` asserts the opposite promise.

@@ -8,6 +8,7 @@ namespace {
 
 // While a shard reduces an excessive lag, the writer gets 3/4 of the shard's rate.
 constexpr uint64_t kLagReductionDivisor = 4;
+constexpr uint64_t kMinPressuredLagBytes = 64 * kKiB;
 
 // The writer gets less than a saturated shard ingests: by the first fraction at once, and by the
 // second after kReductionRampDuration.
@@ -75,9 +76,8 @@ void WriterLimit::apply_report(const StreamProgress& report, const AppendedEnd& 
     allowed_lag_bytes_ = compute_distance(report.lsn, end.lsn) +
                          std::max(static_cast<uint64_t>(recent_bytes_), min_lag_bytes);
   }
-  allowed_lag_bytes_ =
-      std::max({allowed_lag_bytes_, static_cast<uint64_t>(recent_bytes_), min_lag_bytes});
   reported_lsn_ = std::min(report.lsn, end.lsn);
+  update_lag_limit(report.write_pressure_permille > 0, end.lsn, now, min_lag_bytes);
   if (now - first_report_time_ >= kMinRateMeasurement) {
     update_saturation_limit(report.is_saturated, end.lsn, now);
     update_pressure_limit(std::min(1.0, report.write_pressure_permille / 1000.0), end.byte_count,
@@ -85,6 +85,20 @@ void WriterLimit::apply_report(const StreamProgress& report, const AppendedEnd& 
   }
   report_time_ = now;
   reported_byte_count_ = end.byte_count;
+}
+
+// min_lag_bytes covers the log between two infrequent reports. A shard under write pressure reports
+// frequently, and can need minutes to ingest that many bytes.
+void WriterLimit::update_lag_limit(bool has_pressure, Lsn end_lsn, TimePoint now,
+                                   uint64_t min_lag_bytes) {
+  has_pressure |= unpressured_rate_ > 0 && now - pressure_time_ < kMaxPressurePause;
+  const uint64_t normal_lag_bytes = std::max(static_cast<uint64_t>(recent_bytes_),
+                                             has_pressure ? kMinPressuredLagBytes : min_lag_bytes);
+  if (has_pressure) {
+    allowed_lag_bytes_ =
+        std::min(allowed_lag_bytes_, compute_distance(reported_lsn_, end_lsn) + normal_lag_bytes);
+  }
+  allowed_lag_bytes_ = std::max(allowed_lag_bytes_, normal_lag_bytes);
 }
 
 // A rate, unlike a short window, does not stop the writer when the shard pauses.

@@ -38,7 +38,7 @@ class WriterLimit {
   // does not reach the limit of a shard that has stopped.
   static constexpr Duration kReportLifetime = 300ms;
 
-  // A lag of up to min_lag_bytes is always allowed.
+  // A lag of up to min_lag_bytes is allowed, except under write pressure.
   void apply_report(const StreamProgress& report, const AppendedEnd& end, TimePoint now,
                     uint64_t min_lag_bytes);
 
@@ -59,6 +59,7 @@ class WriterLimit {
   }
   static void set_rate(std::optional<RateLimit>& limit, double bytes_per_second, uint64_t position,
                        TimePoint now);
+  void update_lag_limit(bool has_pressure, Lsn end_lsn, TimePoint now, uint64_t min_lag_bytes);
   void update_saturation_limit(bool is_saturated, Lsn end_lsn, TimePoint now);
   void update_pressure_limit(double pressure, uint64_t byte_count, TimePoint now);
 

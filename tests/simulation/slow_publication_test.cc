@@ -9,8 +9,8 @@ namespace {
 
 class SlowPublicationTest : public SmallClusterFixture {
  protected:
-  // Returns true if the acknowledged LSN is readable within 2 s, 5 s after an outage of 3 s.
-  bool is_readable_after_restart(uint64_t max_unpublished_bytes) {
+  // Returns true if the acknowledged LSN is readable within 2 s, read_delay after an outage of 3 s.
+  bool is_readable_after_restart(uint64_t max_unpublished_bytes, Duration read_delay = 5s) {
     options.shard.storage.write_buffer_bytes = 128 * kKiB;
     options.shard.storage.flush_threshold_bytes = 32 * kKiB;
     options.shard.storage.max_unpublished_bytes = max_unpublished_bytes;
@@ -27,7 +27,7 @@ class SlowPublicationTest : public SmallClusterFixture {
     shard_server.crash(CrashKind::kProcessKill);
     simulator.run_for(3s);
     shard_server.start();
-    simulator.run_for(5s);
+    simulator.run_for(read_delay);
     const PageKey key{postgres::test_support::kRelation, Fork::kMain, 0};
     return simulator
         .run_task(database->get_page(key, acknowledged_lsn_, {}, simulator.get_time() + 2s))
@@ -54,6 +54,11 @@ class SlowPublicationTest : public SmallClusterFixture {
 
 TEST_F(SlowPublicationTest, ShardWithSpareDiskCatchesUp) {
   EXPECT_TRUE(is_readable_after_restart(16 * kMiB));
+}
+
+// The shard ingests 85 kB/s, of which a quarter reduces its lag of 3 MB.
+TEST_F(SlowPublicationTest, ShardThatIngestsLessThanTheWriterSendsSlowsItAndCatchesUp) {
+  EXPECT_TRUE(is_readable_after_restart(128 * kKiB, 180s));
 }
 
 // An open bug: journal/bugs/bug-slow-publications-prolong-lag.md.
