@@ -42,7 +42,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | An S3 server that answers 10% of the requests with `SlowDown` limits a worker to about 5 requests/s, which stalls a failover. | by reading | journal/bugs/bug-rate-limit-never-expires.md |
 | A new primary that has only some of its layers when the store fails keeps the shard for the catch-up timeout of 10 minutes. A later fix for migrations has no test; after a failover, any fetched block still prevents the failback. | by reading | journal/bugs/bug-degraded-successor-stays-primary.md, journal/bugs/bug-failover-drops-cache-in-store-outage.md |
 | After all shard servers lost their disks during an outage of the store, one replay stopped for over 5 s and 1,016 reads failed. After an upgrade from 0.2.0 during such an outage, cached layers were not served. | seen once | journal/unreleased-work.md, journal/independent-tests.md |
-| Four stalled replays of uncached heap pages can hold all of a worker's permits for FSM replays. In an outage, a long chain of local layers can wait behind chains that need the store. | by reading | journal/bugs/bug-fsm-reads-wait-in-store-outage.md, journal/bugs/bug-queued-reads-exhaust-memory.md |
+| In an outage, a long chain of local layers can wait behind chains that need the store, if it is of an FSM key or 64 hedges have stalled. | by reading | journal/bugs/bug-queued-reads-exhaust-memory.md |
 | Waiting appends of a log without a majority may cause refusals for the worker's other logs. Stalled clients get the scans of healthy ones refused for 2 s, and all tokens for the whole cluster count as one database. | by reading | journal/independent-tests.md, journal/bugs/bug-unread-replies-exceed-memory-budget.md |
 | A lookup of spilled barriers reads on the event loop, so a stalled disk stops the worker. | by reading | journal/independent-tests.md, src/storage/version/spill_file.h |
 | Damage that the log could partly repair fails reads for a whole hour first: a block or manifest with retention's images, or a branch's merged layer. A lost manifest of that kind stops the whole shard for the hour. | by reading | src/integrity/behavior.md (When nothing can repair it), src/controller/branches.md |

@@ -98,7 +98,7 @@ For each change, a model that had not written it compared the test with its form
 | `test_checker_detects_vote_of_rolled_back_disk`, two tests of `test_branch_faults.py` | The first also plants a defect in the new detection of rollbacks; the others wait for the erasure of the deleted parent's archive | As strict. `LogDefectTest` still plants the former defect alone |
 | `test_replay_evidence.py` | Waits for the finding instead of asking once | As strict. The former test failed in half of its runs: `--report-only` starts no pass, and the background verifier reported within 0.11 s in 12 of 12. It fails with `full_page_writes` off |
 | `bounded_work_test.cc` | Reads a leaf without the new check of its evidence, which has a test of its own | **Weaker, and not restored:** random histories no longer bound a client's read of a leaf |
-| `backpressure_test.cc` | The writer's window is 256 KiB again, instead of 120 KiB, since a commit takes two writes again | As strict: about the same load. **Unexplained:** with one write, a window of 128 KiB or a latency of 20 ms each failed one case, and the cause was never checked |
+| `backpressure_test.cc` | The writer's window is 256 KiB again, instead of 120 KiB, since a commit takes two writes again | As strict: about the same load. With one write, a window of 128 KiB or a latency of 20 ms each failed one case, which was not recorded. With two writes, either halves the writer to 5 MB/s, and two or three cases fail because their fault then slows nothing: the standby keeps up, or no pressure arises in time. 120 or 128 KiB at 5 ms, and 288 or 320 KiB at 10 ms, pass |
 | `model_test.cc` | Branches under object damage, and fails on a primary's `corruption` | Stricter. Between a merge and the next backup, only the runs with object loss damage the merged manifest, and they accept `corruption` |
 | The simulator's check that a deletion erases everything | Exempts the objects that a recovery has listed as [inherited by an omitted branch](bugs/bug-omitted-branch-loses-shared-layers.md), and then their owner's record | The former check required that loss, in seeds 5, 540 and 700. As strict in runs without such a branch. **Weaker** in the others: it trusts the recovery's list, so an object that is listed needlessly passes |
 | `test_abandoned_branch_survives_the_deletion_of_its_parent`, `test_abandoned_history_is_not_recovered_without_a_warning` | Were expected failures. The first waits for the erasure instead of 30 s, and reads the branch; the second waits for the leader's upload, and has a case without it | Stricter |
@@ -130,3 +130,5 @@ For each change, a model that had not written it compared the test with its form
 | `defect.metadata.publish_without_fencing` | Unchanged. The random simulation misses it, but three cases of `MetadataTest` fail with it |
 | `test_page_creates_and_shows_a_branch` | Expects the parent's name instead of its ID |
 | `test_mount_repeats_no_value_of_a_restored_sequence` | No longer an expected failure. It accepted a failed read or a repaired page, and now requires the first, also after a remount, and the second in a new overlay | Stricter, by its author. Not checked by a second reader |
+| Overloads of `simulate_cluster` | Had the default first attempt and step of a chain | **Restored,** with [the fix](bugs/bug-slow-reads-after-overload-with-branch.md#fix) of what that had hidden |
+| `ReadsOfLockedUncachedPageWaitWithoutReadingBlocks` | Runs while memory is short | Same assertions. With spare capacity it required the unbounded wait that was [the bug](bugs/bug-slow-reads-after-overload-with-branch.md#fix); a new test requires no read for 190 ms there, and then the page |

@@ -477,7 +477,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [One `SlowDown` limits an idle worker until its next failover](bug-rate-limit-never-expires.md)
 - [The readers of one large record take a log server above its budget](bug-readers-of-large-record-exceed-memory.md)
 - [Slow calls make a fleet collapse](bug-route-polling-overloads-controller.md)
-- [Reads stay slow after an overload, beside a branch (open)](bug-slow-reads-after-overload-with-branch.md)
+- [Reads stay slow after an overload, beside a branch](bug-slow-reads-after-overload-with-branch.md)
 - [FSM reads do not recover after an overload or a failover](bug-slow-recovery-after-overload.md)
 - [Small records that each create a state page exceeded a shard server's memory budget](bug-state-records-exhaust-memory.md)
 - [An outage of the object store stops small appends while the journal has space](bug-unarchived-entries-exhaust-log-memory.md)
