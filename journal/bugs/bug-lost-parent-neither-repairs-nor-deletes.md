@@ -1,6 +1,6 @@
 # After `--from-archive`, a repair and the deletion of `NAME-lost-ID` wait for each other
 
-Found by an independent test of [a related fix](bug-replaced-log-repairs-no-layer.md), by a model. **Open.**
+Found by an independent test of [a related fix](bug-replaced-log-repairs-no-layer.md), by a model. Fixed.
 
 ## How it showed
 
@@ -9,13 +9,15 @@ A database and its branch were recovered from the archive, and the recovered dat
 
 ## Cause
 
-Only the successor's record says that a log has been replaced (`is_replaced` in `src/shard/repair_log.cc`, `list_replaced_ids`). Without it, the repair waits for a leader of the lost log.
-By the code, a parent whose log is stopped for good has the same effect.
+Only the successor's record told a repair that a log had been replaced. Without it, the repair waited for a leader of the lost log.
 
-## Proposed fix
+## Fix
 
-Mark the replaced database's own record, or let a repair read the archive whenever an ancestor's log has no leader.
+A repair also reads the archive of an ancestor that has no leader and is named `NAME-lost-ID`. Such a database takes no commits.
+
+Reading the archive of every ancestor without a leader was rejected: it can lack committed entries, so that a short outage would count as a repair without a source.
+By the code, a repair therefore still waits for a parent whose log is stopped, until that is recovered or deleted.
 
 ## Test
 
-`test_lost_parent_is_deleted_after_its_successor` in `tests/faults/test_deletion_of_parents.py`, an expected failure.
+`test_lost_parent_is_deleted_after_its_successor` in `tests/faults/test_deletion_of_parents.py`. The fix has no cost.

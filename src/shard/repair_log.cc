@@ -3,6 +3,7 @@
 #include "log/archive_release.h"
 #include "log/legacy_hint_logging.h"
 #include "log/payload_format.h"
+#include "metadata/replaced_name.h"
 #include "metadata/worker_catalog.h"
 
 namespace pagestore {
@@ -26,7 +27,10 @@ Task<bool> has_leader(const WorkerContext& worker, const DatabaseRoute& route) {
       .has_value();
 }
 
-Task<Result<bool>> is_replaced(MetadataStore& metadata_store, DatabaseId database_id) {
+// The name outlasts the successor's record.
+Task<Result<bool>> is_replaced(MetadataStore& metadata_store, const DatabaseRoute& route) {
+  const DatabaseId database_id = route.database_id;
+  if (is_replaced_name(route.name, database_id)) co_return true;
   CO_ASSIGN_OR_RETURN(const auto databases,
                       co_await load_records<DatabaseRecord>(metadata_store, kDatabasePrefix));
   co_return std::ranges::any_of(databases, [&](const Stored<DatabaseRecord>& database) {
@@ -123,8 +127,8 @@ Task<Result<std::unique_ptr<RepairLog>>> open_ancestor_log(const WorkerContext& 
   if (route) {
     bool has_replicas = co_await has_leader(worker, *route);
     if (!has_replicas) {
-      CO_ASSIGN_OR_RETURN(const bool has_successor, co_await is_replaced(store, database_id));
-      has_replicas = !has_successor;
+      CO_ASSIGN_OR_RETURN(const bool is_log_replaced, co_await is_replaced(store, *route));
+      has_replicas = !is_log_replaced;
     }
     if (has_replicas) {
       co_return std::make_unique<ReplicatedLog>(

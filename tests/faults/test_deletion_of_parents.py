@@ -115,7 +115,6 @@ def test_parent_is_deleted_on_a_full_store_while_its_branch_is_written(disks, st
     assert_pages_match(cluster, "copy", wal)
 
 
-@open_bug("bug-lost-parent-neither-repairs-nor-deletes")
 def test_lost_parent_is_deleted_after_its_successor(start_cluster):
     cluster = start_cluster(*OPTIONS, "--plaintext")
     wal = create_loaded_database(cluster, "db")
@@ -141,8 +140,7 @@ def test_lost_parent_is_deleted_after_its_successor(start_cluster):
     for path in cluster.directory.glob("objects/databases/1/shards/*.layer"):
         flip_bit(path, path.stat().st_size // 2)
     cluster.start()
-    result = cluster.run("database", "delete", "db-lost-1", "--force", check=False)
-    check_promise(result.returncode == 0, result.stderr.decode())
+    cluster.run("database", "delete", "db-lost-1", "--force")
 
 
 def test_parent_is_deleted_on_a_full_store_after_its_shard_has_filled_its_disk(
