@@ -8,11 +8,9 @@ The command logged `copy_retried`, and never `copy_finished`.
 **Cause.** Each pass ended a segment at the first failed fetch.
 
 **Fix.** After the intact files, a pass fetches the remaining chunks of each failed segment, and single pages of those that fail with `kCorruption`, and syncs them.
-Any other error still ends the segment's pass: an expired LSN would otherwise cost a request for each page. This completes once for each segment and mount,
-so a page that is repaired while an earlier one stays corrupt is copied by its first read or by the next mount.
+Any other error still ends the segment's pass: an expired LSN would otherwise cost a request for each page.
+At first this completed once for each segment and mount, which skipped a page that was repaired while an earlier one stayed corrupt. Every pass now repeats it.
 
-**Test.** `tests/mount/test_copy_with_quarantine.py`.
+**Test.** `tests/mount/test_copy_with_quarantine.py` and `tests/mount/test_copy_of_repaired_page.py`.
 
-**Cost.** Up to 128 requests for each chunk with a corrupt page.
-
-`tests/mount/test_copy_of_repaired_page.py` shows the skipped page, and is expected to fail. It passes if the earlier page is intact.
+**Cost.** Up to 128 requests for each chunk with a corrupt page. Each later pass makes up to two for each page that is still corrupt, one at a time, and logs their failures.

@@ -65,7 +65,6 @@ std::error_code InheritedSegment::fetch_blocks(LocalFile& file, BlockRange range
 }
 
 std::error_code InheritedSegment::copy_readable_blocks(LocalFile& file) {
-  if (has_copied_readable_blocks_) return {};
   for (uint64_t first = 0; first < origin_.block_count; first += kMaxBlocksPerFetch) {
     const BlockRange chunk{first, first + kMaxBlocksPerFetch};
     const std::error_code chunk_error = fetch_missing_blocks(file, chunk);
@@ -76,9 +75,7 @@ std::error_code InheritedSegment::copy_readable_blocks(LocalFile& file) {
       if (error && error != kCorruptPageError) return error;
     }
   }
-  const std::error_code error = sync_data(file);
-  has_copied_readable_blocks_ = !error;
-  return error;
+  return has_unsynced_bits() ? sync_data(file) : std::error_code();
 }
 
 std::error_code InheritedSegment::fetch_missing_blocks(LocalFile& file, BlockRange range) {

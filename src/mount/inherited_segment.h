@@ -46,8 +46,8 @@ class InheritedSegment {
 
   // Makes the blocks local. EIO if the source fails.
   [[nodiscard]] std::error_code fetch_blocks(LocalFile& file, BlockRange range);
-  // Makes all blocks local and durable, except those that the source reports as corrupt. Has no
-  // effect after its first success, since it needs a fetch for each of those. Not reentrant.
+  // Makes all blocks local and durable, except those that the source reports as corrupt. Each
+  // call fetches those again, because they can have been repaired.
   [[nodiscard]] std::error_code copy_readable_blocks(LocalFile& file);
   // Fetches the blocks that are not local, or whose fetched content the file has lost.
   SystemResult<size_t> read_at(LocalFile& file, uint64_t offset, MutableByteSpan bytes);
@@ -90,7 +90,6 @@ class InheritedSegment {
 
   const SegmentOrigin origin_;
   const PageSource& source_;
-  bool has_copied_readable_blocks_ = false;
 
   // The mutexes are locked in the order of their declaration.
   std::mutex write_mutex_;  // Makes a change of the file and of bitmap_ atomic.

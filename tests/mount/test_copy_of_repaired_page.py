@@ -1,6 +1,7 @@
 """`mount --copy` copies a repaired page while an earlier page of its segment stays corrupt."""
 
 import os
+import re
 from types import SimpleNamespace
 
 from tests.faults.generated_database import FAST_RETENTION_OPTION
@@ -8,7 +9,6 @@ from tests.faults.test_quarantine import advance_retention, create_database, sou
 from tests.mount.mounting import Mount
 from tests.mount.test_copy_with_quarantine import PAGE_SIZE
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.stored_objects import list_objects
 
 __all__ = ["create_database", "source"]
@@ -18,28 +18,45 @@ REPAIRED_BLOCK = 300  # Shares no layer block with block 0.
 
 def replace_stored_bytes(cluster, original, replacement):
     cluster.kill_node("shard-1", "controller-1")
+    for path in cluster.directory.glob("objects/databases/*/log/*/*"):
+        path.unlink(missing_ok=True)  # A repair would read the released entries there.
     for path in list_objects(cluster, "layer"):
         path.write_bytes(path.read_bytes().replace(original, replacement))
 
 
-@open_bug("bug-copy-stops-at-corrupt-page", is_race=True)
-def test_copy_includes_a_page_that_is_repaired_later(create_database, source):
+def test_copy_includes_a_page_that_is_repaired_later(create_database, create_client, source):
     def wait_for_passes(pass_count):
-        def has_ended():
-            text = mount.log_path.read_text()
-            return "copy_finished" in text or text.count("copy_retried") >= retry_count
+        def count_passes():
+            return mount.log_path.read_text().count("copy_retried")
 
-        retry_count = mount.log_path.read_text().count("copy_retried") + pass_count
-        wait_until(has_ended, f"{pass_count=} passes end", 600)
+        end_count = count_passes() + pass_count
+        wait_until(lambda: count_passes() >= end_count, f"{pass_count=} passes end", 600)
+
+    def has_skipped_page():
+        pattern = rf":main:{REPAIRED_BLOCK}\W+block_count\W+1\W+error\W+corruption"
+        return re.search(pattern, mount.log_path.read_text())
 
     source.run_sql("""
         CREATE TABLE account WITH (fillfactor = 10) AS
         SELECT 'intact-' || block || repeat('x', 450) FROM generate_series(0, 399) block""")
     database = create_database(
-        FAST_RETENTION_OPTION, "--shard-server-options=layer-compression=none"
+        FAST_RETENTION_OPTION,
+        "--shard-server-options=layer-compression=none",
+        "--log-server-options=memory-mib=128",  # Gives archive objects of 1 MiB.
     )
-    cluster, lsn = database.cluster, database.append_wal()
+    cluster = database.cluster
+    log = create_client(cluster).open_database("db")
+    next_index = log.get_log_status().commit_position.index + 1
+    for _ in range(2):  # The log is released in whole archive objects and WAL segments.
+        source.run_sql("""
+            CREATE TABLE IF NOT EXISTS filler (note text);
+            INSERT INTO filler SELECT md5(id::text) FROM generate_series(1, 60000) id""")
+        database.append_wal()
+    lsn = database.append_wal()
     advance_retention(database, lsn)
+    wait_until(
+        lambda: log.get_log_status().first_index >= next_index, "the base backup is released"
+    )
     for block in (0, REPAIRED_BLOCK):
         replace_stored_bytes(cluster, b"intact-%dx" % block, b"broken-%dx" % block)
     cluster.start()
@@ -47,6 +64,7 @@ def test_copy_includes_a_page_that_is_repaired_later(create_database, source):
     row = b"intact-%dx" % REPAIRED_BLOCK
     with Mount(mounted_database, f"--lsn={lsn}", source.data_directory.parent) as mount:
         mount.start("--copy")
+        wait_until(has_skipped_page, "the copy has skipped the page")
         wait_for_passes(1)
         replace_stored_bytes(cluster, b"broken-%dx" % REPAIRED_BLOCK, row)
         cluster.start()
@@ -57,7 +75,4 @@ def test_copy_includes_a_page_that_is_repaired_later(create_database, source):
         mount.start("--local-only")
         path = mount.mount_point / source.run_sql("SELECT pg_relation_filepath('account')")
         with path.open("rb", buffering=0) as file:
-            try:
-                assert row in os.pread(file.fileno(), PAGE_SIZE, REPAIRED_BLOCK * PAGE_SIZE)
-            except OSError as error:
-                check_promise(False, f"block={REPAIRED_BLOCK} is not local: {error}")
+            assert row in os.pread(file.fileno(), PAGE_SIZE, REPAIRED_BLOCK * PAGE_SIZE)
