@@ -27,10 +27,18 @@ was rejected: a replay starts at the end of a log entry, which can be above the 
 
 ## Cost
 
-Two more requests for each halving of a batch with such a page. A page that is quarantined at the retention LSN still fails the command.
+Two more requests for each halving of a batch with such a page.
 
 ## Test
 
 `tests/faults/test_verify_within_backup.py`. The control neither drops nor truncates the table.
 
-`tests/faults/test_verify_after_quarantine.py` shows the failure with a quarantined page, and is expected to fail.
+## A quarantine at the retention LSN
+
+The same read failed for a page that was quarantined there, although a later image had ended that. Such a page is now unknown to the reference until its next image, truncation or drop.
+Without one, its read at the verified LSN fails.
+
+Taking it as absent would not do. Its changes set FSM slots, which the cluster serves if the evidence confirms the free space, and a quarantined FSM page would count as zeros.
+Both would be reported as differences. So an FSM fork with an unknown key, or with a slot from an unknown page, is read but not compared, and `skipped_forks` names it.
+
+`tests/faults/test_verify_after_quarantine.py` has both cases. It waits for the release of the log, without which the former test passed.

@@ -1,5 +1,6 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "admin/snapshot/retention_retry.h"
 #include "admin/snapshot/snapshot_reader.h"
@@ -56,13 +57,16 @@ void compare_sizes(const ReferenceReplayer& replayer, std::span<const ForkListin
                    DifferenceList& differences) {
   for (const auto& [fork_id, block_count] : forks) {
     const std::optional<BlockNumber> expected = replayer.get_fork_size(fork_id);
-    if (expected == block_count) continue;
+    if (expected == block_count || replayer.is_fork_unknown(fork_id)) continue;
     differences.add(make_size_key(fork_id),
                     fmt::format("block_count={} expected={}", block_count,
                                 expected ? std::to_string(*expected) : "no such fork"));
   }
   for (const ForkId& fork_id : replayer.list_forks(kScope)) {
-    if (std::ranges::binary_search(forks, fork_id, {}, &ForkListing::fork_id)) continue;
+    if (std::ranges::binary_search(forks, fork_id, {}, &ForkListing::fork_id) ||
+        replayer.is_fork_unknown(fork_id)) {
+      continue;
+    }
     differences.add(make_size_key(fork_id),
                     fmt::format("the fork is missing; expected block_count={}",
                                 *replayer.get_fork_size(fork_id)));
@@ -83,6 +87,7 @@ void adopt_zero_timestamps(const PageKey& key, ByteSpan actual, Page& expected) 
 Status compare_pages(const ReferenceReplayer& replayer, DifferenceList& differences,
                      std::span<const PageKey> keys, std::span<const PageData> pages) {
   for (size_t index = 0; index < keys.size(); ++index) {
+    if (replayer.is_fork_unknown(keys[index].get_fork_id())) continue;
     Result<Page> expected = replayer.get_page(keys[index]);
     if (!expected && expected.error().code == ErrorCode::kIoError) return Failure(expected.error());
     const Buffer& actual = pages[index].bytes;
@@ -148,7 +153,7 @@ class VerifyCommand : public DatabaseCommand {
                  .until_lsn = read_lsn};
       SnapshotReader base_reader(context, *base_database, base_lsn,
                                  choose_retention_lease(attempt_count == 0));
-      base_reader.omit_orphan_deltas();
+      base_reader.omit_unusable_keys();
       SnapshotReader reader(context, database, read_lsn);
       result = co_await run_passes(context, database, base_reader, reader);
       if (result || result.error().code != ErrorCode::kLsnTooOld) break;
@@ -160,6 +165,7 @@ class VerifyCommand : public DatabaseCommand {
                           SnapshotReader& reader) {
     differences_.clear();
     verified_image_count_ = 0;
+    unknown_forks_.clear();
     CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks(kScope));
     ReferenceReplayer::Options options{.max_page_count = get_max_page_count()};
     for (pass_count_ = 1;; ++pass_count_) {
@@ -192,6 +198,9 @@ class VerifyCommand : public DatabaseCommand {
     verified_image_count_ += replayer.get_verified_image_count();
 
     const std::vector<ForkListing> forks = select_forks(forks_, replayer);
+    for (const ForkListing& fork : forks) {
+      if (replayer.is_fork_unknown(fork.fork_id)) unknown_forks_.insert(fork.fork_id);
+    }
     compare_sizes(replayer, forks, differences_);
     ProgressReporter progress("Comparing", ProgressReporter::Unit::kPages, count_pages(forks));
     CO_RETURN_IF_ERROR(co_await reader.read_pages(
@@ -215,8 +224,14 @@ class VerifyCommand : public DatabaseCommand {
       }
       return replayer.get_file_status();
     };
+    const auto import_failed_keys = [&] {
+      for (const PageKey& key : reader.take_failed_keys()) {
+        replayer.import_unknown_key(key, replay_.base_lsn);
+      }
+    };
     ProgressReporter progress("Loading", ProgressReporter::Unit::kPages);
     for (const ForkListing& fork : forks) replayer.import_fork_size(fork.fork_id, fork.block_count);
+    import_failed_keys();
     // Loads a sixteenth of the memory limit at a time, of the forks that the replayer still keeps.
     for (std::span rest = forks; !rest.empty();) {
       replayer.limit_page_count();
@@ -228,6 +243,7 @@ class VerifyCommand : public DatabaseCommand {
         page_count += rest.front().block_count;
       }
       CO_RETURN_IF_ERROR(co_await reader.read_pages(batch, import_batch, std::ref(progress)));
+      import_failed_keys();
     }
     co_return {};
   }
@@ -238,6 +254,8 @@ class VerifyCommand : public DatabaseCommand {
       return postgres::is_state_relation(fork.fork_id.relation);
     });
     const uint64_t state_page_count = count_pages(forks_) - count_pages(forks);
+    std::erase_if(
+        forks, [this](const ForkListing& fork) { return unknown_forks_.contains(fork.fork_id); });
     Json document{{"lsn", to_string(lsn_)},
                   {"base_lsn", to_string(replay_.base_lsn)},
                   {"fork_count", forks.size()},
@@ -246,6 +264,7 @@ class VerifyCommand : public DatabaseCommand {
                   {"pass_count", pass_count_},
                   {"difference_count", differences_.get_count()},
                   {"differences", Json::array()},
+                  {"skipped_forks", Json::array()},
                   {"verified_image_count", verified_image_count_},
                   {"record_counts", record_counts_},
                   {"redo_counts", redo_counts_}};
@@ -253,6 +272,11 @@ class VerifyCommand : public DatabaseCommand {
     for (const auto& [key, description] : differences_.get_descriptions()) {
       document["differences"].push_back({{"key", to_string(key)}, {"description", description}});
       text += fmt::format("{}: {}\n", key, description);
+    }
+    for (const ForkId& fork_id : unknown_forks_) {
+      document["skipped_forks"].push_back(to_string(fork_id));
+      text += fmt::format("{}: not compared; it derives from a page that is quarantined at {}\n",
+                          fork_id, replay_.base_lsn);
     }
     if (replay_.base_lsn != Lsn{}) {
       text += fmt::format(
@@ -275,6 +299,7 @@ class VerifyCommand : public DatabaseCommand {
 
   LogReplayOptions replay_;
   std::vector<ForkListing> forks_;
+  std::set<ForkId> unknown_forks_;  // Those of forks_ that the replay cannot reproduce.
   DifferenceList differences_;
   uint64_t pass_count_ = 0;
   uint64_t verified_image_count_ = 0;

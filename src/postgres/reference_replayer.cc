@@ -24,6 +24,7 @@ struct StoredPage {
   Page bytes{};
   // The end of the first record that needed the page while it was missing; 0 if there is none.
   Lsn failed_lsn;
+  bool is_unknown = false;  // failed_lsn is that of import_unknown_key.
 };
 
 struct StoredFork {
@@ -39,6 +40,7 @@ struct StoredFork {
   BlockNumber block_count = 0;
   // A fork that is only referenced by failed changes does not exist.
   bool exists = false;
+  bool is_unknown = false;
   absl::flat_hash_map<BlockNumber, std::unique_ptr<StoredPage>> pages;
   absl::flat_hash_map<BlockNumber, PageFile::SlotPtr> spilled_pages;  // Those that pages lacks.
 };
@@ -163,7 +165,13 @@ Status ReferenceReplayer::State::apply_block(const BlockChange& change,
     return {};
   }
   StoredPage& page = load_page(fork, key.block, effect.extends_fork);
-  if (effect.is_base) page.failed_lsn = {};
+  if (effect.is_base) {
+    page.failed_lsn = {};
+    page.is_unknown = false;
+  }
+  if (page.is_unknown && effects.fsm_candidate == key) {
+    forks[{key.relation, Fork::kFsm}].is_unknown = true;
+  }
   if (page.failed_lsn.value != 0) return {};
 
   const Result<postgres::RedoResult> result = postgres::redo_block(change, page.bytes);
@@ -251,6 +259,7 @@ void ReferenceReplayer::State::copy_directory(const postgres::DirectoryCopy& cop
     if (fork_id.relation.directory != copy.source) continue;
     StoredFork fork_copy{.block_count = fork.block_count,
                          .exists = fork.exists,
+                         .is_unknown = fork.is_unknown,
                          .spilled_pages = fork.spilled_pages};
     for (const auto& [block, page] : fork.pages) {
       fork_copy.pages[block] = std::make_unique<StoredPage>(*page);
@@ -336,6 +345,17 @@ void ReferenceReplayer::import_page(const PageKey& key, const Page& page) {
   if (state_->is_limit_due()) limit_page_count();
 }
 
+void ReferenceReplayer::import_unknown_key(const PageKey& key, Lsn lsn) {
+  CHECK(lsn != Lsn{} && (key.fork == Fork::kFsm || !key.is_size_key()), "key={} lsn={}", key, lsn);
+  if (!state_->is_selected(key.relation)) return;
+  if (key.fork == Fork::kFsm) {
+    state_->forks[key.get_fork_id()].is_unknown = true;
+    return;
+  }
+  state_->load_page(state_->create_fork(key.get_fork_id()), key.block) = {.failed_lsn = lsn,
+                                                                          .is_unknown = true};
+}
+
 Result<WalCursor> ReferenceReplayer::apply_chunk(const WalCursor& cursor, ByteSpan chunk,
                                                  Lsn until_lsn) {
   postgres::WalDecoder& decoder = state_->decoder;
@@ -403,6 +423,11 @@ std::optional<BlockNumber> ReferenceReplayer::get_fork_size(const ForkId& fork_i
   const StoredFork* fork = state_->find_fork(fork_id);
   if (fork == nullptr) return std::nullopt;
   return fork->block_count;
+}
+
+bool ReferenceReplayer::is_fork_unknown(const ForkId& fork_id) const {
+  const auto fork = state_->forks.find(fork_id);
+  return fork != state_->forks.end() && fork->second.is_unknown;
 }
 
 Result<Page> ReferenceReplayer::get_page(const PageKey& key) const {

@@ -47,6 +47,10 @@ class ReferenceReplayer {
   // Stores the page. Creates and extends its fork as necessary.
   void import_page(const PageKey& key, const Page& page);
 
+  // Stands for a page whose content at lsn is not available. get_page fails until its next base.
+  // For a key of an FSM fork, which may be the size key, see is_fork_unknown instead.
+  void import_unknown_key(const PageKey& key, Lsn lsn);
+
   // Applies the records of chunk (see wal_decoder.h) whose end LSN is <= until_lsn, and returns the
   // cursor after the last of them. Skips records that an earlier call has applied, so the same
   // chunk can be passed again with a larger until_lsn. Returns kInvalidWal for an invalid chunk,
@@ -69,6 +73,9 @@ class ReferenceReplayer {
       postgres::ForkScope scope = postgres::ForkScope::kRelations) const;
   // Returns the length in blocks, or nullopt if the fork does not exist.
   [[nodiscard]] std::optional<BlockNumber> get_fork_size(const ForkId& fork_id) const;
+  // Returns true for an FSM fork that has had an unknown key, or a slot update from an unknown
+  // page, since its relation was created. Its existence, size and pages are then unspecified.
+  [[nodiscard]] bool is_fork_unknown(const ForkId& fork_id) const;
   // Returns zeros for an absent page. Returns kCorruption if a change needed the page while it was
   // missing, and no base change, truncation or drop has followed. Returns kIoError if the
   // temporary file is unreadable.

@@ -31,38 +31,8 @@ bool can_read_later(ErrorCode code) {
   return code == ErrorCode::kTimeout || code == ErrorCode::kOverloaded;
 }
 
-// Returns true if error can be the failed verification of an FSM key. Key is PageKey or ForkId.
-template <typename Key>
-bool accept_fsm_failure(std::span<const Key> keys, const Error& error) {
-  if (!storage::is_verification_failure(error) ||
-      std::ranges::count(keys, Fork::kFsm, &Key::fork) == 0) {
-    return false;
-  }
-  if (keys.size() == 1) log_warning("fsm_omitted", {{"key", keys.front()}, {"error", error}});
-  return true;
-}
-
-bool accept_orphan_delta(std::span<const PageKey> /*keys*/, const Error& error) {
-  return error.reason == ErrorReason::kOrphanDelta;
-}
-
-// Returns read(keys), with absent_item for each key whose error accept_error accepts.
-template <typename Key, typename Item, typename Read>
-Task<Result<std::vector<Item>>> read_without_failed_keys(std::span<const Key> keys,
-                                                         const Item& absent_item, Read read,
-                                                         bool (*accept_error)(std::span<const Key>,
-                                                                              const Error&)) {
-  Result<std::vector<Item>> result = co_await read(keys);
-  if (result || !accept_error(keys, result.error())) co_return result;
-  if (keys.size() == 1) co_return std::vector{absent_item};
-  std::vector<Item> items;
-  for (const auto half : std::array{keys.first(keys.size() / 2), keys.subspan(keys.size() / 2)}) {
-    CO_ASSIGN_OR_RETURN(auto part,
-                        co_await read_without_failed_keys(half, absent_item, read, accept_error));
-    std::ranges::move(part, std::back_inserter(items));
-  }
-  co_return items;
-}
+PageKey get_key(const PageKey& key) { return key; }
+PageKey get_key(const ForkId& fork_id) { return make_size_key(fork_id); }
 
 }  // namespace
 
@@ -138,6 +108,40 @@ ResultTask SnapshotReader::read_under_lease(Read read) {
                            });
 }
 
+template <typename Key>
+bool SnapshotReader::accept_error(std::span<const Key> keys, const Error& error) {
+  if (omits_unusable_keys_ && error.reason == ErrorReason::kOrphanDelta) {
+    return std::is_same_v<Key, PageKey>;
+  }
+  const bool omits_any_fork = omits_unusable_keys_ && std::is_same_v<Key, PageKey>;
+  if (!storage::is_verification_failure(error) ||
+      (!omits_any_fork && std::ranges::count(keys, Fork::kFsm, &Key::fork) == 0)) {
+    return false;
+  }
+  if (keys.size() > 1) return true;
+  if (omits_unusable_keys_) {
+    failed_keys_.push_back(get_key(keys.front()));
+  } else {
+    log_warning("fsm_omitted", {{"key", keys.front()}, {"error", error}});
+  }
+  return true;
+}
+
+template <typename Key, typename Item, typename Read>
+Task<Result<std::vector<Item>>> SnapshotReader::read_without_failed_keys(std::span<const Key> keys,
+                                                                         const Item& absent_item,
+                                                                         Read read) {
+  Result<std::vector<Item>> result = co_await read(keys);
+  if (result || !accept_error(keys, result.error())) co_return result;
+  if (keys.size() == 1) co_return std::vector{absent_item};
+  std::vector<Item> items;
+  for (const auto half : std::array{keys.first(keys.size() / 2), keys.subspan(keys.size() / 2)}) {
+    CO_ASSIGN_OR_RETURN(auto part, co_await read_without_failed_keys(half, absent_item, read));
+    std::ranges::move(part, std::back_inserter(items));
+  }
+  co_return items;
+}
+
 Task<Status> SnapshotReader::request_lease() {
   CO_RETURN_IF_ERROR(co_await session_.client.call_controller(
       LeaseLsnRequest{database_.get_route().database_id, lsn_,
@@ -166,9 +170,8 @@ Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::Fork
     });
   };
   CO_ASSIGN_OR_RETURN(const std::vector<ForkId> fork_ids, co_await list_fork_ids(scope));
-  CO_ASSIGN_OR_RETURN(const auto sizes,
-                      co_await read_without_failed_keys(std::span(fork_ids), ForkSize(), read_sizes,
-                                                        accept_fsm_failure<ForkId>));
+  CO_ASSIGN_OR_RETURN(const auto sizes, co_await read_without_failed_keys(std::span(fork_ids),
+                                                                          ForkSize(), read_sizes));
   co_return select_existing_forks(fork_ids, sizes);
 }
 
@@ -230,11 +233,9 @@ Task<Result<std::vector<PageData>>> SnapshotReader::fetch_pages(std::span<const 
       return database_.get_pages({part.begin(), part.end()}, lsn_, {}, deadline);
     });
   };
-  if (!omits_failed_fsm_keys_ && !omits_orphan_deltas_) return read_part(keys);
+  if (!omits_failed_fsm_keys_) return read_part(keys);
   static const PageData absent_page{Buffer::copy_from(Page())};
-  return read_without_failed_keys(
-      keys, absent_page, read_part,
-      omits_orphan_deltas_ ? accept_orphan_delta : accept_fsm_failure<PageKey>);
+  return read_without_failed_keys(keys, absent_page, read_part);
 }
 
 Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,

@@ -46,9 +46,13 @@ class SnapshotReader {
   // For a data directory, whose free space maps PostgreSQL treats as hints and rebuilds. From now
   // on, an FSM page or fork that a failed verification makes unreadable is absent, with a warning.
   void omit_failed_fsm_keys() { omits_failed_fsm_keys_ = true; }
-  // For an LSN that can be below the consistency point. From now on, a page with a delta but no
-  // base is absent. Not for use with omit_failed_fsm_keys.
-  void omit_orphan_deltas() { omits_orphan_deltas_ = true; }
+  // For the start of a replay, in which a later record can replace a page. From now on, a page with
+  // a delta but no base is absent, as it can be below the consistency point. So is a page or an FSM
+  // fork that a failed verification makes unreadable.
+  void omit_unusable_keys() { omits_unusable_keys_ = omits_failed_fsm_keys_ = true; }
+  // Returns the keys that omit_unusable_keys has omitted for a failed verification since the last
+  // call.
+  [[nodiscard]] std::vector<PageKey> take_failed_keys() { return std::exchange(failed_keys_, {}); }
 
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
@@ -77,6 +81,13 @@ class SnapshotReader {
   struct Scan;
 
   Task<> renew_lease();
+  // Returns true if error can be that of a key that is omitted. Key is PageKey or ForkId.
+  template <typename Key>
+  bool accept_error(std::span<const Key> keys, const Error& error);
+  // Returns read(keys), with absent_item for each key that is omitted.
+  template <typename Key, typename Item, typename Read>
+  Task<Result<std::vector<Item>>> read_without_failed_keys(std::span<const Key> keys,
+                                                           const Item& absent_item, Read read);
   template <typename Read, typename ResultTask = std::invoke_result_t<Read, TimePoint>>
   ResultTask read_under_lease(Read read);
   Task<Result<std::vector<PageData>>> fetch_pages(std::span<const PageKey> keys);
@@ -90,7 +101,8 @@ class SnapshotReader {
   std::string lease_holder_;
   bool renews_lease_ = true;
   bool omits_failed_fsm_keys_ = false;
-  bool omits_orphan_deltas_ = false;
+  bool omits_unusable_keys_ = false;
+  std::vector<PageKey> failed_keys_;
   size_t batch_limit_ = 1;
   size_t running_batch_count_ = 0;
   Signal batch_signal_;
