@@ -73,5 +73,5 @@ a commit proof. For the same reason, two cases of `test_unread_replies.py` sent 
 
 The main test failed in one of three runs on a loaded machine: `scrub` exited with `unavailable` after about 4 minutes, and its table was not kept. The probable
 cause is that each split's new shards make it repeat the pass, at most 8 times, and a pass at 8 MiB/s outlasts the 8 s between splits. With one program
-and a split every 1.5 s, a scrub took 0.3 s at `--rate-mib=1000`, and had not finished after about 80 s at the default rate. The test now uses the higher rate
-with the same assertions, and took 75 s. The scrub itself is unchanged, and this case has no test.
+and a split every 1.5 s, a scrub took 0.3 s at `--rate-mib=1000`, and had not finished after about 80 s at the default rate. The test used the higher rate
+until [the scrub was fixed](bugs/bug-scrub-repeats-after-each-split.md).

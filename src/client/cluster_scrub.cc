@@ -15,19 +15,31 @@ constexpr int kPollAttemptCount = 3;
 constexpr int kMaxRepetitionCount = 8;
 constexpr size_t kMaxConcurrentRouteCount = 64;
 
-// The worker that scrubs the stored objects of each shard. ShardId::kNone stands for the log,
-// which has an entry even without a leader.
-using ScrubOwners = std::map<std::pair<DatabaseId, ShardId>, WorkerLocation>;
+struct ScrubOwner {
+  WorkerLocation worker;
+  HashRange range;  // Of the shard.
+};
+
+// The worker that scrubs the stored objects of each shard. ShardId::kNone stands for the log.
+// The worker is empty while there is no primary or leader.
+using ScrubOwners = std::map<std::pair<DatabaseId, ShardId>, ScrubOwner>;
+
+bool is_shard_object(const Finding& finding) {
+  return finding.target == FindingTarget::kStoredLayer ||
+         finding.target == FindingTarget::kManifest;
+}
 
 Task<Status> add_owners(Client& client, GetRouteRequest request, ScrubOwners& owners) {
   const Result<DatabaseRoute> route = co_await client.call_controller(std::move(request));
   if (!route && route.error().code == ErrorCode::kNotFound) co_return {};
   if (!route) co_return Failure(route.error());
   const LogMember* leader = route->find_log_leader();
-  owners[{route->database_id, ShardId::kNone}] =
+  owners[{route->database_id, ShardId::kNone}].worker =
       leader != nullptr ? leader->location : WorkerLocation{};
   for (const ShardPlacement& shard : route->shards) {
-    if (!shard.replicas.empty()) owners[{route->database_id, shard.shard_id}] = shard.replicas[0];
+    ScrubOwner& owner = owners[{route->database_id, shard.shard_id}];
+    if (!shard.replicas.empty()) owner.worker = shard.replicas[0];
+    if (const ShardInfo* info = route->map.find_shard(shard.shard_id)) owner.range = info->range;
   }
   co_return {};
 }
@@ -114,9 +126,12 @@ void add_pass(std::vector<RepeatedPasses>& plan, const WorkerLocation& worker,
 std::vector<RepeatedPasses> plan_repeated_passes(const ScrubOwners& owners,
                                                  const ScrubOwners& new_owners) {
   std::vector<RepeatedPasses> plan;
-  for (const auto& [id, worker] : new_owners) {
+  for (const auto& [id, new_owner] : new_owners) {
+    const WorkerLocation& worker = new_owner.worker;
     const auto owner = owners.find(id);
-    if (worker == WorkerLocation{} || (owner != owners.end() && owner->second == worker)) continue;
+    if (worker == WorkerLocation{} || (owner != owners.end() && owner->second.worker == worker)) {
+      continue;
+    }
     add_pass(plan, worker, id.first, id.second == ShardId::kNone);
   }
   return plan;
@@ -129,8 +144,8 @@ Task<Status> plan_skipped_shards(RpcEndpoint& endpoint, const ScrubOwners& owner
   if (!result.report || !result.report->error.empty()) co_return {};
   std::vector<ListSkippedDatabasesRequest> requests;
   const bool includes_logs = get_cluster_version(endpoint) >= 8;
-  for (const auto& [id, worker] : owners) {
-    if ((id.second == ShardId::kNone && !includes_logs) || worker != result.worker) continue;
+  for (const auto& [id, owner] : owners) {
+    if ((id.second == ShardId::kNone && !includes_logs) || owner.worker != result.worker) continue;
     if (requests.empty() ||
         requests.back().shards.size() == ListSkippedDatabasesRequest::kMaxShardCount) {
       requests.push_back({result.report->requested_pass_number});
@@ -160,17 +175,76 @@ Task<Status> repeat_passes(Runtime& runtime, RpcEndpoint& endpoint, ScrubRequest
   co_return {};
 }
 
+// A database, the name of its damaged object, and the time of the detection.
+using DamageSet = std::set<std::tuple<DatabaseId, std::string, uint64_t>>;
+
+// Adds the damaged layers and manifests of results to known_damage. Returns the databases of the
+// added ones.
+std::set<DatabaseId> add_new_damage(const std::vector<WorkerScrubResult>& results,
+                                    DamageSet& known_damage) {
+  std::set<DatabaseId> database_ids;
+  for (const WorkerScrubResult& result : results) {
+    if (!result.report) continue;
+    for (const Finding& finding : result.report->findings) {
+      if (is_shard_object(finding) &&
+          known_damage.emplace(finding.database_id, finding.name, finding.unix_time_ms).second) {
+        database_ids.insert(finding.database_id);
+      }
+    }
+  }
+  return database_ids;
+}
+
+// Returns false unless the owner confirms a pass over the shard during this command.
+Task<bool> is_shard_scrubbed(RpcEndpoint& endpoint, const std::vector<WorkerScrubResult>& results,
+                             ScrubOwners::value_type shard) {
+  const auto& [id, owner] = shard;
+  const auto result = std::ranges::find(results, owner.worker, &WorkerScrubResult::worker);
+  if (result == results.end() || !result->report) co_return false;
+  const ListSkippedDatabasesRequest request{result->report->requested_pass_number,
+                                            {{id.first, id.second}}};
+  const auto database_ids = co_await endpoint.call(owner.worker.address, request, kCallTimeout);
+  co_return database_ids && database_ids->empty();
+}
+
+// A shard that is newer than those of `owners` has only their data, and data from after the start
+// of the command. Removes it from new_owners, unless it can have inherited damage, which each shard
+// repairs itself, or a shard of its range has been retired before its scrub.
+Task<> remove_covered_shards(RpcEndpoint& endpoint, const std::vector<WorkerScrubResult>& results,
+                             std::set<DatabaseId> damaged_ids, const ScrubOwners& owners,
+                             ScrubOwners& new_owners) {
+  std::map<DatabaseId, std::vector<HashRange>> missed_ranges;
+  for (const auto& entry : owners) {
+    const DatabaseId database_id = entry.first.first;
+    if (!new_owners.contains(entry.first) && new_owners.contains({database_id, ShardId::kNone}) &&
+        !co_await is_shard_scrubbed(endpoint, results, entry)) {
+      missed_ranges[database_id].push_back(entry.second.range);
+    }
+  }
+  std::erase_if(new_owners, [&](const auto& entry) {
+    const DatabaseId database_id = entry.first.first;
+    const auto overlaps_shard = [&range = entry.second.range](const HashRange& missed_range) {
+      return missed_range.first <= range.last && range.first <= missed_range.last;
+    };
+    return !owners.contains(entry.first) && !damaged_ids.contains(database_id) &&
+           std::ranges::none_of(missed_ranges[database_id], overlaps_shard);
+  });
+}
+
 // Repeats passes until no data of the databases in `owners` has moved during the last ones.
 Task<Status> scrub_moved_data(Runtime& runtime, RpcEndpoint& endpoint, Client& client,
                               ScrubRequest request, ScrubOwners owners,
                               std::vector<WorkerScrubResult>& results) {
   Backoff backoff(runtime, 200ms, 4s);
+  DamageSet known_damage;
   for (int repetition_count = 0;; ++repetition_count) {
     CO_ASSIGN_OR_RETURN(ScrubOwners new_owners,
                         co_await fetch_owners(runtime, client, request.database_id));
     std::erase_if(new_owners, [&](const auto& entry) {
       return !owners.contains({entry.first.first, ShardId::kNone});
     });
+    co_await remove_covered_shards(endpoint, results, add_new_damage(results, known_damage), owners,
+                                   new_owners);
     std::vector<RepeatedPasses> plan = plan_repeated_passes(owners, new_owners);
     const auto ask_worker = [&](size_t index) {
       return plan_skipped_shards(endpoint, new_owners, results[index], plan);
@@ -220,8 +294,7 @@ std::vector<RepeatedPasses> plan_confirmations(const std::vector<WorkerScrubResu
   for (const WorkerScrubResult& result : results) {
     if (!result.report) continue;
     for (const Finding& finding : result.report->findings) {
-      if (!finding.repair_source.empty() && (finding.target == FindingTarget::kStoredLayer ||
-                                             finding.target == FindingTarget::kManifest)) {
+      if (!finding.repair_source.empty() && is_shard_object(finding)) {
         repaired_names.insert(finding.name);
       }
     }
@@ -295,7 +368,7 @@ Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, Rpc
     CO_ASSIGN_OR_RETURN(owners, co_await fetch_owners(runtime, client, request.database_id));
   }
   std::set<std::string> owner_names;
-  for (const auto& [id, worker] : owners) owner_names.insert(worker.node_name);
+  for (const auto& [id, owner] : owners) owner_names.insert(owner.worker.node_name);
   std::vector<Task<WorkerScrubResult>> tasks;
   for (const ServerSummary& server : servers) {
     // A lost server keeps its shards and logs while no other can take them.

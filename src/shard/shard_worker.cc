@@ -394,6 +394,9 @@ class DefaultShardWorker : public ShardWorker {
     absl::erase_if(scrub_pass_numbers_, [this](const auto& entry) {
       return replicas_.find_pointer(entry.first) == nullptr;
     });
+    // The first shard of the present database that the pass omits. A later shard has only the data
+    // of its ancestors and newer data, and splits can be faster than the pass.
+    ShardReplicaTable::ReplicaKey end_key;
     for (ShardReplicaTable::ReplicaKey key{database_id, ShardId::kNone};;) {
       const std::optional next_key = replicas_.find_next_key(key);
       if (!next_key || (database_id != DatabaseId::kNone && next_key->first != database_id)) {
@@ -403,6 +406,11 @@ class DefaultShardWorker : public ShardWorker {
       key = *next_key;
       const uint64_t pass_number = scrubber_.get_pass_number();
       const ShardReplicaTable::ReplicaPtr replica = *replicas_.get_replica(key.first, key.second);
+      if (key.first != end_key.first) {
+        end_key = {key.first, replica->get_database().get_map().get_next_shard_id()};
+      } else if (key >= end_key) {
+        continue;
+      }
       const Status tail_status =
           co_await wait_for_log_tail(*replica, first_failure ? kMaxScrubTailWait : 0s);
       const std::shared_ptr<ShardStore> store = replica->get_store();

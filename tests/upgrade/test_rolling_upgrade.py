@@ -93,7 +93,7 @@ def replace_programs(checker, program, names):
 
 
 def assert_scrub_finds_nothing(cluster):
-    result = cluster.run("scrub", "--rate-mib=1000", check=False)
+    result = cluster.run("scrub", check=False)
     output = (result.stdout + result.stderr).decode()
     assert result.returncode == 0 and "\n0 findings" in output, output
 
