@@ -83,7 +83,12 @@ void FindingReporter::apply_finding(const LogFinding& finding, Lsn end_lsn, bool
 bool FindingReporter::are_failures_final(std::optional<PageKey> key) {
   uncommitted_failures_.add_failures(take_new_failures());
   remove_final_failures();
-  return !store_->has_unconfirmed_failures() && !can_affect_read(uncommitted_failures_, key) &&
+  if (store_->has_unconfirmed_failures()) {
+    // The publication of a failure makes it unconfirmed, and can follow the end of run_reports.
+    if (!is_reporting()) task_.spawn(run_reports());
+    return false;
+  }
+  return !can_affect_read(uncommitted_failures_, key) &&
          std::ranges::none_of(commits_, [&](const CommittedFailures& commit) {
            return can_affect_read(commit.failures, key);
          });

@@ -1,7 +1,7 @@
 """Evidence that a successor cannot check fails only the reads of its own page."""
 
 import pytest
-from pagestore import PagestoreError
+from pagestore import ErrorCode, PagestoreError
 
 from tests.security.test_branch_evidence import append_hint_image
 from tests.support.cluster import wait_until
@@ -63,7 +63,6 @@ def test_unrepairable_block_leaves_other_pages_of_a_sealed_shard_readable(
     database.open_writer().append(wal.take_chunk())
     cluster.start_node("shard-1")
     assert database.get_page(INTACT_KEY, lsn).content == pages[INTACT_KEY]
-    # The refusal can stay pending: journal/bugs/bug-quarantine-stays-pending-beside-damage.md.
-    with pytest.raises(PagestoreError):
-        create_client(cluster, retry_seconds=5).open_database("db").get_page(CONTRADICTED_KEY, lsn)
-    assert "evidence=hint_image" in (cluster.directory / "logs/shard-1.log").read_text()
+    with pytest.raises(PagestoreError, match="evidence=hint_image") as error:
+        database.get_page(CONTRADICTED_KEY, lsn)
+    assert error.value.code == ErrorCode.CORRUPTION

@@ -63,6 +63,7 @@ void Repairer::wait_before_next_attempt(Duration delay) {
 Task<Status> Repairer::run_repairs() {
   const Publisher::Reservation job(publisher_);  // Also keeps the manifest loaded.
   const uint64_t term = state_.versions.get_writer_term();
+  if (is_waiting_) co_return co_await recheck_quarantine(state_, term);
   const bool has_damage = state_.damage.has_damage();
   has_transient_failure_ = false;
   const Status status = has_damage ? co_await repair_damage(term) : co_await rebuild_keys(term);

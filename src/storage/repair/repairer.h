@@ -18,12 +18,13 @@ class Repairer {
         key_rebuild_timer_(state.context.runtime) {}
 
   [[nodiscard]] bool needs_repair() const {
-    return !is_waiting_ && (state_.damage.has_damage() || needs_quarantine_recheck(state_) ||
-                            (!is_key_rebuild_deferred_ && has_key_to_rebuild()));
+    if (is_waiting_) return needs_recheck_beside_damage();
+    return state_.damage.has_damage() || needs_quarantine_recheck(state_) ||
+           (!is_key_rebuild_deferred_ && has_key_to_rebuild());
   }
   // A compaction would mix rebuilt layers with others.
   [[nodiscard]] bool is_rebuilding_keys() const { return is_rebuilding_keys_; }
-  // Makes one attempt in the present writer term. After a failure, needs_repair is false for an
+  // Makes one attempt in the present writer term. After a failure, the next one waits for an
   // exponentially growing time, or until further damage is found.
   Task<Status> run_repairs();
 
@@ -33,6 +34,11 @@ class Repairer {
   // Fails if a flush, compaction or adoption has replaced `layer`.
   Status install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term);
   void wait_before_next_attempt(Duration delay);
+  // Reads of quarantined keys wait for the recheck, so it cannot follow a repair without a source.
+  [[nodiscard]] bool needs_recheck_beside_damage() const {
+    return needs_quarantine_recheck(state_) && state_.get_layers()->is_loaded &&
+           state_.is_repair_impossible();
+  }
   void record_failure(const std::string& name, const Error& error);
 
   Task<Status> repair_damage(uint64_t term);
