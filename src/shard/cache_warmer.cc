@@ -61,24 +61,26 @@ Task<> CacheWarmer::run() {
 
 Task<> CacheWarmer::prefetch_until_available() {
   TimePoint report_time = context_.runtime.get_time() + kFirstReportDelay;
+  bool is_lost = false;
   TaskGroup report_task;
   for (Backoff backoff(context_.runtime, 50ms, 1s);; co_await backoff.sleep()) {
     const std::shared_ptr<ShardStore> store = get_state_().store;
     const Status status = co_await store->prefetch_layers();
-    is_prefetch_failing_ = !status && is_transient(status.error().code);
+    is_prefetch_failing_ = !status && is_transient(status.error().code) && !is_lost;
     if (!is_prefetch_failing_) co_return;
     if (context_.runtime.get_time() < report_time) continue;
     report_time = context_.runtime.get_time() + kReportInterval;
-    report_task.spawn(report_unreadable_layers());
+    report_task.spawn(report_unreadable_layers(is_lost));
   }
 }
 
 // Only the primary repairs, and it does not read an object that it has cached.
-Task<> CacheWarmer::report_unreadable_layers() {
+Task<> CacheWarmer::report_unreadable_layers(bool& is_lost) {
   const std::optional<Address> address = find_remote_primary();
   if (!address) co_return;
-  std::ignore = co_await context_.endpoint.call(
+  const auto response = co_await context_.endpoint.call(
       *address, FindMissingObjectsRequest{database_.get_id(), shard_id_}, kReportInterval);
+  is_lost = !response && response.error().code == ErrorCode::kCorruption;
 }
 
 std::optional<Address> CacheWarmer::find_remote_primary() const {

@@ -40,7 +40,8 @@ class CacheWarmer {
  private:
   Task<> run();
   Task<> prefetch_until_available();
-  Task<> report_unreadable_layers();
+  // Sets is_lost if the primary cannot load the layers either, and has no source for their repair.
+  Task<> report_unreadable_layers(bool& is_lost);
   [[nodiscard]] std::optional<Address> find_remote_primary() const;
   Task<> follow_primary();
   // Returns the distinct keys of up to max_read_count reads since the last call.
