@@ -81,7 +81,7 @@ By a model that had written none of this code. Within this release, no page foll
 | `finding_resharding_test.cc`, 120 seeds: splits, merges, moves, idle shards, retention, an FSM leaf in another shard, empty and rolled-back disks, destroyed servers, then `metadata recover` | No late page or leaf. In 6 of the first 20 seeds no finding became final until the test marked the destroyed log server as lost: the [known limit](bugs/bug-restarted-leader-needs-third-replica.md) now stops reads too |
 | [Faults under load](promise-check.md#with-read-leases), each longer than a lease | No failed read |
 | 500 reads of a failed page in 10 s | **Broke.** Their retries exhausted the client's budget, and 261 ended in `unavailable` after 30 s. Four such reads sufficed to stop the hedges of healthy ones. They now wait outside the budget |
-| A sealed shard after 1,000 archived findings | **Broke**, and is [open](bugs/bug-sealed-shard-reads-every-finding.md) |
+| A sealed shard after 1,000 archived findings | **Broke**, and is [fixed](bugs/bug-sealed-shard-reads-every-finding.md) |
 | Evidence that arrives while a split's children are closed | **Weaker than 0.2.1.** After 25 s the sealed parent served the wrong page, and `restore` exited with 0; 0.2.1 refused both. The fault model permits this, but no time bounds it. `scrub` ends it |
 | An upgrade from 0.2.1 with a failed page in a child, its sealed parent and a copied database | Refused after a normal stop, and after a kill once the manifests had the failure. After a kill within a second of the first `corruption`, **the parent served the page once more**: 0.2.1 has committed no finding |
 

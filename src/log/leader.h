@@ -183,6 +183,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   bool is_storing_durable_end_ = false;
 
   Signal election_signal_;
+  // The last FindingEntry::previous values that this leader has proposed, oldest first.
+  std::vector<LogPosition> finding_positions_;
   Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.
   bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
   std::list<WaitingAppend*> waiting_appends_;   // Those that hold or await proposal_mutex_.

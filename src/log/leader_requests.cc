@@ -451,6 +451,7 @@ Task<Result<ShardMap>> Leader::change_map(MapChange change) {
 }
 
 Task<Result<bool>> Leader::append_finding(LogFinding finding) {
+  constexpr size_t kMaxFindingDistance = 256;
   CO_RETURN_IF_ERROR(validate_finding(finding));
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
@@ -461,7 +462,15 @@ Task<Result<bool>> Leader::append_finding(LogFinding finding) {
     LogState state = make_next_state();
     const LogPosition previous = std::exchange(*state.tail.last_finding, state.tail.position);
     finding.is_shared = has_failure_through(finding, *state.tail.shared_lsn);
-    index = propose(state, FindingEntry{previous, finding});
+    if (finding_positions_.size() == kMaxFindingDistance) {
+      finding_positions_.erase(finding_positions_.begin());
+    }
+    finding_positions_.push_back(previous);
+    FindingEntry entry{previous, finding};
+    for (size_t distance = 2; distance <= finding_positions_.size(); distance *= 2) {
+      entry.earlier_positions->push_back(finding_positions_[finding_positions_.size() - distance]);
+    }
+    index = propose(state, std::move(entry));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
   co_return finding.is_shared;

@@ -121,6 +121,9 @@ struct AuditFinding {
 struct FindingEntry {
   LogPosition previous;  // All zeros in the first.
   LogFinding finding;
+  // The findings at distances 2, 4, 8 and so on, as far as the leader has known them. They only let
+  // a shard read the list concurrently.
+  Since<8, std::vector<LogPosition>> earlier_positions;
 };
 
 struct LogEntry {

@@ -1,9 +1,11 @@
 #include "shard/read_lease.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error_reason.h"
 #include "base/metrics.h"
+#include "runtime/concurrency.h"
 #include "shard/lease_clock.h"
 #include "shard/lease_renewer.h"
 
@@ -11,9 +13,14 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kFetchTimeout = 2s;
+constexpr size_t kMaxConcurrentFetchCount = 32;
 
 Counter& refusal_counter =
     get_counter("shard_read_lease_refusals_total", "Reads refused for lack of a read lease");
+
+std::pair<uint64_t, uint64_t> make_key(const LogPosition& position) {
+  return {position.epoch, position.index};
+}
 
 }  // namespace
 
@@ -125,19 +132,45 @@ Task<Status> ReadLease::check_keys(std::vector<PageKey> keys) {
 
 Task<Status> ReadLease::fetch_finding_list(LogPosition position,
                                            const std::vector<Address>& addresses) {
-  for (auto address = addresses.begin(); !has_applied_through(position);) {
-    const std::pair key(position.epoch, position.index);
-    if (!fetch_->previous_positions.contains(key)) {
-      const auto response = co_await worker_.endpoint.call(
-          *address, ReadFindingRequest{database_.get_id(), position}, kFetchTimeout);
-      if (!response && ++address != addresses.end()) continue;
-      if (!response) co_return Failure(response.error());
-      holder_.apply_finding(response->entry.finding, response->is_committed);
-      fetch_->previous_positions[key] = response->entry.previous;
+  std::set<std::pair<uint64_t, uint64_t>> visited_keys;
+  size_t address_index = 0;
+  for (std::vector positions{position}; !positions.empty();) {
+    std::erase_if(positions, [&](const LogPosition& next) {
+      return has_applied_through(next) || !visited_keys.insert(make_key(next)).second;
+    });
+    CO_RETURN_IF_ERROR(co_await run_concurrently(
+        worker_.runtime, positions.size(), kMaxConcurrentFetchCount,
+        [&](size_t index) { return fetch_finding(positions[index], addresses, address_index); }));
+    for (const LogPosition& applied : std::exchange(positions, {})) {
+      std::ranges::copy(fetch_->earlier_positions.at(make_key(applied)),
+                        std::back_inserter(positions));
     }
-    position = fetch_->previous_positions.at(key);
   }
   co_return {};
+}
+
+Task<Status> ReadLease::fetch_finding(LogPosition position, const std::vector<Address>& addresses,
+                                      size_t& address_index) {
+  if (fetch_->earlier_positions.contains(make_key(position))) co_return {};
+  while (true) {
+    const size_t index = address_index;
+    const auto response = co_await worker_.endpoint.call(
+        addresses[index], ReadFindingRequest{database_.get_id(), position}, kFetchTimeout);
+    if (!response) {
+      if (index + 1 == addresses.size()) co_return Failure(response.error());
+      address_index = std::max(address_index, index + 1);
+      continue;
+    }
+    holder_.apply_finding(response->entry.finding, response->is_committed);
+    std::vector<LogPosition> earlier_positions = *response->entry.earlier_positions;
+    // These could pass the findings of the present grant, at which the list ends.
+    std::erase_if(earlier_positions, [this](const LogPosition& earlier) {
+      return !last_findings_.empty() && earlier.index <= last_findings_.back().index;
+    });
+    earlier_positions.push_back(response->entry.previous);
+    fetch_->earlier_positions[make_key(position)] = std::move(earlier_positions);
+    co_return {};
+  }
 }
 
 }  // namespace pagestore

@@ -72,14 +72,17 @@ class ReadLease {
   Task<> fetch_findings();
   // Applies the finding at position and all earlier ones.
   Task<Status> fetch_finding_list(LogPosition position, const std::vector<Address>& addresses);
+  // Tries addresses from address_index on, which it advances past those that fail.
+  Task<Status> fetch_finding(LogPosition position, const std::vector<Address>& addresses,
+                             size_t& address_index);
   void apply_pending_finding(const LogFinding& finding);
   [[nodiscard]] Failure make_refusal() const;
 
   // Exists while a grant waits for its findings.
   struct Fetch {
     LeaseGrant grant;  // The latest.
-    // FindingEntry::previous of those that are applied, by epoch and index.
-    std::map<std::pair<uint64_t, uint64_t>, LogPosition> previous_positions;
+    // The earlier findings to which those that are applied lead, by epoch and index.
+    std::map<std::pair<uint64_t, uint64_t>, std::vector<LogPosition>> earlier_positions;
     Status status;  // Of the last attempt.
     bool awaits_successors = false;
   };
