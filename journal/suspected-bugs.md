@@ -46,8 +46,8 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | Waiting appends of a log without a majority may cause refusals for the worker's other logs. Stalled clients get the scans of healthy ones refused for 2 s, and all tokens for the whole cluster count as one database. | by reading | journal/independent-tests.md, journal/bugs/bug-unread-replies-exceed-memory-budget.md |
 | A lookup of spilled barriers reads on the event loop, so a stalled disk stops the worker. | by reading | journal/independent-tests.md, src/storage/version/spill_file.h |
 | Damage that the log could partly repair fails reads for a whole hour first: a block or manifest with retention's images, or a branch's merged layer. A lost manifest of that kind stops the whole shard for the hour. | by reading | src/integrity/behavior.md (When nothing can repair it), src/controller/branches.md |
-| A drain did not end while a barrier file was unrepairable. A repair that keeps failing transiently fails every `scrub`. | seen once | journal/independent-tests.md |
-| A layer that an earlier release has repaired keeps its narrowed barrier, which fails reads of FSM pages after the upgrade. | by reading | journal/bugs/bug-repair-narrows-drop-barrier.md, journal/database-validation.md |
+| A repair that keeps failing transiently fails every `scrub`. That is intended while its cause lasts, since the damage is not repaired; no failure without a cause is known. | by reading | journal/independent-tests.md |
+| A layer that an earlier release has repaired keeps its narrowed barrier, which fails reads of FSM pages after the upgrade. Release 0.3.0 has the fix, so this needs a repair by 0.2.1 or earlier, which has not been run. | by reading | journal/bugs/bug-repair-narrows-drop-barrier.md, journal/database-validation.md |
 | A shard server stays primary if its large packets are lost only on the path to clients, so every read of a page fails. | by reading | journal/reconciler.md (Large packets) |
 | A rebalancing move to a server without the object store blocked `node drain` for over 60 s. By the code, a migration waits 10 minutes for a degraded target, its second wait ignores a stalled or cut-off successor, and a prefetch of over 20 s loses its source. | seen once | journal/independent-tests.md, journal/bugs/bug-move-during-store-outage.md |
 | If etcd fails just after a log leader's appointment, appends may stop for the whole outage. A failover that is prepared just before an outage may commit after it, although obsolete. | by reading | journal/independent-tests.md |

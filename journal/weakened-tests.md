@@ -67,7 +67,7 @@ A model that wrote none of these changes read them. It ran only the manual's tes
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_rolling_upgrade.py` | Scrubs at `--rate-mib=1000` | As strict for upgrades: the same bytes and assertions. **Weaker for scrubs during splits,** whose failure it avoids. [That bug](bugs/bug-scrub-repeats-after-each-split.md) now has an expected failure |
+| `test_rolling_upgrade.py` | Scrubs at `--rate-mib=1000` | As strict for upgrades: the same bytes and assertions. **Weaker for scrubs during splits,** whose failure it avoids. **Restored** with [that bug's fix](bugs/bug-scrub-repeats-after-each-split.md) |
 | `ThrottlingCodesAreRetriedAndCounted` | A third refusal, with status 429 | As strict. The count is exact, and the 400 ms still need each refusal to reach the pacer. `IdleRequestPacerTest` covers the isolated refusal |
 | `test_slot_after_removed_wal.py` | Compares the slots with those before the command, and names the slot | Stricter: two expected failures must now pass, and a slot that existed must stay. The default name takes the same path |
 | `ParallelWritesToManySubscribersKeepOrderOfEach` | Two of three frames have 64 KiB instead of 4 KiB | As strict. Frames of 4 KiB alone would no longer reach the threads. Each connection now alternates between both paths |
@@ -116,6 +116,8 @@ For each change, a model that had not written it compared the test with its form
 | `test_sealed_shard_refuses_a_contradicted_page` | Waits until no shard is open before the kill | As strict. Same assertions, and no child can now find the evidence by opening at the restart |
 | `test_readers_of_a_large_record_fit_the_budget` | A budget of 480 MiB instead of 384 | A higher cap, of 576 MiB, which the recorded 822 MiB without the fix still exceeds. Three runs peaked at 0.88 to 0.90 times the budget |
 | `test_truncation_and_reuse` | Runs `VACUUM (FREEZE)`, which waits for pinned pages | As strict for truncation and reuse; the surviving rows are now frozen before their eviction. Under load, plain `VACUUM` once left 192 pages instead of 3. With the background writer stopped at random, 4 of 480 runs left pages, each reported as `cleanup lock contention`; with `FREEZE`, none of 960 did |
+| `test_scrub_during_splits.py` | Replaced by `scrub_during_splits_test.cc` | Not read by a second reader yet. It passed either way; the simulator's test fails without the fix, but runs no real processes |
+| `test_verify_after_quarantine.py`, `test_copy_of_repaired_page.py`, `test_blocked_evidence.py` | No longer expect their bugs. The first two wait for the release of the log, and the last requires `corruption` | Not read by a second reader yet. Each has failed without its fix |
 
 ## Restorations
 

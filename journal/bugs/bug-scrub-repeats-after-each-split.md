@@ -22,7 +22,7 @@ command repeats it for a new shard in two cases only:
 ## Cost
 
 Layers that new shards write during a scrub wait for the next one, like those of any shard that the pass has left. A periodic pass has no repetition, so it misses
-a shard that splits and is retired before its turn. With a retention shorter than a pass, continuous splits of one range can still use up the 8 repetitions.
+a shard that splits and is retired before its turn. With a retention shorter than a pass, continuous splits of one range can, by the code, still use up the 8 repetitions.
 
 ## Tests
 

@@ -28,9 +28,9 @@ A leader has them only in memory, and names only the findings from its own start
 
 ## Cost and remainder
 
-Up to 8 positions in each finding. The wait still grows with the number of findings, at about a 32nd of the former rate, so some 10,000 archived ones can fail the first reads.
+Up to 8 positions in each finding. The wait still grows with the number of findings, at about a 32nd of the former rate, so by calculation some 10,000 archived ones can fail the first reads.
 Findings of earlier versions, those that `--from-archive` has copied, and the first of each leader are read one at a time.
 
 ## Tests
 
-`SealedShardOpensQuicklyAfterManyArchivedFindings` and `SealedShardAppliesEveryFindingOfSeveralLeadersAndObjects` in `FindingAvailabilityTest`.
+`SealedShardOpensQuicklyAfterManyArchivedFindings`, `SealedShardOpensQuicklyAfterFindingsInSeparateObjects` and `SealedShardAppliesEveryFindingOfSeveralLeadersAndObjects` in `FindingAvailabilityTest`.
