@@ -45,7 +45,6 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | In an outage, a long chain of local layers can wait behind chains that need the store, if it is of an FSM key or 64 hedges have stalled. | by reading | journal/bugs/bug-queued-reads-exhaust-memory.md |
 | Waiting appends of a log without a majority may cause refusals for the worker's other logs. Stalled clients get the scans of healthy ones refused for 2 s, and all tokens for the whole cluster count as one database. | by reading | journal/independent-tests.md, journal/bugs/bug-unread-replies-exceed-memory-budget.md |
 | A lookup of spilled barriers reads on the event loop, so a stalled disk stops the worker. | by reading | journal/independent-tests.md, src/storage/version/spill_file.h |
-| Damage that the log could partly repair fails reads for a whole hour first: a block or manifest with retention's images, or a branch's merged layer. A lost manifest of that kind stops the whole shard for the hour. | by reading | src/integrity/behavior.md (When nothing can repair it), src/controller/branches.md |
 | A repair that keeps failing transiently fails every `scrub`. That is intended while its cause lasts, since the damage is not repaired; no failure without a cause is known. | by reading | journal/independent-tests.md |
 | A layer that an earlier release has repaired keeps its narrowed barrier, which fails reads of FSM pages after the upgrade. Release 0.3.0 has the fix, so this needs a repair by 0.2.1 or earlier, which has not been run. | by reading | journal/bugs/bug-repair-narrows-drop-barrier.md, journal/database-validation.md |
 | A shard server stays primary if its large packets are lost only on the path to clients, so every read of a page fails. | by reading | journal/reconciler.md (Large packets) |

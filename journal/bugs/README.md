@@ -368,6 +368,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [The rebuild of thousands of keys caused failovers without end](bug-key-rebuild-blocks-event-loop.md)
 - [A listing of a mount consumed the error that `sync -f` had to report](bug-listing-consumes-writeback-error.md)
 - [A long chain skipped the check for a lost image of a copy](bug-long-chain-skips-lost-image.md)
+- [Damage that the log can partly repair fails reads for an hour](bug-partial-repair-waits-an-hour.md)
 - [A lost barrier file blocks a drain](bug-lost-barrier-file-blocks-drain.md)
 - [A lost block hides another layer's pending repair from the scrub](bug-lost-block-hides-pending-repair.md)
 - [One lost block with the control page failed every read of a database](bug-lost-control-page-fails-all-reads.md)

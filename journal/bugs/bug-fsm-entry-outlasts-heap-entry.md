@@ -15,7 +15,8 @@ In one of four runs the heap page stayed refused too, because only failures of i
 ## Why it is open
 
 Removing the entry would not do: the leaf's images can have the slot that the faulty replay gave, and other heap pages can share the entry. The leaf would have
-to be rebuilt once all of those have passed. That has not been tried. `restore` and `mount` work, and a rewrite of the table ends the entry.
+to be rebuilt once all of those have passed. That has not been tried. Asking the heap pages' shards whether they still have an entry would be no proof: retention also removes the entry of a page that was really wrong.
+`restore` and `mount` work, and a rewrite of the table ends the entry.
 
 ## Test
 

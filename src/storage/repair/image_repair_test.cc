@@ -1,5 +1,6 @@
 // Repairs of layers and manifests with images that the log cannot reproduce.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/format/manifest.h"
 #include "storage/testing/store_fixture.h"
@@ -198,6 +199,19 @@ TEST_F(ImageRepairTest, ManifestWithRequiredImagesIsNotReplacedFromTheLog) {
   run_for(2 * cluster.options.repair_timeout);
   expect_refusal(kFsmKey);
   expect_value(make_key(1));
+}
+
+// An open bug: journal/bugs/bug-partial-repair-waits-an-hour.md.
+TEST_F(ImageRepairTest, LostManifestWithRequiredImagesFailsNoKeyThatTheLogHas) {
+  append({make_candidate(kFsmKey, 1, 0)});
+  prepare_last_lsn();
+  expire_prepared_history();
+  get_objects().erase(get_pointer().object_name);
+  restart(primary);
+  scrub_primary();
+  run_for(cluster.options.repair_timeout / 2);
+  const bool is_served = try_read(primary, make_key(1), get_last_lsn()).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
 }
 
 TEST_F(ImageRepairTest, RebuiltManifestQuarantinesTheCopyOfADroppedDependentKey) {
