@@ -26,7 +26,7 @@ from tests.faults.recovering import (
 from tests.faults.test_branch_faults import flush_database
 from tests.support.cluster import wait_until
 from tests.support.log_servers import move_data_directory
-from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
+from tests.support.open_bugs import wait_for_promise
 from tests.support.stored_objects import flip_bit
 from tests.support.wal_generator import make_key
 
