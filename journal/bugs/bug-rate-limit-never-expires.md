@@ -11,8 +11,9 @@ The first refusal after such an interval sets no limit, since expiry alone would
 
 **Second fix.** A server that refused 10% of the requests at any rate still held the limit near 5 requests/s. A threshold on the share of refusals alone would allow that share at a real limit.
 But if under 30% are refused because of the rate, one reduction to 0.7 ends the refusals until the rate has grown again. So a refusal soon after such a reduction lifts the limit, until the share reaches 30% or the refusals end.
-At such a share, the first reduction stops at 20 requests/s. My first version lacked that floor, and paced ten requests of a nearly idle worker at 5 a second. It also counted responses, of which refusals arrive first.
+At such a share, the limit is at least 20 requests/s. My first version lacked that floor, and paced ten requests of a nearly idle worker at 5 a second.
+The second counted only the requests since the first refusal, so that one early refusal was a high share, and the test failed in one of five runs. The share now covers about the last second.
 
-**Limits.** Refusals of 30% or more still give the minimum. A real limit below about 20 requests/s is probed repeatedly, and one that begins during other refusals is exceeded by up to 30%.
+**Limits.** Refusals of 30% or more still give the minimum. A real limit below about 20 requests/s, or one that begins during other refusals, has up to 30% of the requests refused.
 
 **Tests.** `IdleRequestPacerTest`, `RequestPacerTest.RefusalsAtAnyRateSetNoLimit` and `test_refusals_at_any_rate_do_not_minimize_the_rate`.

@@ -24,6 +24,10 @@ class RequestPacer {
 
   // Returns the requests of about the last second.
   [[nodiscard]] double measure_rate() const;
+  // Returns true if one reduction would end the recent refusals, if the rate causes them.
+  [[nodiscard]] bool is_refused_share_low() const;
+  // Returns the factor by which the counts have decayed since send_time_.
+  [[nodiscard]] double compute_decay() const;
 
   Scheduler& scheduler_;
   Semaphore mutex_;
@@ -31,11 +35,7 @@ class RequestPacer {
   double recent_count_ = 0;           // As of send_time_.
   TimePoint send_time_;
   TimePoint reduction_time_ = TimePoint::min();
-  // Of the last requests since an isolated refusal, with exponential decay. Successes would give a
-  // wrong share, because they take longer than refusals.
-  TimePoint first_refusal_time_;
-  double request_count_ = 0;
-  double refusal_count_ = 0;
+  double refusal_count_ = 0;  // Like recent_count_.
   // A server with a limit refuses no request below this rate, by the last reduction. It is infinite
   // while the limit is lifted.
   double accepted_rate_ = 0;
