@@ -38,8 +38,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 
 | What happens | Evidence | Source |
 |---|---|---|
-| In an outage of the store, a full cache evicts layers that reads need, such as a compaction's inputs. With 196 MiB of layers in a cache of 256 MiB, reads failed without any restart. | seen once | journal/bugs/bug-compaction-evicts-published-layers.md, journal/independent-tests.md |
-| An S3 server that answers 10% of the requests with `SlowDown` limits a worker to about 5 requests/s, which stalls a failover. | by reading | journal/bugs/bug-rate-limit-never-expires.md |
+| In an outage of the store, flushes and merges of unpublished layers evict layers that reads need from a full cache. | by reading | journal/bugs/bug-compaction-evicts-published-layers.md, journal/independent-tests.md |
 | A new primary that has only some of its layers when the store fails keeps the shard for the catch-up timeout of 10 minutes. A later fix for migrations has no test; after a failover, any fetched block still prevents the failback. | by reading | journal/bugs/bug-degraded-successor-stays-primary.md, journal/bugs/bug-failover-drops-cache-in-store-outage.md |
 | After all shard servers lost their disks during an outage of the store, one replay stopped for over 5 s and 1,016 reads failed. After an upgrade from 0.2.0 during such an outage, cached layers were not served. | seen once | journal/unreleased-work.md, journal/independent-tests.md |
 | In an outage, a long chain of local layers can wait behind chains that need the store, if it is of an FSM key or 64 hedges have stalled. | by reading | journal/bugs/bug-queued-reads-exhaust-memory.md |
@@ -49,7 +48,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | A layer that an earlier release has repaired keeps its narrowed barrier, which fails reads of FSM pages after the upgrade. Release 0.3.0 has the fix, so this needs a repair by 0.2.1 or earlier, which has not been run. | by reading | journal/bugs/bug-repair-narrows-drop-barrier.md, journal/database-validation.md |
 | A shard server stays primary if its large packets are lost only on the path to clients, so every read of a page fails. | by reading | journal/reconciler.md (Large packets) |
 | A rebalancing move to a server without the object store blocked `node drain` for over 60 s. By the code, a migration waits 10 minutes for a degraded target, its second wait ignores a stalled or cut-off successor, and a prefetch of over 20 s loses its source. | seen once | journal/independent-tests.md, journal/bugs/bug-move-during-store-outage.md |
-| If etcd fails just after a log leader's appointment, appends may stop for the whole outage. A failover that is prepared just before an outage may commit after it, although obsolete. | by reading | journal/independent-tests.md |
+| A failover that is prepared just before an outage may commit after it, although obsolete. | by reading | journal/independent-tests.md |
 | A joining log member without etcd or peers is never replaced, and a failover never uses a draining server. A controller that reaches one server of each role keeps its term, and shards that only FSM reads need never fail back. | by reading | journal/independent-tests.md, journal/bugs/bug-controller-without-object-store.md |
 | A log leader whose replies are up to 0.9 s late is never replaced. A shard server with expired credentials once stayed up. | by reading | journal/bugs/bug-late-server-is-not-suspected.md, journal/independent-tests.md |
 | With log workers at half a core, suspicions and elections fed each other, and 2,936 writers of an active fleet failed. | seen once | journal/unreleased-work.md |

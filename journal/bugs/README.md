@@ -500,6 +500,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A DNS timeout for the S3 host blocked all requests to etcd](bug-dns-timeout-blocks-etcd.md)
 - [A failover during an outage of the object store ended cached reads](bug-failover-drops-cache-in-store-outage.md)
 - [A worker that has not uploaded yet stops ingesting in a long outage of etcd](bug-first-upload-needs-etcd.md)
+- [Three waits for an operator did not name the operator's step](bug-outages-name-no-remedy.md)
 - [A full etcd is not reported](bug-full-etcd-is-silent.md)
 - [A deletion could not free a full object store](bug-full-store-cannot-be-freed.md)
 - [Invalid credential files cut a running node off from etcd](bug-invalid-credentials-cut-off-etcd.md)
