@@ -12,7 +12,7 @@ both statements.
 database's `pg_class` names a relation there, since later statements can have created one. A start after that relation's drop and a `VACUUM` removes it.
 Dropping the other files of such a directory would need a transaction ID, and the relation there prevents both statements anyway.
 
-**Siblings.** The rule also covers a kill during the move, on either side of its commit; that was not run. The copy of a database that was dropped before the restart had already been covered by
+**Siblings.** The rule also covers a kill during the move, on either side of its commit; a kill before the commit was run once, without a lasting test. The copy of a database that was dropped before the restart had already been covered by
 [the fix of a cancelled drop](bug-cancelled-database-drop-stays-in-store.md). A restore or mount of an LSN before the next start has the copy, as stock recovery does.
 
 **Tests.** `test_cancelled_database_move_can_be_repeated_after_a_restart` and `test_table_in_the_destination_of_a_cancelled_move_is_kept` in `tests/compute/test_cancelled_statements.py`.
