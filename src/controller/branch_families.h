@@ -29,6 +29,9 @@ class BranchFamilies {
   void add_database(const DatabaseRecord& database);
   // The deletion of database is in its backup, so no recovery brings it back.
   void remove_database(const DatabaseRecord& database);
+  [[nodiscard]] bool has_branch(const DatabaseRecord& database) const {
+    return branches_.contains({get_root_id(database), database.id});
+  }
 
   // A creation holds this from before it reads its parent's state until its record is committed.
   Task<Lock> lock_family(DatabaseId root_id) { return mutexes_.acquire_lock(root_id); }

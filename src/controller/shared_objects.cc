@@ -50,8 +50,12 @@ Task<Status> SharedObjects::add_references(DatabaseId ancestor_id, NameSet& name
                                     &BranchRecord::Ancestor::database_id) == 0) {
     co_return {};
   }
-  while (!references_.contains(relative_id))
-    CO_RETURN_IF_ERROR(co_await load_references(relative_id));
+  while (!references_.contains(relative_id)) {
+    const Status status = co_await load_references(relative_id);
+    if (status) continue;
+    if (context_.catalog.find_database(relative_id) != nullptr) co_return status;
+    co_return co_await confirm_deletion(relative_id);
+  }
   const std::vector<size_t>& hashes = references_.at(relative_id);
   names.hashes_.insert(hashes.begin(), hashes.end());
   co_return {};
@@ -72,6 +76,19 @@ Task<Result<std::vector<ShardPointer>>> SharedObjects::load_saved_pointers(Datab
     pointers.push_back({shard.shard_id, shard.pointer});
   }
   co_return pointers;
+}
+
+// Succeeds when no recovery can bring the deleted branch back, so that it references nothing. Its
+// own descendants are members of the family.
+Task<Status> SharedObjects::confirm_deletion(DatabaseId branch_id) {
+  const auto is_in_family = [&] {
+    const auto entry = context_.catalog.get_databases().find(branch_id);
+    return entry != context_.catalog.get_databases().end() &&
+           families_.has_branch(entry->second.record);
+  };
+  if (!is_in_family()) co_return {};
+  const auto saved = co_await backups_.save_database(branch_id);
+  co_return saved || !is_in_family() ? Status() : Failure(saved.error());
 }
 
 Task<Status> SharedObjects::load_references(DatabaseId branch_id) {

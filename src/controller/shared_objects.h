@@ -43,6 +43,7 @@ class SharedObjects {
 
  private:
   Task<Status> add_references(DatabaseId ancestor_id, NameSet& names, DatabaseId relative_id);
+  Task<Status> confirm_deletion(DatabaseId branch_id);
   Task<Status> load_kept_objects();
   Task<Result<std::vector<ShardPointer>>> load_saved_pointers(DatabaseId branch_id);
   Task<Status> load_references(DatabaseId branch_id);

@@ -125,6 +125,23 @@ TEST_F(BranchTest, BranchWithinEntryHidesLaterRecordsAlsoAfterCompaction) {
   EXPECT_EQ(read_row(parent, 2), "absent");
 }
 
+TEST_F(BranchTest, ShortLivedDescendantsDoNotDelayErasure) {
+  write_page(parent, 0, "common");
+  TestDatabase branch = create_branch("branch", parent, parent.wal_writer);
+  write_page(parent, 1, "later");
+  ASSERT_FALSE(list_objects(parent, ".manifest").empty());
+  ASSERT_TRUE(run(client->call_controller(DeleteDatabaseRequest{parent.get_id()})));
+  // A deleted branch stays in its family for 500 ms, so each pass of the parent finds one.
+  for (int index = 0; index < 100; ++index) {
+    const TestDatabase temporary = create_branch("temporary", branch, branch.wal_writer);
+    ASSERT_TRUE(run(client->call_controller(DeleteDatabaseRequest{temporary.get_id()})));
+    simulator.run_for(20ms);
+  }
+  EXPECT_TRUE(list_objects(parent, ".manifest").empty());
+  restart_server(servers.back(), /*wipes_disk=*/true);
+  EXPECT_EQ(read_row(branch, 0), "common");
+}
+
 TEST_F(BranchTest, BranchOfBranchBelowItsBranchPointUsesAncestorLog) {
   const postgres::WalWriter first = parent.add_page(0, "first");
   write_page(parent, 0, "second");
