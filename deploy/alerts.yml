@@ -41,13 +41,21 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {description: "The log is not archived. Check that the store accepts writes."}
+      - alert: PagestoreBackupsFailing
+        expr: increase(pagestore_controller_backups_total{outcome="failed"}[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {description: "The backups of the metadata are outdated. Check that the store accepts writes."}
       - alert: PagestoreServerDown
         expr: pagestore_controller_servers{state="down"} > 0
         for: 2m
         labels: {severity: warning}
         annotations: {description: "`pagestore node list` names the server."}
       - alert: PagestoreSeveralLogServersDown
-        expr: pagestore_controller_servers{role="log-server",state="down"} > 1
+        expr: >-
+          pagestore_controller_servers{role="log-server",state="down"} > 1
+          or (pagestore_controller_servers{role="log-server",state="down"} > 0
+          and ignoring(state) pagestore_controller_servers{role="log-server",state="lost"} > 0)
         for: 1m
         labels: {severity: critical}
         annotations: {description: "Logs on two of them can neither commit nor serve reads. Start the servers."}

@@ -297,3 +297,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {description: "Reads fail. A log has no majority that has caught up. Start the log servers that are down."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_servers{role="log-server",state="lost"}', values: 1+0x120}
+      - {series: 'pagestore_controller_servers{role="log-server",state="down"}', values: 0+0x59 1+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreSeveralLogServersDown}
+      - eval_time: 90m
+        alertname: PagestoreSeveralLogServersDown
+        exp_alerts:
+          - exp_labels: {severity: critical, state: down, role: log-server}
+            exp_annotations: {description: "Logs on two of them can neither commit nor serve reads. Start the servers."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_backups_total{outcome="failed"}', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreBackupsFailing}
+      - eval_time: 90m
+        alertname: PagestoreBackupsFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, outcome: failed}
+            exp_annotations: {description: "The backups of the metadata are outdated. Check that the store accepts writes."}
