@@ -1,13 +1,19 @@
 # After a recovery, `version activate` misses a stopped old controller
 
-Found by an independent test of upgrades and operations, by a model. **Open.**
+Found by an independent test of upgrades and operations, by a model. Fixed.
 
 **Symptom.** etcd was recovered while the standby controller was down. The other nodes got the next program, and the activation succeeded instead of naming
 that controller.
 
 **Cause.** `load_nodes` in `src/controller/version_activation.cc` knows controllers only by their registrations, which a recovery does not restore.
 
-**Proposed fix.** Keep the names and versions of the controllers in the cluster's backup.
+**Fix.** Version 8 of the cluster's backup has the controllers' registrations, and a recovery restores each one whose node has not registered. They have no addresses,
+which could belong to a running copy of the cluster. `node remove` accepts such a controller.
 
-**Test.** `test_stopped_controller_is_known_after_a_recovery` in `tests/faults/test_controller_versions_after_recovery.py`, an expected failure. It reads the
+**Remaining.** Backups are stored in version 7 until version 8 is active, so the activation of version 8 itself can still miss a controller after a recovery.
+That controller then refuses to start until it has the new program.
+
+**Test.** `test_stopped_controller_is_known_after_a_recovery` in `tests/faults/test_controller_versions_after_recovery.py`. It reads the
 result of `load_nodes` through `node list`, and so needs no second program.
+
+**Cost.** One read of etcd for each backup of the cluster. A controller that does not return after a recovery needs `node remove` before the next activation.

@@ -74,12 +74,15 @@ class ChangeCommand final : public ClientCommand {
  public:
   void declare_arguments(ArgumentList& arguments) override {
     arguments.add_positional("NAME", name_, "A log or shard server");
+    if (kAction != ServerAction::kMarkLost) return;
+    arguments.add_flag("--force", is_forced_,
+                       "Do it even if a log has lost another disk, and so stops for good");
   }
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
-    CO_RETURN_IF_ERROR(
-        co_await context.client.call_controller(ChangeServerRequest{name_, kAction}));
+    const ServerAction action = is_forced_ ? ServerAction::kForceMarkLost : kAction;
+    CO_RETURN_IF_ERROR(co_await context.client.call_controller(ChangeServerRequest{name_, action}));
     CO_ASSIGN_OR_RETURN(const Json document, co_await wait_until_drained(context));
     context.options.print_result(document, format_server_table(Json::array({document})));
     co_return {};
@@ -116,6 +119,7 @@ class ChangeCommand final : public ClientCommand {
   }
 
   std::string name_;
+  bool is_forced_ = false;
 };
 
 template <ServerAction kAction>

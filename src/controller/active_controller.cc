@@ -98,7 +98,11 @@ Task<> ActiveController::load_and_poll() {
                                  {"database_count", catalog_.get_name_index().size()},
                                  {"server_count", catalog_.get_servers().size()}});
   while (true) {
+    const uint64_t revision = registry_.get_registration_revision();
     const Status status = co_await registry_.adopt_registrations();
+    // The registration or removal of a controller changes no record of the catalog.
+    if (revision != 0 && registry_.get_registration_revision() != revision)
+      backups_.schedule_cluster_backup();
     if (!status) log_debug("registrations_read_failed", {{"error", status.error()}});
     is_ready_ = true;
     reporter_.update_gauges();

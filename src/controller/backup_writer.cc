@@ -135,6 +135,20 @@ Task<Status> BackupWriter::save_cluster() {
   co_return history_guard_ != nullptr ? history_guard_->stop_if_fenced(status) : status;
 }
 
+Task<Status> BackupWriter::refresh_controllers() {
+  MetadataStore& store = context_.metadata_store;
+  CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRegistrationKey));
+  if (!marker || marker->revision == controller_revision_) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto nodes, co_await load_records<NodeRecord>(store, kNodePrefix));
+  controllers_.clear();
+  for (const auto& [node, revision] : nodes) {
+    if (node.role == NodeRole::kController)
+      controllers_.emplace_back(node).worker_addresses.clear();
+  }
+  controller_revision_ = marker->revision;
+  co_return {};
+}
+
 Task<Status> BackupWriter::store_cluster() {
   MetadataStore& store = context_.metadata_store;
   if (cluster_uuid_.empty()) {
@@ -144,12 +158,14 @@ Task<Status> BackupWriter::store_cluster() {
   }
   CO_ASSIGN_OR_RETURN(auto previous, co_await check_cluster_backup(store, context_.object_store));
   if (!has_recorded_backup_name_) CO_RETURN_IF_ERROR(co_await check_store_is_current(previous));
+  CO_RETURN_IF_ERROR(co_await refresh_controllers());
   const size_t server_digest = compute_server_digest(context_.catalog);
   if (!former_disks_ || saved_server_digest_ != server_digest) {
     former_disks_ = list_former_disks(context_.catalog);
   }
   // The last record of a name is the server's. The others make a recovery wait for their disks.
   ClusterBackup backup{cluster_uuid_, term_.get_committed_position(), *former_disks_};
+  backup.controllers = controllers_;
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     backup.servers.push_back(server.record);
   }

@@ -74,6 +74,7 @@ class BackupWriter {
   Task<> save_cluster_changes();
   Task<Status> save_cluster();
   Task<Status> store_cluster();
+  Task<Status> refresh_controllers();
   Task<Status> check_store_is_current(std::vector<ObjectInfo> backups) const;
   Task<Result<std::vector<ShardPointer>>> save_current_state(DatabaseId database_id);
   [[nodiscard]] Result<DatabaseRecord> copy_record(DatabaseId database_id) const;
@@ -88,6 +89,8 @@ class BackupWriter {
   bool has_ended_backup_ = false;          // Since poll_activity, with any outcome.
   bool has_recorded_backup_name_ = false;  // In this term.
   std::optional<size_t> saved_server_digest_;
+  std::vector<NodeRecord> controllers_;  // As in ClusterBackup.
+  uint64_t controller_revision_ = 0;     // Of kRegistrationKey, before controllers_ was read.
   absl::btree_map<DatabaseId, size_t> saved_digests_;
   absl::btree_map<DatabaseId, std::shared_ptr<SavedRetention>> saved_retentions_;
   // Caches a scan of all databases. Only a change of a server's record can add a disk.

@@ -125,6 +125,41 @@ TEST_F(FailoverTest, MarkLostReplacesMemberAtOnceButRefusesRunningServer) {
   verify_without_member(members[1]);
 }
 
+TEST_F(FailoverTest, OnlyOneOfTwoConcurrentLossesOfMembersIsAcceptedWithoutForce) {
+  start_cluster(5);
+  create_database(2);
+  const std::vector<std::string> members = list_member_names();
+  kill_node(members[0]);
+  kill_node(members[1]);
+  simulator_.run_for(3s);
+  const auto mark_lost = [&](size_t index, ServerAction action = ServerAction::kMarkLost) {
+    return endpoint_->call("c1:1", ChangeServerRequest{members[index], action}, 5s);
+  };
+  auto first = mark_lost(0);
+  auto second = mark_lost(1);
+  EXPECT_SUCCESS(simulator_.run_task(std::move(first)));
+  EXPECT_EQ(get_error_code(simulator_.run_task(std::move(second))), ErrorCode::kConflict);
+  // The log has a new member by now, but that is no voter.
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_error_code(simulator_.run_task(mark_lost(1))), ErrorCode::kConflict);
+  EXPECT_SUCCESS(simulator_.run_task(mark_lost(0)));
+  EXPECT_SUCCESS(simulator_.run_task(mark_lost(1, ServerAction::kForceMarkLost)));
+}
+
+TEST_F(FailoverTest, SecondMemberCanBeMarkedLostAfterReplacementOfFirst) {
+  start_cluster(5);
+  create_database(2);
+  const std::vector<std::string> members = list_member_names();
+  for (const std::string& name : {members[0], members[1]}) {
+    kill_node(name);
+    simulator_.run_for(1s);
+    EXPECT_SUCCESS(call_controller(ChangeServerRequest{name, ServerAction::kMarkLost}));
+    wait_until([&] { return std::ranges::count(list_member_names(), name) == 0; });
+    wait_until_members_settled();
+  }
+  verify_pages();
+}
+
 TEST_F(FailoverTest, ServerChangeIsAcknowledgedOnlyAfterItsBackup) {
   start_cluster();
   const auto count_draining_servers = [&] {

@@ -11,7 +11,7 @@ class HandOverTest : public ClusterFixture {
     create_database(1);
   }
 
-  // Repeats the request as hand_over_and_exit does.
+  // Repeats the request as hand_over_or_exit does.
   Task<> request_stop(std::string name) {
     const ChangeServerRequest request{name, ServerAction::kHandOver};
     while (get_error_code(co_await endpoint_->call("c1:1", request, 5s)) == ErrorCode::kTimeout) {

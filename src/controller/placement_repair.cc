@@ -26,8 +26,7 @@ bool can_lead(const TermContext& context, const LogMemberRecord& member) {
 void mark_lost_disks(const TermContext& context, LogRecord& log) {
   for (auto* members : {&log.members, &log.leaving_members}) {
     for (LogMemberRecord& member : *members) {
-      const ServerRecord& server = get_server(context, member.worker);
-      member.is_disk_lost = server.is_lost || server.node.disk_uuid != member.disk_uuid;
+      member.is_disk_lost = is_disk_lost(context.catalog, member);
     }
   }
 }
@@ -211,6 +210,11 @@ bool adjust_replica_count(const TermContext& context, const DatabaseRecord& data
 }
 
 }  // namespace
+
+bool is_disk_lost(const Catalog& catalog, const LogMemberRecord& member) {
+  const ServerRecord& server = catalog.find_server(member.worker.node_name)->record;
+  return server.is_lost || server.node.disk_uuid != member.disk_uuid;
+}
 
 void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member) {
   ++log.epoch;

@@ -6,6 +6,9 @@
 
 namespace pagestore {
 
+// Returns the value that repair_log gives to member.is_disk_lost.
+[[nodiscard]] bool is_disk_lost(const Catalog& catalog, const LogMemberRecord& member);
+
 void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member);
 
 // Makes the member at member_index a leaving one, and worker the last member.

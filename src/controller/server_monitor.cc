@@ -427,8 +427,13 @@ bool ServerMonitor::is_cut_off(const WorkerId& worker, const LogRecord& log) con
 }
 
 std::span<const ShardActivity> ServerMonitor::get_activity(const WorkerId& worker) const {
+  if (!is_up(worker.node_name)) return {};
+  return get_last_activity(worker);
+}
+
+std::span<const ShardActivity> ServerMonitor::get_last_activity(const WorkerId& worker) const {
   const WorkerState* state = find_worker(worker);
-  if (state == nullptr || !is_up(worker.node_name)) return {};
+  if (state == nullptr) return {};
   return state->shards;
 }
 

@@ -70,6 +70,8 @@ class ServerMonitor {
   [[nodiscard]] bool is_cut_off(const WorkerId& worker, const LogRecord& log) const;
   // Returns the worker's last report, or nothing if its server is down. Valid until a suspension.
   [[nodiscard]] std::span<const ShardActivity> get_activity(const WorkerId& worker) const;
+  // As get_activity, but also for a server that is not up, such as a stopping one.
+  [[nodiscard]] std::span<const ShardActivity> get_last_activity(const WorkerId& worker) const;
   // Returns the worker's recent traffic; 1 saturates it.
   [[nodiscard]] double get_load(const WorkerId& worker) const;
   // Returns true if every server has been silent for seconds, so the fault is probably local.

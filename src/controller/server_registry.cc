@@ -5,6 +5,7 @@
 
 #include "base/quote.h"
 #include "controller/placement_repair.h"
+#include "metadata/replaced_name.h"
 
 namespace pagestore {
 namespace {
@@ -18,23 +19,70 @@ constexpr Duration kMaxPeerRecoveryWait = 18s;
 constexpr Duration kMaxHandOverDuration = 5s;
 // A shard server may have flushed for 18 s before its request.
 constexpr Duration kMaxSuccessorWait = 6s;
+constexpr size_t kMaxListedDatabaseCount = 10;
 
 // A removed server that had this name gets its registration back, so that a later server has a
 // higher incarnation than that server's record.
 Task<Result<EmptyResponse>> remove_controller(const TermContext& context, Stored<NodeRecord> node) {
   const std::string& name = node.record.name;
-  const auto status = co_await context.endpoint.call(node.record.worker_addresses.front(),
-                                                     GetControllerStatusRequest{}, kPingTimeout);
-  if (status && status->node_name == name) {
-    co_return make_error(ErrorCode::kConflict, "{} is up; stop it first", name);
+  for (const Address& address : node.record.worker_addresses) {
+    const auto status =
+        co_await context.endpoint.call(address, GetControllerStatusRequest{}, kPingTimeout);
+    if (status && status->node_name == name) {
+      co_return make_error(ErrorCode::kConflict, "{} is up; stop it first", name);
+    }
   }
   Transaction::Write write{make_node_key(name)};
   if (const CatalogServer* server = context.catalog.find_server(name)) {
     write.value = encode_record(server->record.node);
   }
-  CO_RETURN_IF_ERROR(
-      co_await context.metadata_store.commit({{{write.key, node.revision}}, {write}}));
+  CO_RETURN_IF_ERROR(co_await context.metadata_store.commit(
+      {{{write.key, node.revision}}, {write, {kRegistrationKey, name}}}));
   co_return EmptyResponse{};
+}
+
+// Returns true if log has a disk of node_name that counts, and has yet to replace a lost disk of
+// another server. Until then, the new member may be no voter.
+bool needs_disk_of_server(const Catalog& catalog, const LogRecord& log,
+                          const std::string& node_name) {
+  bool has_disk = false;
+  bool has_other_lost_disk = false;
+  for (const auto* members : {&log.members, &log.leaving_members}) {
+    for (const LogMemberRecord& member : *members) {
+      // member.is_disk_lost follows the server's record with a delay.
+      const bool is_lost = is_disk_lost(catalog, member);
+      if (member.worker.node_name == node_name) {
+        has_disk |= !is_lost;
+      } else {
+        has_other_lost_disk |= is_lost;
+      }
+    }
+  }
+  return has_disk && has_other_lost_disk;
+}
+
+// A log with two lost disks elects no leader, even if both return.
+Status check_logs_survive_loss(const Catalog& catalog, const std::string& node_name) {
+  const CatalogServer& server = *catalog.find_server(node_name);
+  if (server.record.node.role != NodeRole::kLogServer) return {};
+  std::vector<std::string> names;
+  size_t database_count = 0;
+  for (const DatabaseId id : server.database_ids) {
+    const DatabaseRecord& database = *catalog.find_database(id);
+    if (!is_replaced_name(database.name, id) &&
+        needs_disk_of_server(catalog, database.log, node_name) &&
+        ++database_count <= kMaxListedDatabaseCount) {
+      names.push_back(quote_text(database.name));
+    }
+  }
+  if (database_count == 0) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "the loss of {} would stop database_count={} logs for good, because they have not replaced "
+      "another lost disk yet: {}{}; start {} with its disk, or wait for that replacement; if both "
+      "disks are gone, run `node mark-lost --force`, and recover those databases from the archive",
+      node_name, database_count, fmt::join(names, ", "),
+      database_count > names.size() ? ", ..." : "", node_name);
 }
 
 }  // namespace
@@ -75,7 +123,7 @@ Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest re
   if (request.action == ServerAction::kRemove) {
     CO_ASSIGN_OR_RETURN(auto node, co_await load_record<NodeRecord>(
                                        context_.metadata_store, make_node_key(request.node_name)));
-    if (!node.record.worker_addresses.empty() && node.record.role == NodeRole::kController) {
+    if (node.revision != 0 && node.record.role == NodeRole::kController) {
       co_return co_await remove_controller(context_, std::move(node));
     }
   }
@@ -88,6 +136,8 @@ Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest re
     CO_RETURN_IF_ERROR(co_await wait_for_condition(request));
     co_return EmptyResponse{};
   }
+  // The edits of one transaction do not see each other, and the checks read other servers' flags.
+  const Semaphore::Permit permit = co_await change_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await context_.writer.update_server(
       request.node_name,
       [this, request](ServerRecord& server) { return apply_action(server, request.action); }));
@@ -269,11 +319,15 @@ Status ServerRegistry::apply_action(ServerRecord& server, ServerAction action) c
       server.is_draining = true;
       [[fallthrough]];
     case ServerAction::kMarkLost:
+    case ServerAction::kForceMarkLost:
       if (context_.monitor.get_health(name) == ServerHealth::kUnknown) {
         return make_error(ErrorCode::kUnavailable, "{} has not been pinged yet", name);
       }
       if (!server.is_lost && context_.monitor.is_up(name)) {
         return make_error(ErrorCode::kConflict, "{} is up; drain it, or stop it first", name);
+      }
+      if (action == ServerAction::kMarkLost) {
+        RETURN_IF_ERROR(check_logs_survive_loss(context_.catalog, name));
       }
       server.is_lost = true;
       return {};

@@ -22,6 +22,8 @@ class ServerRegistry {
   // Copies every registration that is newer than its server record, if any node has registered
   // since the last successful call.
   Task<Status> adopt_registrations();
+  // Returns the revision of kRegistrationKey at that call.
+  [[nodiscard]] uint64_t get_registration_revision() const { return registration_revision_; }
 
   Task<Result<EmptyResponse>> change_server(ChangeServerRequest request);
   [[nodiscard]] std::vector<ServerSummary> list_servers() const;
@@ -48,6 +50,7 @@ class ServerRegistry {
   ServerMonitor& monitor_;
   uint64_t registration_revision_ = 0;
   std::map<std::string, PendingStop> pending_stops_;  // By node name. Entries are never erased.
+  Semaphore change_mutex_{context_.runtime, 1};
 };
 
 }  // namespace pagestore

@@ -219,7 +219,7 @@ void UsageManager::record_reads(const WorkerId& worker, const PingRequest::Respo
   if (response.sample_number == 0 || sample <= counted_samples_[worker]) return;
   counted_samples_[worker] = sample;
   // response.shards omits most shards.
-  for (const ShardActivity& shard : context_.monitor.get_activity(worker)) {
+  for (const ShardActivity& shard : context_.monitor.get_last_activity(worker)) {
     if (shard.read_count == 0) continue;
     const DatabaseRecord* database = context_.catalog.find_database(shard.database_id);
     if (database == nullptr) continue;

@@ -15,11 +15,13 @@ namespace pagestore {
 
 struct ClusterBackup {
   // `metadata recover` of releases with version 1 erases etcd, and refuses a later one before that.
-  static constexpr Format kFormat{"PSCB", 7, /*first_version=*/1};
+  static constexpr Format kFormat{"PSCB", 8, /*first_version=*/1, /*previous_version=*/7};
 
   std::string cluster_uuid;
   HistoryPosition position;
   std::vector<ServerRecord> servers;
+  // Without addresses, which can belong to a running copy of the cluster after a recovery.
+  Since<8, std::vector<NodeRecord>> controllers;
 };
 
 // The objects that the manifests name exist, and the log has the entries after the pointers: the

@@ -125,6 +125,23 @@ Task<Status> exclude_lost_disks(MetadataStore& store, NodeRecord node, Transacti
   co_return {};
 }
 
+// A copied configuration or data directory must not displace a working node.
+Task<Status> check_predecessor_is_down(const NodeRegistration& registration, NodeRecord previous,
+                                       std::string cluster_uuid) {
+  const std::vector<Address>& addresses = previous.worker_addresses;
+  // This process has taken over the port of such a predecessor.
+  const bool shares_address =
+      std::ranges::find_first_of(addresses, registration.worker_addresses) != addresses.end();
+  if (!registration.is_node_running || addresses.empty() || shares_address ||
+      !co_await registration.is_node_running(previous, cluster_uuid)) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "node name '{}' belongs to a running {} at address={}; give this node "
+                       "another name, or stop that one first to replace it",
+                       previous.name, previous.role, addresses.front());
+}
+
 // Records the generation before a node has an incarnation in it, so that no recovery reuses it.
 Task<Status> join_recovery(MetadataStore& store, ObjectStore& object_store, TermRecord term) {
   CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));
@@ -215,7 +232,10 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
   CO_ASSIGN_OR_RETURN(const std::string store_identity_name,
                       co_await check_object_store(runtime, store, registration.object_store, uuid,
                                                   identity || previous.revision != 0));
-  if (!identity) {
+  const bool is_new_directory = !identity;
+  if (is_new_directory) {
+    // Before the directory has the name, so that it stays usable under another one.
+    CO_RETURN_IF_ERROR(co_await check_predecessor_is_down(registration, previous.record, uuid));
     identity = {uuid, generate_uuid(runtime), registration.name, registration.role, worker_count};
     CO_RETURN_IF_ERROR(co_await disk.create_directories(registration.data_directory));
     CO_RETURN_IF_ERROR(co_await store_record_file(
@@ -239,6 +259,9 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
       {{key, encode_record(node)}, {kRegistrationKey, node.name}}};
   if (node.disk_uuid != previous.record.disk_uuid) {
     CO_RETURN_IF_ERROR(co_await exclude_lost_disks(store, node, transaction));
+  }
+  if (!is_new_directory) {
+    CO_RETURN_IF_ERROR(co_await check_predecessor_is_down(registration, previous.record, uuid));
   }
   CO_ASSIGN_OR_RETURN(const uint64_t revision, co_await store.commit(std::move(transaction)));
   co_return NodeIdentity{node.name, node.incarnation,    node.disk_uuid,     worker_count, revision,

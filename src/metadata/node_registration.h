@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "metadata/records.h"
 #include "metadata/worker_context.h"
 
@@ -15,6 +17,9 @@ struct NodeRegistration {
   std::vector<Address> worker_addresses;
   // Must be the cluster's; see store_identity.h. Null in tests of one component.
   ObjectStore* object_store = nullptr;
+  // Returns true if the process of an earlier registration answers in the cluster with this UUID.
+  // Null in simulations.
+  std::function<Task<bool>(NodeRecord, std::string)> is_node_running;
 };
 
 // Names of nodes and zones have 1 to 63 characters of [A-Za-z0-9._-]. kind is for the message.
@@ -29,9 +34,9 @@ Task<Result<std::optional<uint32_t>>> load_worker_count(Disk& disk, std::string 
 
 // Registers one start of a node with a new incarnation, and creates the workers' directories. The
 // first start stores the name, the role, the worker count, the cluster's UUID and a new disk UUID
-// in data_directory; a later start that contradicts them gets kInvalidArgument. Retries until etcd
-// is available, and for a new name also the object store, so the caller bounds the wait by
-// cancellation.
+// in data_directory; a later start that contradicts them gets kInvalidArgument, as does one beside
+// a running node of its name. Retries until etcd is available, and for a new name also the object
+// store, so the caller bounds the wait by cancellation.
 Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
                                          NodeRegistration registration);
 

@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kCheckTimeout = 2s;
 constexpr const char* kProbeKey = "pagestore/health-probe";
 
-Task<> check_workers(RpcEndpoint& endpoint, const NodeRegistration& node, NodeHealth& health) {
+Task<> check_workers(RpcEndpoint& endpoint, MetadataStore& store, const NodeRegistration& node,
+                     NodeHealth& health) {
   const Result<NodeProbe> probe =
       co_await probe_node(endpoint, node.role, node.name, node.worker_addresses, kCheckTimeout / 2);
   health.workers = probe ? Status() : Failure(probe.error());
@@ -19,6 +20,15 @@ Task<> check_workers(RpcEndpoint& endpoint, const NodeRegistration& node, NodeHe
   if (probe && probe->recovering_log_count > 0) {
     health.recovery =
         make_error(ErrorCode::kUnavailable, "recovering_log_count={}", probe->recovering_log_count);
+  }
+  if (!probe) co_return;
+  // A process that was paused or cut off during its replacement still answers, but gets no work.
+  const auto stored = co_await load_record<NodeRecord>(store, make_node_key(node.name));
+  if (stored && !stored->record.worker_addresses.empty() &&
+      stored->record.worker_addresses != node.worker_addresses) {
+    health.workers = health.recovery = make_error(
+        ErrorCode::kFenced, "the process at address={} has replaced this one as {}; stop this one",
+        stored->record.worker_addresses.front(), node.name);
   }
 }
 
@@ -64,7 +74,7 @@ Task<NodeHealth> check_node_health(Runtime& runtime, RpcEndpoint& endpoint, Meta
                     node.role == NodeRole::kController ? timeout : Status(), timeout};
   const TimePoint deadline = runtime.get_time() + kCheckTimeout;
   TaskGroup checks;
-  checks.spawn(check_workers(endpoint, node, health));
+  checks.spawn(check_workers(endpoint, store, node, health));
   checks.spawn(check_metadata(endpoint, store, node.role, health));
   checks.spawn(
       update_store_status(store, *node.object_store, store_identity_name, health.object_store));

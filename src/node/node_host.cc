@@ -9,6 +9,7 @@
 #include "metadata/etcd_store.h"
 #include "metadata/node_registration.h"
 #include "net/client_quota.h"
+#include "net/cluster_binding.h"
 #include "net/http_client.h"
 #include "net/system_runtime.h"
 #include "net/thread_pool.h"
@@ -16,6 +17,7 @@
 #include "node/directory_lock.h"
 #include "node/heap_limiter.h"
 #include "node/heap_prefaulter.h"
+#include "node/node_probe.h"
 #include "node/termination.h"
 #include "node/worker_thread.h"
 #include "object_store/store_location.h"
@@ -26,6 +28,14 @@ namespace {
 
 // Huge pages and the allocator's caches in pool threads take tens of megabytes at any budget.
 constexpr size_t kMinFastAllocatorBytes = 512 * kMiB;
+constexpr Duration kPredecessorProbeTimeout = 2s;
+// With the 5 s of the hand-over and the next two, this is below the 25 s after which a node exits
+// in any case.
+constexpr Duration kMaxStopPreparation = 18s;
+// The controller pings each worker at least twice in this time.
+constexpr Duration kMaxExitPreparation = 1800ms;
+// Lets the workers send their last responses.
+constexpr Duration kExitDelay = 10ms;
 
 struct ListenPlan {
   std::string host;
@@ -127,6 +137,15 @@ void warn_about_plaintext(const NodeOptions& options) {
   }
 }
 
+Task<bool> is_node_running(Runtime& runtime, NodeRecord node, std::string cluster_uuid) {
+  const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(runtime);
+  // Its address can have passed to a node of the same name in another cluster.
+  bind_to_cluster(*endpoint, std::move(cluster_uuid));
+  const Result<NodeProbe> probe = co_await probe_node(
+      *endpoint, node.role, node.name, node.worker_addresses, kPredecessorProbeTimeout);
+  co_return probe.has_value();
+}
+
 class NodeHost {
  public:
   NodeHost(NodeOptions options, SystemRuntime& runtime)
@@ -151,6 +170,7 @@ class NodeHost {
     ASSIGN_OR_RETURN(const auto object_store,
                      open_object_store(runtime_, options_.object_store_location));
     registration.object_store = object_store.get();
+    registration.is_node_running = std::bind_front(is_node_running, std::ref(runtime_));
     ASSIGN_OR_RETURN(const auto admin_server,
                      AdminServer::start({runtime_, *store, registration, options_.credentials,
                                          [this] { return check_liveness(); }},
@@ -179,12 +199,19 @@ class NodeHost {
     });
   }
 
-  Task<> stop_gracefully(MetadataStore& store) {
-    for (const auto& worker : workers_) worker->start_stop_preparation();
+  Task<> prepare_workers(WorkerThread::StopStep step, Duration timeout) {
+    for (const auto& worker : workers_) worker->start_stop_preparation(step, timeout);
     while (std::ranges::any_of(workers_, &WorkerThread::is_preparing_stop)) {
       co_await sleep_for(runtime_, 5ms);
     }
-    co_await hand_over_and_exit(runtime_, *endpoint_, store, options_.name);
+  }
+
+  Task<> stop_gracefully(MetadataStore& store) {
+    co_await prepare_workers(&RoleWorker::prepare_for_stop, kMaxStopPreparation);
+    co_await hand_over_or_exit(runtime_, *endpoint_, store, options_.name);
+    co_await prepare_workers(&RoleWorker::prepare_for_exit, kMaxExitPreparation);
+    co_await sleep_for(runtime_, kExitDelay);
+    std::_Exit(0);
   }
 
   Status check_liveness() const {

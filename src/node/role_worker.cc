@@ -27,6 +27,10 @@ class ShardServerWorker final : public RoleWorker {
     return shards_->flush_long_tails(deadline);
   }
 
+  Task<> prepare_for_exit(TimePoint deadline) override {
+    return shards_->report_last_reads(deadline);
+  }
+
  private:
   std::unique_ptr<ShardWorker> shards_;
 };

@@ -24,6 +24,8 @@ class RoleWorker {
 
   // Shortens the next start, while the worker keeps serving. Returns by deadline.
   virtual Task<> prepare_for_stop(TimePoint /*deadline*/) { co_return; }
+  // Gives the controller the usage that it lacks, and can end the service. Returns by deadline.
+  virtual Task<> prepare_for_exit(TimePoint /*deadline*/) { co_return; }
 };
 
 // context.node is the result of register_node, and context must outlive the worker.

@@ -89,8 +89,8 @@ void set_termination_handler(std::function<void()> handler) {
   get_termination_handler().function = std::move(handler);
 }
 
-Task<> hand_over_and_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
-                          std::string node_name) {
+Task<> hand_over_or_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
+                         std::string node_name) {
   Timer reply_timer(runtime);
   const auto on_timeout = [] {
     exit_without_hand_over({ErrorCode::kTimeout, "no reply from etcd or an active controller"});
@@ -111,7 +111,6 @@ Task<> hand_over_and_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore
   reply_timer.cancel();
   log_info("leadership_handed_over");
   co_await sleep_for(runtime, kRoutePropagationDelay);
-  std::_Exit(0);
 }
 
 }  // namespace pagestore

@@ -14,9 +14,9 @@ namespace pagestore {
 void exit_on_termination_signals();
 void set_termination_handler(std::function<void()> handler);
 
-// Has the controller move this server's leaderships to other replicas, and ends the process. A
-// failure only makes the stop equal to a crash, which is safe.
-Task<> hand_over_and_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
-                          std::string node_name);
+// Has the controller move this server's leaderships to other replicas. A failure ends the
+// process, which only makes the stop equal to a crash, and is safe.
+Task<> hand_over_or_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
+                         std::string node_name);
 
 }  // namespace pagestore

@@ -30,6 +30,8 @@ Task<Result<std::vector<Stored<NodeRecord>>>> load_current_nodes(MetadataStore& 
   CO_ASSIGN_OR_RETURN(auto nodes, co_await load_records<NodeRecord>(store, kNodePrefix));
   CO_ASSIGN_OR_RETURN(const auto servers,
                       co_await load_records<ServerRecord>(store, kServerPrefix));
+  // Such a controller has not started since a recovery.
+  std::erase_if(nodes, [](const auto& node) { return node.record.worker_addresses.empty(); });
   for (const Stored<ServerRecord>& server : servers) {
     if (!server.record.is_lost) continue;
     std::erase_if(nodes, [&](const Stored<NodeRecord>& node) {

@@ -14,8 +14,6 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 5s;
 constexpr Duration kMaxHeartbeatAge = 30s;
-// With the 5 s of the hand-over, this is below the 25 s after which a node exits in any case.
-constexpr Duration kMaxStopPreparation = 18s;
 
 [[noreturn]] void exit_with_error(const Error& error) {
   log_error("etcd_refused", {{"error", error.message}});
@@ -50,14 +48,15 @@ Task<> WorkerThread::record_heartbeats(Runtime& runtime) {
     heartbeat_time_ = std::chrono::steady_clock::now();
 }
 
-void WorkerThread::start_stop_preparation() {
+void WorkerThread::start_stop_preparation(StopStep step, Duration timeout) {
   if (!is_serving_) return;
   is_preparing_stop_ = true;
-  post_stop_preparation_();
+  post_stop_preparation_(step, timeout);
 }
 
-Task<> WorkerThread::prepare_for_stop(Runtime& runtime, RoleWorker& worker) {
-  co_await worker.prepare_for_stop(runtime.get_time() + kMaxStopPreparation);
+Task<> WorkerThread::prepare_for_stop(Runtime& runtime, RoleWorker& worker, StopStep step,
+                                      Duration timeout) {
+  co_await (worker.*step)(runtime.get_time() + timeout);
   is_preparing_stop_ = false;
 }
 
@@ -99,8 +98,9 @@ Status WorkerThread::run(const Address& listen_address) {
   serve_time_exchange(context, tasks);
   if (is_controller && options_.credentials) tasks.spawn(distribute_cluster_time(context));
   if (is_controller) tasks.spawn(maintain_controller_registration(context));
-  post_stop_preparation_ = [&] {
-    runtime->post_from_any_thread([&] { tasks.spawn(prepare_for_stop(*runtime, *worker)); });
+  post_stop_preparation_ = [&](StopStep step, Duration timeout) {
+    runtime->post_from_any_thread(
+        [&, step, timeout] { tasks.spawn(prepare_for_stop(*runtime, *worker, step, timeout)); });
   };
   is_serving_ = true;
   while (true) runtime->run();

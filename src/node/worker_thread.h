@@ -12,6 +12,8 @@ namespace pagestore {
 // It listens first, because the registration needs its address, and serves after the registration.
 class WorkerThread {
  public:
+  using StopStep = Task<> (RoleWorker::*)(TimePoint deadline);
+
   // options must outlive the worker.
   WorkerThread(const NodeOptions& options, uint32_t worker_index, Address listen_address);
   // Only before start_serving; afterwards the thread runs until the process exits.
@@ -22,13 +24,13 @@ class WorkerThread {
   void start_serving(NodeIdentity identity) { identity_.set_value(std::move(identity)); }
   // Thread-safe. Fails if the event loop has started, and has not run a timer for 30 s.
   Status check_liveness() const;
-  // Thread-safe. Runs RoleWorker::prepare_for_stop, if the worker is serving.
-  void start_stop_preparation();
+  // Thread-safe. Runs step, if the worker is serving.
+  void start_stop_preparation(StopStep step, Duration timeout);
   [[nodiscard]] bool is_preparing_stop() const { return is_preparing_stop_; }
 
  private:
   Status run(const Address& listen_address);
-  Task<> prepare_for_stop(Runtime& runtime, RoleWorker& worker);
+  Task<> prepare_for_stop(Runtime& runtime, RoleWorker& worker, StopStep step, Duration timeout);
   Task<> record_heartbeats(Runtime& runtime);
 
   const NodeOptions& options_;
@@ -36,7 +38,7 @@ class WorkerThread {
   std::promise<Result<Address>> bound_address_;
   std::promise<std::optional<NodeIdentity>> identity_;
   std::atomic<std::chrono::steady_clock::time_point> heartbeat_time_{};  // Zero before the first.
-  Callback post_stop_preparation_;                                       // Set before is_serving_.
+  std::function<void(StopStep, Duration)> post_stop_preparation_;        // Set before is_serving_.
   std::atomic<bool> is_serving_ = false;
   std::atomic<bool> is_preparing_stop_ = false;
   std::thread thread_;

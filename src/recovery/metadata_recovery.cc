@@ -153,6 +153,23 @@ void renew_short_leases(DatabaseRecord& database, uint64_t now_ms) {
                              now_ms + 1000 * kMaxUnsavedLeaseSeconds, kEstimatedExpiryMarker});
 }
 
+// An activation has to know the version of a controller that has not started since the recovery.
+Task<Status> restore_controllers(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
+                                 std::vector<Transaction::Condition> conditions) {
+  CO_ASSIGN_OR_RETURN(const ClusterBackupSource source,
+                      co_await load_or_rebuild_cluster_backup(runtime, object_store));
+  for (const NodeRecord& controller : *source.backup.controllers) {
+    const std::string key = make_node_key(controller.name);
+    Transaction transaction{conditions, {{key, encode_record(controller)}}};
+    transaction.conditions.push_back({key, 0});
+    // After a conflict, the node has registered, or the caller's next transaction fails too.
+    const Result<uint64_t> revision = co_await store.commit(std::move(transaction));
+    if (!revision && revision.error().code != ErrorCode::kConflict)
+      co_return Failure(revision.error());
+  }
+  co_return {};
+}
+
 Writes make_writes(const ServerTable& servers, const std::vector<DatabasePlan>& plans) {
   Writes writes;
   for (const auto& [name, server] : servers) {
@@ -264,6 +281,7 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kRoutingPrefix, is_current_run));
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kPointerPrefix, is_current_run));
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kKeptObjectPrefix, is_current_run));
+  CO_RETURN_IF_ERROR(co_await restore_controllers(runtime, store, object_store, is_current_run));
   std::ranges::move(make_writes(inventory.servers, plans), std::back_inserter(writes));
   const std::string warnings = format_warnings(report);
   writes.push_back({kWarningsKey, warnings.empty() ? std::nullopt : std::optional(warnings)});

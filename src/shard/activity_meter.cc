@@ -20,11 +20,20 @@ uint64_t compute_rate(uint64_t current, uint64_t previous, Duration interval) {
 const std::vector<ShardActivity>& ActivityMeter::get_activity(const ShardReplicaTable& replicas,
                                                               TimePoint now, bool is_degraded) {
   const Duration interval = now - sample_time_.value_or(now - 1s);
-  if (interval >= 1s && sample_task_.get_task_count() == 0) {
+  if (interval >= 1s && !is_sampling()) {
     sample_time_ = now;
     sample_task_.spawn(sample_replicas(replicas, interval, is_degraded));
   }
   return activity_;
+}
+
+Task<> ActivityMeter::take_last_sample(const ShardReplicaTable& replicas, TimePoint now,
+                                       bool is_degraded) {
+  CHECK(!is_sampling());
+  sample_time_ = now;
+  // The rates of a shorter interval could exaggerate the load.
+  sample_task_.spawn(sample_replicas(replicas, 1s, is_degraded));
+  while (is_sampling()) co_await yield_to_io(replicas.get_scheduler());
 }
 
 Task<> ActivityMeter::sample_replicas(const ShardReplicaTable& replicas, Duration interval,

@@ -12,6 +12,9 @@ class ActivityMeter {
   // sample of many replicas is completed in the background, so replicas outlives the meter.
   const std::vector<ShardActivity>& get_activity(const ShardReplicaTable& replicas, TimePoint now,
                                                  bool is_degraded);
+  // Samples the rest of the current interval. No sample may be in progress.
+  Task<> take_last_sample(const ShardReplicaTable& replicas, TimePoint now, bool is_degraded);
+  [[nodiscard]] bool is_sampling() const { return sample_task_.get_task_count() != 0; }
   // See PingRequest::Response::sample_number.
   [[nodiscard]] uint64_t get_sample_number() const { return sample_number_; }
 

@@ -502,6 +502,11 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
       [[unlikely]] {
     CO_RETURN_IF_ERROR(co_await replica.get_read_lease().check_keys(request.keys));
   }
+  if (is_stopped_) [[unlikely]] {
+    // The exit comes first. Unlike a refusal, a closed connection takes no retry token.
+    co_await sleep_for(context_.runtime, 2s);
+    co_return make_error(ErrorCode::kUnavailable, "the server is stopping");
+  }
   source.is_delayed = was_delayed(context_.runtime, request.target, deadline);
   // The controller splits and replicates for the counted reads, which omit those of replay.
   if (!request.target.skips_range_check) replica.count_reads(request.keys.size());

@@ -20,6 +20,8 @@ class ReadService {
 
   // Call periodically. Returns true if the packets to a sampled reader of pages are being lost.
   [[nodiscard]] bool detect_stalled_reply();
+  // For the exit of the process: no read that has yet to be counted is answered any more.
+  void stop_reads() { is_stopped_ = true; }
 
  private:
   struct ChannelSample {
@@ -54,6 +56,7 @@ class ReadService {
   // For FSM reads without a permit. A new one displaces a stalled one, and so never waits.
   ReadCanceller outage_canceller_{context_.runtime, FsmReadLimiter::kMaxOutageRequestCount};
   bool (*is_short_of_memory_)();
+  bool is_stopped_ = false;
   absl::flat_hash_map<const RpcChannel*, ChannelSample> sampled_channels_;
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;

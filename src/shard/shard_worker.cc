@@ -100,6 +100,11 @@ class DefaultShardWorker : public ShardWorker {
     return flush_before_stop(context_.runtime, replicas_, spool_, deadline);
   }
 
+  Task<> report_last_reads(TimePoint deadline) override {
+    is_last_sample_due_ = true;
+    co_await last_report_signal_.wait_until(deadline);
+  }
+
  private:
   template <typename Request, typename Method>
   void handle_request(Method method) {
@@ -155,14 +160,24 @@ class DefaultShardWorker : public ShardWorker {
     co_return EmptyResponse{};
   }
 
-  Task<Result<PingRequest::Response>> answer_ping(PingRequest /*request*/) {
+  Task<Result<PingRequest::Response>> answer_ping(PingRequest request) {
     CO_RETURN_IF_ERROR(check_routes_loaded());
     dependencies_.record_symptoms(engine_->get_io_failure_count(), replicas_.is_attaching(),
                                   engine_->get_pending_io_duration(),
                                   reads_.detect_stalled_reply());
     dependencies_.record_append_failures(engine_->get_append_failure_count());
     if (!dependencies_.is_degraded()) uncached_shards_.clear();
-    co_return PingRequest::Response{
+    const bool is_from_controller = !request.counts_recovering_logs;
+    // The controller has to get the previous sample first.
+    if (is_last_sample_due_ && is_from_controller && !activity_meter_.is_sampling() &&
+        reported_sample_number_ == activity_meter_.get_sample_number()) {
+      is_last_sample_due_ = false;
+      reads_.stop_reads();
+      co_await activity_meter_.take_last_sample(replicas_, context_.runtime.get_time(),
+                                                dependencies_.is_degraded());
+      last_report_signal_.notify_all();
+    }
+    PingRequest::Response response{
         .node_name = context_.node.name,
         .incarnation = context_.node.incarnation,
         .is_healthy = !dependencies_.is_degraded(),
@@ -171,6 +186,8 @@ class DefaultShardWorker : public ShardWorker {
         .unreachable_log_addresses =
             channels_.list_unreachable_addresses(PingRequest::kMinOutageDuration),
         .sample_number = activity_meter_.get_sample_number()};
+    if (is_from_controller) reported_sample_number_ = response.sample_number;
+    co_return response;
   }
 
   Task<Result<DatabaseRoute>> get_route(GetRouteRequest request) {
@@ -523,6 +540,9 @@ class DefaultShardWorker : public ShardWorker {
   absl::btree_map<ShardReplicaTable::ReplicaKey, uint64_t> scrub_pass_numbers_;
   Scrubber scrubber_;
   ActivityMeter activity_meter_;
+  uint64_t reported_sample_number_ = 0;
+  bool is_last_sample_due_ = false;
+  Signal last_report_signal_{context_.runtime};
   DependencyMonitor dependencies_{context_};
   RpcHandlers handlers_{context_.endpoint};
   // Those of which this worker has had only the manifest in the present outage. It denies that

@@ -25,6 +25,9 @@ class ShardWorker {
 
   // Flushes the shards that would replay the most log after a restart, until deadline.
   virtual Task<> flush_long_tails(TimePoint deadline) = 0;
+  // Stops answering reads at the controller's next ping, whose response has the last read counts.
+  // Returns after that response, or at deadline.
+  virtual Task<> report_last_reads(TimePoint deadline) = 0;
 };
 
 }  // namespace pagestore

@@ -11,7 +11,7 @@ from tests.faults.recovering import SMALL_CLUSTER, create_loaded_database
 from tests.faults.test_log_limits import XLOG_NOOP
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
+from tests.support.open_bugs import check_promise, wait_for_promise
 from tests.support.wal_generator import XLOG_MANAGER, WalGenerator
 
 
@@ -35,7 +35,6 @@ def test_rate_limit_only_delays_a_large_append(start_cluster, create_client):
         raise
 
 
-@open_bug("bug-planned-stop-loses-read-count")
 def test_read_count_includes_the_reads_before_a_planned_stop(start_cluster, create_client):
     cluster = start_cluster(*SMALL_CLUSTER)
     wal = create_loaded_database(cluster, "db")

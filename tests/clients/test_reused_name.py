@@ -85,7 +85,9 @@ def test_lost_log_servers_do_not_confirm_a_reused_name(
     cluster.restart_node("controller-1")  # Its former connections would deliver the deletion.
     for name in former_names:
         wait_until(
-            lambda name=name: cluster.run("node", "mark-lost", name, check=False).returncode == 0,
+            lambda name=name: (
+                cluster.run("node", "mark-lost", "--force", name, check=False).returncode == 0
+            ),
             f"{name} is down and marked as lost",
         )
     cluster.run("database", "delete", "db", "--force")

@@ -6,14 +6,13 @@ from tests.faults.recovering import (
     recover_without_controller,
 )
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
 def list_controller_names(cluster):
     return sorted(entry["name"] for entry in cluster.run_json("node", "list")["controllers"])
 
 
-@open_bug("bug-recovery-forgets-stopped-controller")
 def test_stopped_controller_is_known_after_a_recovery(start_cluster):
     cluster = start_cluster("--controllers=2", "--shard-servers=1", "--workers=1", "--plaintext")
     expected_names = ["controller-1", "controller-2"]
@@ -27,3 +26,7 @@ def test_stopped_controller_is_known_after_a_recovery(start_cluster):
 
     names = list_controller_names(cluster)
     check_promise(names == expected_names, f"an activation would check only {names}")
+    cluster.run("node", "remove", "controller-2")
+    assert list_controller_names(cluster) == ["controller-1"]
+    cluster.start_node("controller-2")
+    wait_until(lambda: list_controller_names(cluster) == expected_names, "it has registered again")
