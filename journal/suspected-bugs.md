@@ -75,7 +75,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | A source's replication slot stays, and retains WAL until its disk is full, after a killed import, a deleted database or a follower's removal. A warning or a manual step stands in place of a fix. | by reading | docs/postgresql.md, journal/tenants.md (Follower) |
 | SIGTERM unmounts a mount under a running PostgreSQL, with only a warning. | by reading | src/cli/mount_command.cc, docs/postgresql.md (Mount) |
 | A full disk evicts no file of the tail spool, and the file of a replica that stays closed is neither counted nor removed. | by reading | journal/tail-spool.md |
-| Failed backups of the metadata have no alert. `PagestoreReadsFailing` misses timeouts of whole requests, and `PagestoreSeveralLogServersDown` a server that is marked lost. | by reading | journal/independent-tests.md, deploy/alerts.yml |
+| `PagestoreReadsFailing` misses timeouts of whole requests. | by reading | journal/independent-tests.md, deploy/alerts.yml |
 | One stopped log keeps its three servers unready until it resumes or is deleted, so the documented rolling restart cannot proceed on `/health/ready`. | by reading | journal/bugs/bug-stopped-log-is-not-reported.md |
 | Usage is understated: layers that a branch shares count for no database after their writer's deletion, and a change of the controller loses up to 10 minutes of reads. | by reading | docs/operations.md (Usage and limits) |
 | `shard migrate` is refused while a split's right child still moves, and `--to` accepts a target that is only a warm replica. Without the object store, `node drain`, `undrain`, `mark-lost` and `remove` take effect but report an error. | by reading | journal/partitions.md, journal/independent-tests.md, src/controller/behavior.md |

@@ -134,3 +134,4 @@ For each change, a model that had not written it compared the test with its form
 | `test_mount_repeats_no_value_of_a_restored_sequence` | No longer an expected failure. It accepted a failed read or a repaired page, and now requires the first, also after a remount, and the second in a new overlay | Stricter, by its author. Not checked by a second reader |
 | Overloads of `simulate_cluster` | Had the default first attempt and step of a chain | **Restored,** with [the fix](bugs/bug-slow-reads-after-overload-with-branch.md#fix) of what that had hidden |
 | `ReadsOfLockedUncachedPageWaitWithoutReadingBlocks` | Runs while memory is short | Same assertions. With spare capacity it required the unbounded wait that was [the bug](bugs/bug-slow-reads-after-overload-with-branch.md#fix); a new test requires no read for 190 ms there, and then the page |
+| `test_lost_log_servers_do_not_confirm_a_reused_name` | Passes `--force` to `node mark-lost` | As strict. It marks all three servers of a log on purpose, which now needs that option |

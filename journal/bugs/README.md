@@ -586,6 +586,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A shard server without etcd, the object store or disk space kept its shards](bug-degraded-shard-server.md)
 - [A brief pause under a busy log leaves a shard on a server that cannot serve it](bug-degraded-successor-stays-primary.md)
 - [With a draining log server, a member that cannot lead was appointed again and again](bug-drain-repeats-failed-appointment.md)
+- [No alert covered failing backups, or a dead log server beside a lost one](bug-alerts-miss-backups-and-lost-server.md)
 - [The alert for two dead log servers ignored a draining one](bug-draining-server-not-counted-as-down.md)
 - [A fault of all shard servers removed the only replica that could serve](bug-failover-between-cut-off-servers.md)
 - [An idle database did not reclaim a dropped relation](bug-idle-shard-keeps-dropped-relation.md)
