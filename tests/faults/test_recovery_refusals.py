@@ -87,8 +87,9 @@ def test_cluster_backup_has_a_version_that_the_erasing_releases_refuse(start_clu
     lose_etcd(cluster)
     path = list_backups(cluster, "cluster")[-1]
     content = path.read_bytes()
-    assert content == add_envelope(b"PSCB", 7, content[12:])
-    # Version 1 lacks the byte that follows the address of each server.
+    assert content == add_envelope(b"PSCB", 8, content[12:])
+    # Version 1 lacks the final list of controllers, and the byte after the address of each server.
+    content = content[: content.rindex(b"\x01\x0ccontroller-1")]
     pattern = rb"(127\.0\.0\.1:\d+)" + re.escape(bytes([PROTOCOL_VERSION]))
     first_content, server_count = re.subn(pattern, rb"\1", content[12:])
     assert server_count == 5
