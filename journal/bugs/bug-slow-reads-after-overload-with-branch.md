@@ -131,7 +131,7 @@ whenever they save a resource that is scarce.
 | Refuse reads when a queue is long | The reads would fail on an idle server |
 
 **Result.** The first 250 seeds with an overload passed with the hedge, and the next 300 with it and the fixes of the [lag limit](bug-slow-publications-prolong-lag.md) and the [FSM permits](bug-fsm-reads-wait-for-unrelated-shard.md).
-The five seeds of feb4559a have other traces by now, so their own cause is not known.
+Another 600 passed with the fix of heap replays too, as did seeds 1 to 1,000. The five seeds of feb4559a have other traces by now, so their own cause is not known.
 
 **Cost.** A hedged read can read its blocks twice, and concurrent readers of one slow key can each replay its chain. A hedge sorts its chain in one step of the event loop. Neither was measured.
 

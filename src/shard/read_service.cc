@@ -460,12 +460,14 @@ Task<Result<ReadDecision>> ReadService::admit(const ReadTarget& target,
   // be a read of another shard, which is no load.
   if (replica->get_read_count() == 0 && lacks_stored_layers(*replica)) replica->count_reads(1);
   std::optional<TimePoint> deadline;
+  TimePoint max_lease_deadline = request_deadline - kMaxReplyMargin;
   while (const ReadWait* const wait = decision ? std::get_if<ReadWait>(&*decision) : nullptr) {
     CO_RETURN_IF_ERROR(check_request_count());
     const TimePoint now = context_.runtime.get_time();
+    max_lease_deadline = std::min(max_lease_deadline, now + kMaxReplayWait);  // Of the first wait.
     if (*wait == ReadWait::kLease) {
       CO_RETURN_IF_ERROR(co_await replica->get_read_lease().wait_until_valid(
-          std::min(request_deadline - kMaxReplyMargin, now + kMaxLeaseWait)));
+          std::min(max_lease_deadline, now + kMaxLeaseWait)));
       // The reply checks the lease again.
       co_return co_await admit(target, keys, /*needs_lease=*/false, request_deadline);
     }

@@ -1,6 +1,7 @@
 // Reads that need a shard which takes longer than kMaxReplayWait to reach their LSN.
 #include <gtest/gtest.h>
 
+#include "base/error_reason.h"
 #include "base/metrics.h"
 #include "postgres/free_space_map.h"
 #include "postgres/wal_test_support.h"
@@ -118,6 +119,35 @@ TEST_F(SlowShardTest, FirstCatchUpRefusesFutureLsnInTimeAndAnswersCommittedLsn) 
   EXPECT_EQ(simulator.run_task(std::move(future_read)).error().code, ErrorCode::kTimeout);
   EXPECT_FALSE(committed_read.is_ready());
   EXPECT_TRUE(simulator.run_task(std::move(committed_read)));
+}
+
+TEST_F(SlowShardTest, WaitsOfOneRequestForReplayAndForTheLeaseEndWithinMaxReplayWait) {
+  create_database(1);
+  shard_server->crash(CrashKind::kProcessKill);
+  fill_page(1);
+  const ShardInfo shard = database->get_route().map.shards.front();
+  replay_hold.emplace(fmt::format("hold.shard.replay.{}", shard.id));
+  shard_server->start();
+  simulator.run_for(2s);
+  for (SimulatedServer& server : servers) {
+    if (server.get_name() == "log1" || server.get_name() == "log2") server.get_node().pause();
+  }
+  simulator.run_for(11s);  // Ends the read lease.
+  GetPagesRequest request;
+  request.target = {.database_id = database->get_route().database_id,
+                    .shard_id = shard.id,
+                    .range = shard.range,
+                    .map_version = database->get_route().map.version,
+                    .lsn = lsn};
+  request.keys.push_back({kRelation, Fork::kMain, 1});
+  Timer replay_timer(runtime);
+  replay_timer.start(kMaxReplayWait - 700ms, [this] { replay_hold.reset(); });
+  const TimePoint start_time = runtime.get_time();
+  const auto response = simulator.run_task(
+      endpoint->call(database->get_route().shards.front().replicas.front().address, request, 30s));
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().reason, ErrorReason::kNoReadLease) << to_string(response.error());
+  EXPECT_LT((runtime.get_time() - start_time) / 1ms, (kMaxReplayWait + 20ms) / 1ms);
 }
 
 }  // namespace
