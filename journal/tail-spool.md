@@ -64,5 +64,5 @@ It also deletes a database while its server is down. With `defect.metadata.accep
 - **False elections:** none in two runs of `whole_log_no_split.toml` at 6% for 40 s, on two cores with 4 and 16 spinning processes. The second run
   reached only 3.3 MB/s, so its log was not always busy.
 - The two `PlannedStop` tests that disable the spool keep their assertions, and still cover the flush of shards outside the spool.
-- **By the code, not run:** the spool's buffers take up to a 16th of a worker's memory from the reserve. A full disk evicts no spool file.
-  The file of a replica that stays closed after a restart is neither counted nor removed until the replica opens or leaves.
+- **By the code, not run:** the spool's buffers take up to a 16th of a worker's memory from the reserve.
+- **Fixed later:** the spool [kept its files](bugs/bug-tail-spool-keeps-disk-space.md) on a full disk, and those of closed replicas.

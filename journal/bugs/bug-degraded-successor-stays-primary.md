@@ -29,4 +29,4 @@ A test of a successor with only some layers would need a migration on suspicion,
 ## Later
 
 The watch now also asks whether the degraded successor is warm, and restores the source if it is not. It omits that if the source was degraded when the migration began, which covers the source whose disk fails.
-No test covers this addition, so the known issue stays listed.
+No test covers this addition. After a failover, [the failback](bug-failover-drops-cache-in-store-outage.md#second-fix) handles such a primary.

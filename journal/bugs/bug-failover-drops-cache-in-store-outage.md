@@ -40,3 +40,12 @@ shard, and serves only what it has fetched: neither server is then known to be b
 
 `test_server_that_returns_after_failover_serves_cached_layers` in `tests/faults/test_restart_in_outage.py`, with a killed and a paused store.
 `test_shard_fails_back_from_a_primary_with_only_its_manifest` in `tests/faults/test_outage_after_server_change.py`.
+
+## Second fix
+
+A new primary that had fetched one block before the outage kept the shard, and failed all other reads, although the former server had returned with every layer.
+From version 8 on, the controller asks degraded workers for the primaries with a read that cannot fetch a block, and all workers for their cached bytes of those manifests. It moves a shard to a worker with 5% more.
+Each move increases those bytes, so no shard alternates. The test is `test_shard_fails_back_from_a_primary_with_a_part_of_its_layers`.
+
+It costs two more requests a second to each degraded worker. A restarted worker counts its sparse files with their lengths, so it can get a shard of which it has less.
+The test takes 30 s, so reads can wait long before the move. A worker without the present manifest counts as empty.

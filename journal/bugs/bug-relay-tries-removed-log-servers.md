@@ -25,3 +25,8 @@ The symptom is only a delay of 1.25 s for each removed server, so a test of it w
 ## Later
 
 With [read leases](../read-leases.md), no read of a heap or index page uses a relay. FSM reads still do.
+
+## Second fix
+
+The endpoint now counts, for each log worker, the logs of this server's databases that it is a member of, and forgets it at zero. That takes about 50 bytes for each database.
+The test now also lets the current servers fail once. A database that leaves by a controller's inventory keeps its members until the worker restarts.

@@ -306,8 +306,10 @@ Task<> Writer::monitor_progress() {
     if (const Status status = routes_.check_exists(); !status) {
       fail(0, status.error());
     } else if (stall_duration >= retry_timeout_ + rate_limit_delay_) {
-      fail(0, {ErrorCode::kTimeout, fmt::format("append was not acknowledged within {} s: {}",
-                                                retry_timeout_ / 1s, last_error_)});
+      fail(0, {ErrorCode::kTimeout,
+               fmt::format(
+                   "append was not acknowledged within {} s: {}; start any log server that is down",
+                   retry_timeout_ / 1s, last_error_)});
     } else if (attempt_epoch_ != routes_.get_route().log.epoch ||
                (!channel_ && now >= retry_time)) {
       retry_time = now + backoff.take_delay();

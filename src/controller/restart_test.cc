@@ -212,6 +212,47 @@ TEST_F(RestartTest, PlannedStopFlushesNoTailThatClosedShardMayHave) {
   }
 }
 
+class TailSpoolTest : public RestartTest {
+ protected:
+  TailSpoolTest() {
+    shard_worker_count_ = 1;
+    start_cluster(3, 1);
+    databases_ = create_idle_databases(1, 80, 2 * kKiB);
+    wait_until([&] { return has_spool_file(); });
+  }
+
+  SimulatedDisk& get_disk() { return get_server("s1").get_node().get_disk(); }
+  bool has_spool_file() {
+    const std::string name = fmt::format("tail-spool/{}-1", get_route().database_id);
+    return std::ranges::any_of(get_disk().get_file_paths(),
+                               [&](const std::string& path) { return path.ends_with(name); });
+  }
+  const DatabaseRoute& get_route() { return databases_.front().database->get_route(); }
+  Result<ManifestPointer> flush_shard() {
+    const FlushShardRequest request{get_route().database_id, ShardId{1}};
+    return simulator_.run_task(
+        endpoint_->call(get_route().shards[0].replicas[0].address, request, 5s));
+  }
+
+  std::vector<IdleDatabase> databases_;
+};
+
+TEST_F(TailSpoolTest, ObsoleteFileOfAClosedReplicaIsRemoved) {
+  EXPECT_SUCCESS(flush_shard());
+  kill_node("s1");
+  ASSERT_TRUE(has_spool_file());
+  get_server("s1").start();
+  simulator_.run_for(30s);
+  EXPECT_FALSE(has_spool_file());
+}
+
+TEST_F(TailSpoolTest, FullDiskEvictsTheFiles) {
+  get_disk().get_faults().capacity_bytes = get_disk().get_used_bytes();
+  std::ignore = flush_shard();  // Its first write fails.
+  EXPECT_FALSE(has_spool_file());
+  read_page(databases_.front());
+}
+
 TEST_F(RestartTest, ReadDoesNotWaitForReplayOfOtherDatabases) {
   const ScopedTestHook hook("defect.shard.skip_tail_spool");
   shard_worker_count_ = 1;

@@ -1,8 +1,10 @@
 #include "controller/shard_failback.h"
 
+#include <map>
 #include <set>
 
 #include "base/log.h"
+#include "base/version.h"
 #include "protocol/manifest_copy_messages.h"
 #include "runtime/concurrency.h"
 
@@ -12,6 +14,9 @@ namespace {
 constexpr Duration kRoundInterval = 500ms;  // Half of the lifetime of an activity report.
 constexpr Duration kCallTimeout = 2s;
 constexpr size_t kMaxShardsPerRound = 256;
+constexpr uint32_t kFirstVersionWithCachedBytes = 8;
+// A failback replays the shard's unflushed log, which a smaller gain of cached bytes is not worth.
+constexpr double kMinCachedBytesRatio = 1.05;
 
 struct Primary {
   WorkerId worker;
@@ -36,6 +41,14 @@ bool is_stable_primary(const DatabaseRecord* database, ShardId shard_id, const W
   return shard != nullptr && shard->replicas.front() == worker && shard->leaving_node_name.empty();
 }
 
+std::vector<Primary> sample_primaries(const TermContext& context, std::vector<Primary> primaries) {
+  while (primaries.size() > kMaxShardsPerRound) {
+    std::swap(primaries[context.runtime.get_random() % primaries.size()], primaries.back());
+    primaries.pop_back();
+  }
+  return primaries;
+}
+
 // Returns a random sample of the active primaries of degraded servers that report no layers.
 std::vector<Primary> sample_candidates(const TermContext& context) {
   std::vector<Primary> candidates;
@@ -48,11 +61,7 @@ std::vector<Primary> sample_candidates(const TermContext& context) {
       }
     }
   }
-  while (candidates.size() > kMaxShardsPerRound) {
-    std::swap(candidates[context.runtime.get_random() % candidates.size()], candidates.back());
-    candidates.pop_back();
-  }
-  return candidates;
+  return sample_primaries(context, std::move(candidates));
 }
 
 Task<std::vector<Primary>> select_primaries_without_manifest(const TermContext& context,
@@ -117,18 +126,40 @@ void move_primary(const TermContext& context, DatabaseRecord& database, const Pr
   replicas.insert(replicas.begin(), target);
 }
 
+Future<Status> start_move(const TermContext& context, const Primary& primary,
+                          const WorkerId& target) {
+  return context.writer.update_database(primary.manifest.database_id,
+                                        [&context, primary, target](auto& edit) -> Status {
+                                          move_primary(context, edit.record, primary, target);
+                                          return {};
+                                        });
+}
+
+// Omits the workers whose call fails.
+template <typename Request>
+Task<std::map<WorkerId, typename Request::Response>> call_workers(const TermContext& context,
+                                                                  std::vector<WorkerId> workers,
+                                                                  Request request) {
+  std::vector<Future<Result<typename Request::Response>>> calls;
+  calls.reserve(workers.size());
+  for (const WorkerId& worker : workers) {
+    calls.push_back(context.call_worker(worker, request, kCallTimeout));
+  }
+  std::map<WorkerId, typename Request::Response> responses;
+  for (size_t index = 0; index < workers.size(); ++index) {
+    auto response = co_await calls[index];
+    if (response) responses.emplace(workers[index], std::move(*response));
+  }
+  co_return responses;
+}
+
 Task<> fail_back_shards(const TermContext& context, std::vector<Primary> primaries) {
   FindManifestCopiesRequest request;
   for (const Primary& primary : primaries) request.manifests.push_back(primary.manifest);
-  std::vector<std::pair<WorkerId, Future<Result<FindManifestCopiesRequest::Response>>>> calls;
-  for (const WorkerId& worker : list_running_workers(context)) {
-    calls.emplace_back(worker, context.call_worker(worker, request, kCallTimeout));
-  }
+  const auto responses = co_await call_workers(context, list_running_workers(context), request);
   std::vector<std::vector<WorkerId>> holders(primaries.size());
-  for (auto& [worker, call] : calls) {
-    const Result<FindManifestCopiesRequest::Response> indexes = co_await call;
-    if (!indexes) continue;
-    for (const uint32_t index : *indexes) {
+  for (const auto& [worker, indexes] : responses) {
+    for (const uint32_t index : indexes) {
       if (index < holders.size()) holders[index].push_back(worker);
     }
   }
@@ -137,14 +168,49 @@ Task<> fail_back_shards(const TermContext& context, std::vector<Primary> primari
     const Primary& primary = primaries[index];
     // A primary that has a copy stays, so no shard alternates between two holders.
     if (holders[index].empty() || std::ranges::count(holders[index], primary.worker) > 0) continue;
-    edits.push_back(context.writer.update_database(
-        primary.manifest.database_id,
-        [&context, primary, target = holders[index].front()](auto& edit) -> Status {
-          move_primary(context, edit.record, primary, target);
-          return {};
-        }));
+    edits.push_back(start_move(context, primary, holders[index].front()));
   }
   // The next round repeats an edit that has failed.
+  for (Future<Status>& edit : edits) std::ignore = co_await edit;
+}
+
+Task<std::vector<Primary>> find_stalled_primaries(const TermContext& context) {
+  std::vector<WorkerId> workers = list_running_workers(context);
+  std::erase_if(workers, [&](const WorkerId& worker) {
+    return !context.monitor.is_degraded(worker.node_name);
+  });
+  const auto responses =
+      co_await call_workers(context, std::move(workers), ListStalledPrimariesRequest{});
+  std::vector<Primary> primaries;
+  for (const auto& [worker, manifests] : responses) {
+    for (const ShardManifest& manifest : manifests) {
+      const DatabaseRecord* database = context.catalog.find_database(manifest.database_id);
+      if (is_stable_primary(database, manifest.shard_id, worker)) {
+        primaries.push_back({worker, manifest});
+      }
+    }
+  }
+  co_return sample_primaries(context, std::move(primaries));
+}
+
+// Each move increases the shard's cached bytes, so no shard alternates between two workers.
+Task<> move_to_larger_caches(const TermContext& context, std::vector<Primary> primaries) {
+  CountCachedBytesRequest request;
+  for (const Primary& primary : primaries) request.manifests.push_back(primary.manifest);
+  auto responses = co_await call_workers(context, list_running_workers(context), request);
+  std::erase_if(responses,
+                [&](const auto& response) { return response.second.size() != primaries.size(); });
+  std::vector<Future<Status>> edits;
+  for (size_t index = 0; index < primaries.size(); ++index) {
+    const auto own = responses.find(primaries[index].worker);
+    // Without any bytes, it is a candidate of fail_back_shards.
+    if (own == responses.end() || own->second[index] == 0) continue;
+    const auto& [worker, byte_counts] = *std::ranges::max_element(
+        responses, {}, [&](const auto& response) { return response.second[index]; });
+    if (byte_counts[index] > kMinCachedBytesRatio * own->second[index]) {
+      edits.push_back(start_move(context, primaries[index], worker));
+    }
+  }
   for (Future<Status>& edit : edits) std::ignore = co_await edit;
 }
 
@@ -155,6 +221,9 @@ Task<> run_shard_failbacks(const TermContext& context) {
     co_await sleep_for(context.runtime, kRoundInterval);
     std::vector<Primary> primaries = co_await find_primaries_without_manifest(context);
     if (!primaries.empty()) co_await fail_back_shards(context, std::move(primaries));
+    if (get_active_version() < kFirstVersionWithCachedBytes) continue;
+    primaries = co_await find_stalled_primaries(context);
+    if (!primaries.empty()) co_await move_to_larger_caches(context, std::move(primaries));
   }
 }
 

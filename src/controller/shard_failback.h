@@ -8,6 +8,7 @@ namespace pagestore {
 // worker that has a copy of that manifest, and so probably the layers. That is the shard's former
 // server, if it returns after a failover during an outage of the object store. Never returns.
 // A primary that cannot fetch its first block of a layer reports that it has no manifest.
+// From version 8 on, one that cannot fetch a later block yields to a worker that has cached more.
 Task<> run_shard_failbacks(const TermContext& context);
 
 }  // namespace pagestore

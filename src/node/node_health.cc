@@ -18,8 +18,10 @@ Task<> check_workers(RpcEndpoint& endpoint, MetadataStore& store, const NodeRegi
   health.workers = probe ? Status() : Failure(probe.error());
   health.recovery = health.workers;
   if (probe && probe->recovering_log_count > 0) {
-    health.recovery =
-        make_error(ErrorCode::kUnavailable, "recovering_log_count={}", probe->recovering_log_count);
+    health.recovery = make_error(ErrorCode::kUnavailable,
+                                 "recovering_log_count={}; if this lasts, start the log servers "
+                                 "that are down, or mark a single one as lost",
+                                 probe->recovering_log_count);
   }
   if (!probe) co_return;
   // A process that was paused or cut off during its replacement still answers, but gets no work.

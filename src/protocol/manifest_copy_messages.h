@@ -19,4 +19,20 @@ struct FindManifestCopiesRequest {
   std::vector<ShardManifest> manifests;
 };
 
+// From the controller to a degraded shard worker, from version 8 on. Returns the manifests of its
+// primaries with a read that cannot fetch a block.
+struct ListStalledPrimariesRequest {
+  static constexpr uint16_t kType = 314;
+  using Response = std::vector<ShardManifest>;
+};
+
+// Like FindManifestCopiesRequest, from version 8 on. Returns for each manifest the bytes of its
+// layers that the worker's disk has, or 0 if that lacks the manifest.
+struct CountCachedBytesRequest {
+  static constexpr uint16_t kType = 315;
+  using Response = std::vector<uint64_t>;
+
+  std::vector<ShardManifest> manifests;
+};
+
 }  // namespace pagestore

@@ -37,16 +37,32 @@ void PeerEndpoint::set_handler(uint16_t type, FrameHandler /*handler*/) {
 }
 
 void PeerEndpoint::apply_route(const DatabaseRoute& route) {
-  for (const LogMember& member : std::views::reverse(route.log.members)) {
-    const Address& address = member.location.address;
-    auto position = std::ranges::find(relay_addresses_, address);
-    if (position == relay_addresses_.end()) position = relay_addresses_.insert(position, address);
-    std::rotate(relay_addresses_.begin(), position, position + 1);
-  }
+  remove_database(route.database_id);
+  bool is_hosted = false;
   for (const ShardPlacement& placement : route.shards) {
     for (const WorkerLocation& location : placement.replicas) {
+      is_hosted |= location.node_name == context_.node.name;
       if (location.node_name != context_.node.name) peers_.try_emplace(location.address);
     }
+  }
+  if (!is_hosted) return;
+  for (const LogMember& member : std::views::reverse(route.log.members)) {
+    const Address& address = member.location.address;
+    const auto count = member_counts_.try_emplace(address).first;
+    if (count->second++ == 0) relay_addresses_.push_back(address);
+    log_members_[route.database_id].push_back(count);
+    const auto position = std::ranges::find(relay_addresses_, address);
+    std::rotate(relay_addresses_.begin(), position, position + 1);
+  }
+}
+
+void PeerEndpoint::remove_database(DatabaseId database_id) {
+  const auto members = log_members_.extract(database_id);
+  if (!members) return;
+  for (const MemberCounts::iterator count : members.mapped()) {
+    if (--count->second > 0) continue;
+    std::erase(relay_addresses_, count->first);
+    member_counts_.erase(count);
   }
 }
 
@@ -87,6 +103,7 @@ Task<> PeerEndpoint::maintain_relay(Address address, Peer& peer) {
   Runtime& runtime = context_.runtime;
   while (true) {
     co_await sleep_for(runtime, kProbeInterval);
+    if (relay_addresses_.empty()) continue;
     size_t index = peer.relay_attempt_count++ % relay_addresses_.size();
     const size_t preferred_count = std::min(kPreferredRelayCount, relay_addresses_.size());
     if (index < preferred_count) index = (index + context_.worker_index) % preferred_count;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 
 #include "metadata/worker_context.h"
@@ -15,6 +18,7 @@ class PeerEndpoint final : public RpcEndpoint {
 
   // Learns the addresses of shard workers and log workers.
   void apply_route(const DatabaseRoute& route);
+  void remove_database(DatabaseId database_id);
 
   [[nodiscard]] RpcChannelPtr get_channel(const Address& address) override;
   [[nodiscard]] RpcChannelPtr open_channel(const Address& address) override {
@@ -26,6 +30,7 @@ class PeerEndpoint final : public RpcEndpoint {
   void remove_handler(uint16_t type) override { context_.endpoint.remove_handler(type); }
 
  private:
+  using MemberCounts = std::map<Address, size_t>;  // Of the logs that a log worker is a member of.
   struct Peer {
     RpcChannelPtr relay_channel;  // Null while calls are direct.
     TimePoint last_use_time;
@@ -39,8 +44,10 @@ class PeerEndpoint final : public RpcEndpoint {
 
   const WorkerContext& context_;
   std::map<Address, Peer> peers_;
-  // Those of the latest route come first, and so those of removed log servers come last.
+  // The members of the logs of this server's databases. Those of the latest route come first.
   std::vector<Address> relay_addresses_;
+  MemberCounts member_counts_;
+  absl::flat_hash_map<DatabaseId, absl::InlinedVector<MemberCounts::iterator, 3>> log_members_;
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;
 };

@@ -12,6 +12,8 @@ DatabaseRoute make_route(std::initializer_list<std::string> log_names) {
   DatabaseRoute route;
   for (const std::string& name : log_names) route.log.members.push_back({{name, 0, name + ":1"}});
   route.shards.push_back({.shard_id = ShardId{1}, .replicas = {{"peer", 0, "peer:1"}}});
+  // The name of the test's node is empty.
+  route.shards.push_back({.shard_id = ShardId{2}, .replicas = {{"", 0, "shard:1"}}});
   return route;
 }
 
@@ -45,6 +47,15 @@ TEST(PeerEndpointTest, FormerLogServersDoNotDelayARelay) {
     network.heal();
     simulator.run_for(10s);
   }
+
+  // The former servers also delay no relay after the current ones have failed once.
+  const std::array current_names{"log4", "log5", "log6"};
+  for (const char* name : {"peer", "log1", "log2", "log3"}) network.partition("shard", name);
+  for (const char* name : current_names) network.partition("shard", name);
+  for (int count = 0; count < 4; ++count) ASSERT_FALSE(probe_peer());
+  network.heal();
+  for (const char* name : {"peer", "log1", "log2", "log3"}) network.partition("shard", name);
+  EXPECT_TRUE(probe_peer() || probe_peer());
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "shard/cache_eraser.h"
 #include "shard/dependency_monitor.h"
 #include "shard/evidence_service.h"
+#include "shard/failback_service.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/lease_renewer.h"
 #include "shard/merge_service.h"
@@ -155,7 +156,10 @@ class DefaultShardWorker : public ShardWorker {
   Task<Result<EmptyResponse>> update_routes(UpdateRoutesRequest request) {
     CO_RETURN_IF_ERROR(check_routes_loaded());
     for (DatabaseRoute& route : request.routes) apply_route(std::move(route));
-    for (const DatabaseId id : request.deleted_database_ids) replicas_.remove_database(id);
+    for (const DatabaseId id : request.deleted_database_ids) {
+      peer_endpoint_.remove_database(id);
+      replicas_.remove_database(id);
+    }
     if (request.inventory) replicas_.apply_inventory(*request.inventory);
     co_return EmptyResponse{};
   }
@@ -166,6 +170,7 @@ class DefaultShardWorker : public ShardWorker {
                                   engine_->get_pending_io_duration(),
                                   reads_.detect_stalled_reply());
     dependencies_.record_append_failures(engine_->get_append_failure_count());
+    spool_.record_append_failures(engine_->get_append_failure_count());
     if (!dependencies_.is_degraded()) uncached_shards_.clear();
     const bool is_from_controller = !request.counts_recovering_logs;
     // The controller has to get the previous sample first.
@@ -535,6 +540,7 @@ class DefaultShardWorker : public ShardWorker {
   MergeService merges_{context_, *engine_};
   ReadBackService read_backs_{context_, replicas_};
   EvidenceService evidence_{context_, replicas_};
+  FailbackService failbacks_{context_, *engine_, replicas_};
   audit::BackgroundAuditor auditor_;
   // The last pass in which this worker has scrubbed each shard as its primary.
   absl::btree_map<ShardReplicaTable::ReplicaKey, uint64_t> scrub_pass_numbers_;

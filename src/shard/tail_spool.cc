@@ -29,6 +29,8 @@ constexpr Duration kSuspensionDuration = 30s;
 constexpr size_t kMaxFileBytes = 32 * kMiB;
 constexpr size_t kMaxConcurrentFileCount = 4;
 constexpr size_t kReplayedBytesPerYield = 32 * kKiB;
+constexpr size_t kMaxInspectionsPerSweep = 256;
+constexpr Duration kFullDiskSuspensionDuration = 5min;
 constexpr size_t kTailsPerYield = 256;
 // Such tails are dropped when memory is short, unless they have a file.
 constexpr Duration kInactivityDuration = 5s;
@@ -170,8 +172,9 @@ void TailSpool::add_frame(const Key& key, const StreamFrame& frame, const Buffer
                           uint64_t map_version) {
   // The gap makes a replay take a finding from the log.
   if (!is_open_ || frame.finding || frame.to == frame.from) return;
-  Tail& tail = tails_[key];
   const TimePoint now = context_.runtime.get_time();
+  if (now < write_resume_time_) return;
+  Tail& tail = tails_[key];
   if (now < tail.resume_time || frame.to.index <= tail.written_end.index) return;
   std::vector<Frame>& frames = tail.unwritten_frames;
   const size_t byte_count = count_frame_bytes(pieces);
@@ -226,6 +229,17 @@ void TailSpool::discard_shard(const Key& key) {
   release_shard(key);
   if (!has_file(key)) return;
   tails_.at(key).is_discarded = true;
+  tasks_.spawn(remove_obsolete_files());
+}
+
+void TailSpool::record_append_failures(uint64_t failure_count) {
+  if (std::exchange(append_failure_count_, failure_count) == failure_count) return;
+  const TimePoint now = context_.runtime.get_time();
+  if (now < std::exchange(write_resume_time_, now + kFullDiskSuspensionDuration)) return;
+  for (auto& [key, tail] : tails_) {
+    take_unwritten_frames(tail);
+    tail.is_discarded = tail.has_file;
+  }
   tasks_.spawn(remove_obsolete_files());
 }
 
@@ -318,13 +332,20 @@ Task<Status> TailSpool::write_tail(Key key, uint64_t last_index) {
   co_return {};
 }
 
-Task<TailSpool::FileContent> TailSpool::read_file(Key key) {
+Task<TailSpool::FileContent> TailSpool::read_unverified_file(Key key) {
   const auto file = co_await context_.runtime.get_disk().open(get_path(key), {});
   if (!file) co_return {};
-  const uint64_t size = std::min((co_await (*file)->get_size()).value_or(0), max_file_bytes_);
-  const Buffer bytes = (co_await (*file)->read(0, size)).value_or(Buffer());
+  const uint64_t size = (co_await (*file)->get_size()).value_or(0);
+  const Buffer bytes =
+      (co_await (*file)->read(0, std::min<uint64_t>(size, max_file_bytes_))).value_or(Buffer());
   FileContent content =
       co_await run_offloaded(context_.runtime, std::bind_front(decode_file, key, bytes));
+  content.file_bytes = size;
+  co_return content;
+}
+
+Task<TailSpool::FileContent> TailSpool::read_file(Key key) {
+  FileContent content = co_await read_unverified_file(key);
   // After a rollback of single files, the directory's position does not cover every block.
   for (const HistoryPosition& position : std::views::reverse(content.history_positions)) {
     if (!co_await is_in_history(position)) co_return {};
@@ -374,7 +395,8 @@ Task<> TailSpool::replay_frames(Key key, FrameConsumer consume) {
 }
 
 void TailSpool::reset_file_state(Tail& tail) {
-  disk_bytes_ -= std::exchange(tail.file_bytes, 0);
+  disk_bytes_ -= std::exchange(tail.file_bytes, 0) + std::exchange(tail.adopted_bytes, 0);
+  tail.adopted_end_index.reset();
   tail.first_index = tail.contiguous_index = 0;
   tail.written_end = {};
 }
@@ -387,6 +409,23 @@ Task<> TailSpool::remove_file(Key key) {
   std::ignore = co_await context_.runtime.get_disk().remove(get_path(key));
 }
 
+// The replica of such a file may stay closed.
+Task<> TailSpool::inspect_adopted_files() {
+  std::vector<Key> keys;
+  for (const auto& [key, tail] : tails_) {
+    if (tail.needs_inspection() && keys.size() < kMaxInspectionsPerSweep) keys.push_back(key);
+  }
+  for (const Key& key : keys) {
+    const Semaphore::Permit permit = co_await read_permits_.acquire();
+    const FileContent content = co_await read_unverified_file(key);
+    const auto entry = tails_.find(key);
+    if (entry == tails_.end() || !entry->second.needs_inspection()) continue;
+    entry->second.adopted_end_index = content.frames.empty() ? 0 : content.frames.back().to.index;
+    entry->second.adopted_bytes = content.file_bytes;
+    disk_bytes_ += content.file_bytes;
+  }
+}
+
 Task<> TailSpool::remove_obsolete_files() {
   const Semaphore::Permit permit = co_await write_mutex_.acquire();
   size_t visited_count = 0;
@@ -394,8 +433,9 @@ Task<> TailSpool::remove_obsolete_files() {
     const Key key = entry->first;
     if (const Tail& tail = entry->second; tail.has_file) {
       const std::optional<uint64_t> pointer_index = get_pointer_index_(key);
-      if (tail.is_discarded || !pointer_index ||
-          (tail.written_end.index != 0 && tail.written_end.index <= *pointer_index)) {
+      const std::optional<uint64_t> end_index =
+          tail.written_end.index != 0 ? tail.written_end.index : tail.adopted_end_index;
+      if (tail.is_discarded || !pointer_index || (end_index && *end_index <= *pointer_index)) {
         co_await remove_file(key);
         if (tails_[key].unwritten_frames.empty()) tails_.erase(key);
       }
@@ -408,6 +448,7 @@ Task<> TailSpool::remove_obsolete_files() {
 Task<> TailSpool::run_sweeps() {
   while (true) {
     co_await sleep_for(context_.runtime, kSweepInterval);
+    co_await inspect_adopted_files();
     co_await remove_obsolete_files();
   }
 }

@@ -48,6 +48,9 @@ class TailSpool {
   void release_shard(const Key& key);
   // Also removes the shard's file, so that the next replay reads the log.
   void discard_shard(const Key& key);
+  // Call it periodically with StorageEngine::get_append_failure_count. After an increase, the disk
+  // can be full, so the spool removes its files and writes none for a while.
+  void record_append_failures(uint64_t failure_count);
   // For a planned stop. Writes the frames of all shards whose replay would not be negligible.
   Task<> write_all_tails();
 
@@ -68,6 +71,9 @@ class TailSpool {
     uint64_t first_index = 0;       // At which the file's first frame starts.
     uint64_t contiguous_index = 0;  // At which the frames after the file's last gap start.
     LogPosition written_end;        // Unset until a file of an earlier process has been read.
+    // Of a file of an earlier process that no replica has read, once a sweep has inspected it.
+    uint64_t adopted_bytes = 0;
+    std::optional<uint64_t> adopted_end_index;
     TimePoint last_frame_time;
     TimePoint resume_time = TimePoint::min();  // Of a shard that was too fast for the spool.
 
@@ -75,12 +81,16 @@ class TailSpool {
                                     uint64_t min_block_cost_bytes) const {
       return unwritten_cost_bytes >= (has_file ? min_block_cost_bytes : min_file_cost_bytes);
     }
+    [[nodiscard]] bool needs_inspection() const {
+      return has_file && file_bytes == 0 && !adopted_end_index;
+    }
     void record_written_frames(const std::vector<Frame>& frames);
   };
   struct FileContent {
     std::vector<Frame> frames;
     std::vector<HistoryPosition> history_positions;  // One for each block.
     uint64_t intact_bytes = 0;
+    uint64_t file_bytes = 0;
   };
 
   [[nodiscard]] bool is_short_of_memory() const { return 2 * unwritten_bytes_ > max_memory_bytes_; }
@@ -94,11 +104,13 @@ class TailSpool {
   Task<Status> store_history_position();
   Task<> run_writes();
   Task<> run_sweeps();
+  Task<> inspect_adopted_files();
   Task<> remove_obsolete_files();
   void drop_inactive_tails();
   Task<> write_tails(uint64_t min_file_cost_bytes, uint64_t min_block_cost_bytes);
   Task<Status> write_tail(Key key, uint64_t last_index);
   [[nodiscard]] static FileContent decode_file(const Key& key, const Buffer& bytes);
+  Task<FileContent> read_unverified_file(Key key);
   Task<FileContent> read_file(Key key);
   Task<> remove_file(Key key);
 
@@ -114,6 +126,8 @@ class TailSpool {
   absl::btree_map<std::pair<uint64_t, uint64_t>, uint64_t> verified_transaction_counts_;
   size_t unwritten_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
+  uint64_t append_failure_count_ = 0;
+  TimePoint write_resume_time_ = TimePoint::min();
   bool is_open_ = false;
   bool is_write_due_ = false;
   Signal write_signal_{context_.runtime};

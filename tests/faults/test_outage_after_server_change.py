@@ -142,6 +142,26 @@ def test_shard_fails_back_from_a_primary_with_only_its_manifest(
         database.check_pages()
 
 
+def test_shard_fails_back_from_a_primary_with_a_part_of_its_layers(
+    minio, start_small_cluster, create_client
+):
+    with contextlib.closing(LayerRefusingProxy(minio.bucket_url.split("/")[2])) as proxy:
+        location = f"--object-store=http://{proxy.address}/pages"
+        cluster = start_small_cluster(location, FAST_RETENTION_OPTION, environment=CREDENTIALS)
+        database = GeneratedDatabase(cluster, create_client(cluster, 60))
+        database.move_shard("shard-1")
+        database.append_pages(256)
+        database.wait_for_flush()
+        reader = create_client(cluster).open_database("db")
+        cluster.kill_node("shard-1")
+        wait_until(lambda: database.list_shards()[0]["server"] == "shard-2", "the shard fails over")
+        check_page_is_readable(reader, reader.get_commit_lsn())
+        proxy.has_refused_layer = True
+        cluster.start_node("shard-1")
+        database.check_pages()
+        proxy.has_refused_layer = False
+
+
 def test_shard_with_an_empty_tail_serves_no_page_with_a_restarted_log_minority(
     start_small_cluster, create_client
 ):
