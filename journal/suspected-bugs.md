@@ -39,7 +39,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | What happens | Evidence | Source |
 |---|---|---|
 | In an outage of the store, flushes and merges of unpublished layers evict layers that reads need from a full cache. | by reading | journal/bugs/bug-compaction-evicts-published-layers.md, journal/independent-tests.md |
-| A new primary that has only some of its layers when the store fails keeps the shard for the catch-up timeout of 10 minutes. A later fix for migrations has no test; after a failover, any fetched block still prevents the failback. | by reading | journal/bugs/bug-degraded-successor-stays-primary.md, journal/bugs/bug-failover-drops-cache-in-store-outage.md |
+| A new primary that has only some of its layers when the store fails keeps the shard for the catch-up timeout of 10 minutes. A later fix for migrations has no test. | by reading | journal/bugs/bug-degraded-successor-stays-primary.md, journal/bugs/bug-failover-drops-cache-in-store-outage.md |
 | After all shard servers lost their disks during an outage of the store, one replay stopped for over 5 s and 1,016 reads failed. After an upgrade from 0.2.0 during such an outage, cached layers were not served. | seen once | journal/unreleased-work.md, journal/independent-tests.md |
 | In an outage, a long chain of local layers can wait behind chains that need the store, if it is of an FSM key or 64 hedges have stalled. | by reading | journal/bugs/bug-queued-reads-exhaust-memory.md |
 | Waiting appends of a log without a majority may cause refusals for the worker's other logs. Stalled clients get the scans of healthy ones refused for 2 s, and all tokens for the whole cluster count as one database. | by reading | journal/independent-tests.md, journal/bugs/bug-unread-replies-exceed-memory-budget.md |
@@ -52,7 +52,6 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | A joining log member without etcd or peers is never replaced, and a failover never uses a draining server. A controller that reaches one server of each role keeps its term, and shards that only FSM reads need never fail back. | by reading | journal/independent-tests.md, journal/bugs/bug-controller-without-object-store.md |
 | A log leader whose replies are up to 0.9 s late is never replaced. A shard server with expired credentials once stayed up. | by reading | journal/bugs/bug-late-server-is-not-suspected.md, journal/independent-tests.md |
 | With log workers at half a core, suspicions and elections fed each other, and 2,936 writers of an active fleet failed. | seen once | journal/unreleased-work.md |
-| Removed log servers delay the relay of an FSM read by 1.25 s each, after the current ones have failed. | by reading | journal/bugs/bug-relay-tries-removed-log-servers.md |
 | Without controllers, a Python read below the retention LSN took 7.5 s to fail. | seen once | journal/independent-tests.md |
 | A read-back that fails more often than every 4 minutes retains the database's log until that ends. A merge whose catch-up needs over 10 minutes is aborted, and any split cancels one. | by reading | journal/read-back.md, journal/bugs/bug-merge-outlasts-its-command.md |
 | A query on a read replica waited for over three minutes under truncations and `VACUUM FULL`, in one of two runs. It was not diagnosed. | seen once | journal/compute-replicas.md (Independent test) |
@@ -74,7 +73,6 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | The periodic scrub reads 8 MiB/s, so a worker's daily pass over 2 TB takes three days. The background audit samples 16 pages in 5.5 s and no state pages; the brief asks that rot and replay bugs be caught across 10^10 pages. | by reading | src/integrity/behavior.md (Scrub, Audit) |
 | A source's replication slot stays, and retains WAL until its disk is full, after a killed import, a deleted database or a follower's removal. A warning or a manual step stands in place of a fix. | by reading | docs/postgresql.md, journal/tenants.md (Follower) |
 | SIGTERM unmounts a mount under a running PostgreSQL, with only a warning. | by reading | src/cli/mount_command.cc, docs/postgresql.md (Mount) |
-| A full disk evicts no file of the tail spool, and the file of a replica that stays closed is neither counted nor removed. | by reading | journal/tail-spool.md |
 | `PagestoreReadsFailing` misses timeouts of whole requests. | by reading | journal/independent-tests.md, deploy/alerts.yml |
 | One stopped log keeps its three servers unready until it resumes or is deleted, so the documented rolling restart cannot proceed on `/health/ready`. | by reading | journal/bugs/bug-stopped-log-is-not-reported.md |
 | Usage is understated: layers that a branch shares count for no database after their writer's deletion, and a change of the controller loses up to 10 minutes of reads. | by reading | docs/operations.md (Usage and limits) |
