@@ -128,20 +128,31 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
     is_stopping = context_.host.should_stop();
     // Is repeated, because the server can ignore it before its program has started.
     if (is_stopping) process_->send_signal(SIGINT);
-    if (!is_ready_ && co_await directory_->is_server_ready()) {
+    co_await update_server_status();
+    if (!is_ready_ && accepts_connections_) {
       is_ready_ = true;
       log_info("server_ready", {{"lsn", start_lsn},
                                 {"writer_epoch", history_.writer_epoch},
                                 {"pid", process_->get_server_id()}});
     }
     if (is_ready_ && update_size_limit_settings()) process_->send_signal(SIGHUP);
-    get_metrics().is_ready.Set(is_ready_ && !is_stopping ? 1 : 0);
+    get_metrics().is_ready.Set(accepts_connections_ && !is_stopping ? 1 : 0);
     if (is_ready_ && !std::exchange(history_.has_served, true)) {
       context_.host.report_ready(start_lsn, context_.options.http_port);
     }
     if (!status_) break;
   }
   co_return status_;
+}
+
+// A smart shutdown refuses connections for as long as any session lasts. After the start, only a
+// changed file is read, so a stalled or damaged cache disk does not end an idle server.
+Task<> Instance::update_server_status() {
+  const Node* node = directory_->get_tree().find_node("postmaster.pid");
+  const timespec time = node != nullptr ? node->modification_time : timespec{};
+  const timespec previous_time = std::exchange(status_modification_time_, time);
+  if (!is_ready_ || time.tv_sec != previous_time.tv_sec || time.tv_nsec != previous_time.tv_nsec)
+    accepts_connections_ = co_await directory_->is_server_ready();
 }
 
 bool Instance::update_size_limit_settings() {

@@ -32,6 +32,7 @@ class Instance {
   [[nodiscard]] TimePoint get_deadline() const {
     return role_->get_confirmation_time() + context_.options.store_timeout;
   }
+  Task<> update_server_status();
   // Returns true after a change.
   bool update_size_limit_settings();
   void record_failure(const Error& error);
@@ -42,7 +43,9 @@ class Instance {
   InstanceHistory& history_;
   Status status_;
   Signal state_changed_{runtime_};
-  bool is_ready_ = false;
+  bool is_ready_ = false;  // Stays true during a shutdown.
+  bool accepts_connections_ = false;
+  timespec status_modification_time_{};  // Of postmaster.pid.
   std::unique_ptr<Role> role_;
   std::unique_ptr<MountedDirectory> directory_;
   std::optional<GuardedProcess> process_;

@@ -10,6 +10,7 @@ from pathlib import Path
 import psycopg2
 import pytest
 
+from tests.support import postgres
 from tests.support.cluster import fetch_url, wait_until
 
 
@@ -139,3 +140,16 @@ def test_start_loads_only_the_relations_that_are_used(cluster, create_database, 
         (compute.mount_point / path).stat()
     wait_until(lambda: os.path.exists(compute.mount_point / path), "the size is readable")
     assert (compute.mount_point / path).stat().st_size == 8192
+
+
+def test_health_check_fails_during_a_smart_shutdown(create_database, start_compute):
+    create_database()
+    compute = start_compute()
+    with compute.open_session() as session:
+        assert is_healthy(compute)
+        postgres.run_program(
+            "pg_ctl", "stop", "--mode=smart", "--no-wait", "-D", compute.mount_point
+        )
+        wait_until(lambda: not is_healthy(compute), "the health check fails", 20)
+        assert session.run_sql("select 1") == [(1,)]
+    assert compute.wait_for_exit() == 0
