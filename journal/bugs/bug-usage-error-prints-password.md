@@ -15,6 +15,7 @@ Omitting only the arguments with a password was not enough: the shell splits `pa
 
 **Missed at first.** An independent test of this fix, by a model, still got the secret from three inputs. A token was printed in an unknown option, such as `--token`.
 Only the first `password` of a value was examined, so `dbname=passwords` hid the keyword. And a list was checked before its split only if it had `://`, which `--etcd` does not need.
+[A later test](../independent-test-of-connectors-3.md), by a model, got a token from `-tTOKEN` and from `--token "Bearer TOKEN"`, because only the start of a value was examined. Now the whole argument is.
 
 **Test.** `test_usage_error_omits_the_password` in `tests/security/test_passwords_in_usage_errors.py`.
 

@@ -51,9 +51,8 @@ Status check_value_has_no_secret(std::string_view text) {
 
 // An unquoted connection string consists of any number of arguments.
 bool may_precede_secret(std::string_view argument) {
-  const std::string_view value = argument.substr(argument.find('=') + 1);  // npos + 1 is 0.
   return argument.starts_with(kSourceOption) || !check_value_has_no_secret(argument) ||
-         has_token_prefix(value);
+         argument.find(kTokenPrefix) != std::string_view::npos;
 }
 
 // Describes the unexpected arguments by the names of their options only.

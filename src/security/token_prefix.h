@@ -5,9 +5,11 @@
 
 namespace pagestore {
 
-// Returns true if text starts with the base64url form of `{"`, as the header of a token does.
+// The base64url form of `{"`, with which the header of a token starts.
+constexpr std::string_view kTokenPrefix = "eyJ";
+
 [[nodiscard]] inline bool has_token_prefix(std::string_view text) {
-  return text.starts_with("eyJ");
+  return text.starts_with(kTokenPrefix);
 }
 
 }  // namespace pagestore

@@ -38,6 +38,8 @@ NODE = ["log-server", "--check-config", "--name=a", "--data-directory=a"]
         ["database", "list", "--token", TOKEN],
         ["database", "list", f"dbname=passwords {SOURCE}"],
         [*NODE, "--object-store=./a", f"--etcd=user:{PASSWORD},b@127.0.0.1:1"],
+        ["database", "list", f"-t{TOKEN}"],
+        ["database", "list", "--token", f"Bearer {TOKEN}"],
     ],
     ids=[
         "unquoted_value",
@@ -57,6 +59,8 @@ NODE = ["log-server", "--check-config", "--name=a", "--data-directory=a"]
         "token_after_unknown_option",
         "keyword_in_earlier_value",
         "comma_in_list_without_scheme",
+        "token_in_short_option",
+        "token_after_scheme",
     ],
 )
 def test_usage_error_omits_the_password(tmp_path, arguments):
