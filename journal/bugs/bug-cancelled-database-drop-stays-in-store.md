@@ -20,9 +20,11 @@ A followed source can still do that, with the same result as on its stock standb
 - A source whose last page of `pg_database` was zeroed or cut off lost the intact files of the databases in that page at the first compute's start. The step is now skipped if `pg_database_oid_index` has an entry
   without a line pointer. Damage that leaves the index consistent, such as a changed `xmin`, still looks like a drop; the files then remain until retention passes that start.
 - The refusal was at the creation of `PG_VERSION`, when the removal that a failed `CREATE DATABASE` has logged can still be in the WAL buffers. So 29 of 30 immediate repetitions with the same `OID` failed.
-  PostgreSQL flushes the WAL with the relation map, before the first relation, so the decision is made there. It lists the store's relations, but only if the former map was present at `PG_VERSION`.
+  PostgreSQL flushes the WAL with the relation map, before the first relation, so the decision is made there. It lists the store's relations, but only for an OID that the server has removed.
+
+The refusal at first [missed the other tablespaces](bug-reused-oid-gets-rows-of-other-tablespace.md).
 
 **Tests.** `test_repeated_drop_of_a_database_removes_it_from_the_store` in `tests/versions/test_compute_on_later_versions.py`, and `tests/compute/test_orphaned_databases.py`.
 
-**Cost.** A start reads `pg_database` and one of its indexes, and `CREATE DATABASE` one size. Until the next start, the store keeps the dropped data. [A cancelled move](bug-cancelled-database-move-reappears.md) is not covered,
+**Cost.** A start reads `pg_database` and one of its indexes. Until the next start, the store keeps the dropped data. [A cancelled move](bug-cancelled-database-move-reappears.md) is not covered,
 because its database has a row.

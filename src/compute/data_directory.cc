@@ -47,6 +47,11 @@ std::optional<Lsn> DataDirectory::parse_wal_path(std::string_view path) const {
   return name->get_start_lsn(parts_.wal.get_start_cursor().segment_size);
 }
 
+std::optional<uint32_t> DataDirectory::parse_database_oid(const std::string& directory_path) const {
+  const auto segment = postgres::parse_segment_path(directory_path + "/0", get_major_version());
+  return segment ? std::optional(segment->fork_id.relation.directory.database_oid) : std::nullopt;
+}
+
 Lsn DataDirectory::get_oldest_wal_lsn() const {
   if (const Node* directory = tree_.find_node("pg_wal")) {
     for (const auto& [name, node] : directory->children) {
@@ -95,12 +100,38 @@ void DataDirectory::mark_unlogged_files(const postgres::ForkSegment& new_segment
   }
 }
 
+// check_oid_reuse can create a removed directory again.
+bool DataDirectory::can_cache_missing_name(const EntryName& name) const {
+  const auto oid = parse_database_oid(tree_.get_node(name.parent_id).get_child_path(name.name));
+  return !oid || !removed_oids_.contains(*oid);
+}
+
 Task<Reply<Attributes>> DataDirectory::look_up_entry(EntryName name) {
   const Node& directory = tree_.get_node(name.parent_id);
   if (!co_await parts_.catalog.load_relation(directory.get_child_path(name.name)))
     co_return ErrorReply(std::errc::io_error);
   if (Node* node = directory.find_child(name.name)) co_return add_reference(*node);
   co_return ErrorReply(std::errc::no_such_file_or_directory);
+}
+
+// A failed CREATE DATABASE logs the removal of each directory of its OID that exists, so this
+// function creates those that the store has.
+Task<Reply<>> DataDirectory::check_oid_reuse(uint32_t database_oid) {
+  auto directories = co_await parts_.catalog.list_stored_directories(database_oid);
+  if (!directories) co_return ErrorReply(std::errc::io_error);
+  bool has_former_relations = false;
+  for (const DirectoryId& directory : *directories) {
+    const std::string path = postgres::get_directory_path(directory, get_major_version());
+    // No relation can be created in a dropped tablespace.
+    if (tree_.find_node(path.substr(0, path.rfind('/'))) == nullptr) continue;
+    tree_.add_directory(path);
+    has_former_relations = true;
+  }
+  if (!has_former_relations) co_return {};
+  co_return refuse_change(
+      fmt::format("the reuse of oid={} after an interrupted statement has removed its files",
+                  database_oid),
+      "repeat the statement, since its failure logs the removal");
 }
 
 // The kernel has looked up the name.
@@ -119,24 +150,17 @@ Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
   // Only CREATE DATABASE with STRATEGY WAL_LOG starts with this file. Unlike the record of a file
   // copy, its records keep the store's former content of the directory.
   if (name.name == "PG_VERSION" && directory.children.empty() && parts_.saved_files != nullptr) {
-    const Result<bool> is_stored = co_await parts_.catalog.has_stored_database(directory.path);
-    if (!is_stored) co_return ErrorReply(std::errc::io_error);
-    if (*is_stored) reused_directory_paths_.insert(directory.path);
+    if (const auto oid = parse_database_oid(directory.path); oid && removed_oids_.contains(*oid))
+      reused_oids_.insert(*oid);
     parts_.template_check.start_copy(directory.path);
   }
   // The statement flushes the WAL before its first relation, and so any record of the removal.
-  if (segment && reused_directory_paths_.erase(directory.path) != 0) {
-    const Result<bool> is_stored =
-        co_await parts_.catalog.has_stored_relations(segment->fork_id.relation.directory);
-    if (!is_stored) co_return ErrorReply(std::errc::io_error);
-    if (*is_stored) {
-      co_return refuse_change(
-          fmt::format("the reuse of {} after an interrupted statement has removed it",
-                      directory.path),
-          "repeat the statement, since its failure logs the removal");
-    }
-  }
   if (segment) {
+    if (const uint32_t oid = segment->fork_id.relation.directory.database_oid;
+        reused_oids_.erase(oid) != 0) {
+      if (const Reply<> reply = co_await check_oid_reuse(oid); !reply)
+        co_return ErrorReply(reply.error());
+    }
     const Reply<> reply = co_await parts_.template_check.check_copy(directory.path);
     if (!reply) co_return ErrorReply(reply.error());
   }
@@ -198,6 +222,10 @@ Task<Reply<>> DataDirectory::remove_entry(EntryName name) {
   if (!directory.children.at(name.name)->children.empty())
     co_return ErrorReply(std::errc::directory_not_empty);
   parts_.template_check.cancel_copy(path);
+  if (const auto oid = parse_database_oid(path)) {
+    removed_oids_.insert(*oid);
+    reused_oids_.erase(*oid);
+  }
   tree_.remove_entry(directory, name.name);
   co_return {};
 }

@@ -36,6 +36,7 @@ class DataDirectory final : public fuse::FileSystem {
   // Returns the lowest LSN that a slot needs here or after a replacement, or kMaxLsn.
   [[nodiscard]] Lsn get_slot_restart_lsn() const;
 
+  [[nodiscard]] bool can_cache_missing_name(const fuse::EntryName& name) const override;
   Task<Reply<fuse::Attributes>> look_up_entry(fuse::EntryName name) override;
   Task<Reply<fuse::Attributes>> create_node(fuse::EntryName name, mode_t mode,
                                             std::string link_target) override;
@@ -68,8 +69,10 @@ class DataDirectory final : public fuse::FileSystem {
   [[nodiscard]] fuse::Attributes make_attributes(const Node& node) const;
   [[nodiscard]] fuse::Attributes add_reference(Node& node) const;
   [[nodiscard]] std::optional<Lsn> parse_wal_path(std::string_view path) const;
+  [[nodiscard]] std::optional<uint32_t> parse_database_oid(const std::string& directory_path) const;
   [[nodiscard]] std::shared_ptr<FileContent> create_content(const std::string& path) const;
   [[nodiscard]] Reply<> check_change(std::string_view path) const;
+  Task<Reply<>> check_oid_reuse(uint32_t database_oid);
   Task<Reply<>> save_files();
   Task<Reply<>> update_slot_restart_lsn();
   [[nodiscard]] Reply<> add_name(Node& node, const fuse::EntryName& name);
@@ -79,9 +82,10 @@ class DataDirectory final : public fuse::FileSystem {
   FileTree& tree_;
   pid_t postmaster_id_ = -1;
   absl::flat_hash_set<fuse::NodeId> open_node_ids_;
-  // Of databases in creation whose former relation map was in the store, until their first
-  // relation.
-  absl::flat_hash_set<std::string> reused_directory_paths_;
+  // The databases of which this server has removed a directory, possibly without a record.
+  absl::flat_hash_set<uint32_t> removed_oids_;
+  // Those of removed_oids_ that STRATEGY WAL_LOG is creating, until their first relation.
+  absl::flat_hash_set<uint32_t> reused_oids_;
   Lsn slot_restart_lsn_ = kMaxLsn;  // Includes temporary slots, and those that are being created.
   Semaphore slot_mutex_;
 };

@@ -1,7 +1,7 @@
 #include "compute/relation_catalog.h"
 
 #include "compute/relation_file.h"
-#include "postgres/state/state_keys.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore::compute {
 namespace {
@@ -9,6 +9,7 @@ namespace {
 using Files = std::vector<std::shared_ptr<RelationFile>>;
 
 constexpr size_t kForksPerBatch = 512;
+constexpr size_t kConcurrentSizeReadCount = 16;
 
 void append_segments(PageCache& cache, const ForkListing& fork, Files& files) {
   postgres::ForkSegment segment{fork.fork_id};
@@ -104,23 +105,22 @@ Task<Status> RelationCatalog::load_directory(std::string directory_path) {
   co_return {};
 }
 
-Task<Result<bool>> RelationCatalog::has_stored_database(std::string directory_path) {
-  const auto segment =
-      postgres::parse_segment_path(directory_path + "/0", cache_.get_context().major_version);
-  if (!segment) co_return false;
-  const ForkId map_id{postgres::make_relation_map_id(segment->fork_id.relation.directory)};
-  CO_ASSIGN_OR_RETURN(const ForkSize size, co_await store_.read_current_size(map_id));
-  co_return size.exists;
-}
-
-Task<Result<bool>> RelationCatalog::has_stored_relations(DirectoryId directory) {
-  CO_ASSIGN_OR_RETURN(const auto fork_ids, co_await store_.list_current_fork_ids());
-  for (const ForkId& fork_id : fork_ids) {
-    if (fork_id.relation.directory != directory) continue;
-    CO_ASSIGN_OR_RETURN(const ForkSize size, co_await store_.read_current_size(fork_id));
-    if (size.exists) co_return true;
+Task<Result<std::set<DirectoryId>>> RelationCatalog::list_stored_directories(
+    uint32_t database_oid) {
+  CO_ASSIGN_OR_RETURN(auto fork_ids, co_await store_.list_current_fork_ids());
+  std::erase_if(fork_ids, [database_oid](const ForkId& fork_id) {
+    return fork_id.relation.directory.database_oid != database_oid;
+  });
+  std::vector<ForkSize> sizes(fork_ids.size());
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      cache_.get_context().scheduler, fork_ids.size(), kConcurrentSizeReadCount, [&](size_t index) {
+        return store_result(store_.read_current_size(fork_ids[index]), sizes[index]);
+      }));
+  std::set<DirectoryId> directories;
+  for (size_t index = 0; index < fork_ids.size(); ++index) {
+    if (sizes[index].exists) directories.insert(fork_ids[index].relation.directory);
   }
-  co_return false;
+  co_return directories;
 }
 
 }  // namespace pagestore::compute

@@ -2,6 +2,8 @@
 // no sizes.
 #pragma once
 
+#include <set>
+
 #include "compute/database_store.h"
 #include "compute/file_tree.h"
 #include "compute/page_cache.h"
@@ -23,10 +25,9 @@ class RelationCatalog {
   // Both have no effect for a path of another kind.
   Task<Status> load_relation(std::string file_path);
   Task<Status> load_directory(std::string directory_path);
-  // Returns true if directory_path is that of a database whose relation map is in the store.
-  Task<Result<bool>> has_stored_database(std::string directory_path);
-  // Lists all relations of the store.
-  Task<Result<bool>> has_stored_relations(DirectoryId directory);
+  // Returns the directories in which the store has a relation of that database. Lists all
+  // relations.
+  Task<Result<std::set<DirectoryId>>> list_stored_directories(uint32_t database_oid);
 
  private:
   // Loads all forks of the first unloaded relations in the inclusive range. Returns false if it has

@@ -68,8 +68,11 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
 
 // The kernel caches an entry without a node as a missing name.
 Task<Reply<Attributes>> look_up_optional_entry(FileSystem& file_system, EntryName name) {
-  const Reply<Attributes> reply = co_await file_system.look_up_entry(std::move(name));
-  if (!reply && reply.error() == std::errc::no_such_file_or_directory) co_return Attributes{};
+  const Reply<Attributes> reply = co_await file_system.look_up_entry(name);
+  if (!reply && reply.error() == std::errc::no_such_file_or_directory &&
+      file_system.can_cache_missing_name(name)) {
+    co_return Attributes{};
+  }
   co_return reply;
 }
 

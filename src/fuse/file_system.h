@@ -70,6 +70,10 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
+  // Must return false for a name that can appear without a request of the kernel.
+  [[nodiscard]] virtual bool can_cache_missing_name(const EntryName& /*name*/) const {
+    return true;
+  }
   // Each success of these four gives the kernel one reference to the node.
   virtual Task<Reply<Attributes>> look_up_entry(EntryName name) = 0;
   // mode includes the file type. link_target is empty unless that is S_IFLNK.

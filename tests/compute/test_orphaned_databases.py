@@ -89,3 +89,35 @@ def test_oid_is_refused_only_until_a_failed_creation_has_logged_the_removal(
     compute.kill()
     query = "select from pg_class where relname = 'item'"
     assert start_compute().run_sql(query, database="shop") == []
+
+
+@pytest.mark.parametrize("tablespace", ["pg_default", "other"])
+def test_reused_oid_gets_no_former_rows_of_any_tablespace(
+    cluster, create_database, start_compute, tablespace
+):
+    create_database()
+    # The background writer would keep its descriptors of the removed files.
+    settings = {"autovacuum": "off", "bgwriter_lru_maxpages": 0}
+    compute = start_compute(**settings)
+    compute.run_sql(*CREATE_TABLESPACE, "create tablespace other location ''")
+    # The copy follows the physical order of pg_class, so the table is not its first relation.
+    compute.run_sql(
+        "create table item tablespace space as select 0",
+        "cluster pg_class using pg_class_oid_index",
+        database="template1",
+    )
+    compute.run_sql("create database shop oid 30000")
+    compute.run_sql("insert into item select generate_series(1, 1000)", database="shop")
+    compute.run_sql("checkpoint", DELETION.format("shop"))
+    for pattern in ("base/30000", "pg_tblspc/*/*/30000"):
+        shutil.rmtree(next(compute.mount_point.glob(pattern)))
+    creation = f"create database shop oid 30000 tablespace {tablespace}"
+    with pytest.raises(psycopg2.Error, match="Operation not supported"):
+        compute.run_sql(creation)
+    compute.run_sql(creation)
+    compute.stop()
+    compute.start(settings=settings)
+    assert compute.run_sql("table item", database="shop") == [(0,)]
+    assert (compute.mount_point / "base/30000").exists() == (tablespace == "pg_default")
+    compute.stop()
+    cluster.verify_database("db")
