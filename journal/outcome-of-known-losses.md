@@ -59,4 +59,4 @@ The attempts on leads were made by three independent tests, by models, on the un
 | Lead | `--lost` accepts a server that is still replaying | Open after an attempt: accepted in one of three runs, without a loss | [test](independent-test-of-operations-2.md), [leads](suspected-bugs.md) |
 | Lead | A late hand-over undoes a migration | Open after an attempt that did not reproduce it. By the code, it marks a restarted server as stopping, which moves primaries and changes no data | [test](independent-test-of-operations-2.md), [leads](suspected-bugs.md) |
 | Lead | Imports and local clusters of 0.2.0 lack `consistent_lsn`, or the mark of a copy | Not tried | [leads](suspected-bugs.md) |
-| Lead | Relations above 1 GB, a source's power loss, `--from-archive` on S3, and a finding in a branch had never run | Refuted for the first three. The last found [a false success of `scrub`](bugs/bug-archive-recovery-forgets-unshared-finding.md). A backup that spans such a `FILE_COPY`, and `file_copy_method = clone`, were not tried | [test](independent-test-of-operations-2.md), [leads](suspected-bugs.md) |
+| Lead | Relations above 1 GB, a source's power loss, `--from-archive` on S3, and a finding in a branch had never run | Refuted for the first three. The last found [a false success of `scrub`](bugs/bug-archive-recovery-forgets-unshared-finding.md). A backup that spans such a `FILE_COPY`, and `file_copy_method = clone`, were [right too](independent-test-of-connectors-3.md) | [test](independent-test-of-operations-2.md), [leads](suspected-bugs.md) |

@@ -24,7 +24,6 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | A copy of the store from long before a deletion can bring back the log of a voter that was down, without a warning, if another voter's disk is lost. | by reading | journal/bugs/bug-recovery-counts-lagging-voter-as-lost.md |
 | For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` stayed null, and `audit` ignores its unreadable pages. A copy of a local cluster that 0.2.0 saved last is not recognized as a copy, and may reach its original. | seen once | journal/independent-tests.md (Leads), journal/bugs/bug-audit-fails-without-backup-manifest.md |
 | A shard server that is paused or cut off for over a minute during the deletion of a database can upload a layer afterwards, which stays in the object store. | by reading | journal/bugs/bug-late-upload-survives-deletion.md |
-| Never tried: relations above 1 GB on a compute or in a backup that spans a `FILE_COPY`, `file_copy_method = clone`, and a power loss of a source. | by reading | journal/independent-tests.md, journal/compute-independent-test.md, journal/postgres-versions.md, journal/proven-wal-end.md |
 
 ## Crashes and memory
 
@@ -54,7 +53,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | With log workers at half a core, suspicions and elections fed each other, and 2,936 writers of an active fleet failed. | seen once | journal/unreleased-work.md |
 | Without controllers, a Python read below the retention LSN took 7.5 s to fail. | seen once | journal/independent-tests.md |
 | A read-back that fails more often than every 4 minutes retains the database's log until that ends. A merge whose catch-up needs over 10 minutes is aborted, and any split cancels one. | by reading | journal/read-back.md, journal/bugs/bug-merge-outlasts-its-command.md |
-| A query on a read replica waited for over three minutes under truncations and `VACUUM FULL`, in one of two runs. It was not diagnosed. | seen once | journal/compute-replicas.md (Independent test) |
+| A query on a read replica waited for over three minutes under truncations and `VACUUM FULL`, in one of two runs. A deadlock of stock PostgreSQL with `max_standby_streaming_delay = -1` has that symptom. | seen once | journal/compute-replicas.md (Independent test), journal/independent-test-of-connectors-3.md |
 | A rewrite of a system catalog fails with `No space left on device` while slots need over 512 KiB of mappings. Residuals that exceed the quota by 4 GiB, as after a large index build, replace the server, which ends every connection. | by reading | docs/compute.md, src/compute/behavior.md |
 | `bench.compute_failover` had not ended after 130 s; whether it was slow or stuck is unknown. The next run took 146 s. | seen once | journal/main-job-steps.md, journal/promise-check.md |
 | **Capacity.** On 48 saturated servers, 6 of 144 writers got no acknowledgement for 30 s. Above a worker's capacity, appends lose a third of their throughput. | seen once | journal/scale-out.md, docs/limits.md |

@@ -10,6 +10,8 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A branch kept its parent's timeline, so a WAL archive mixed two histories](bug-branch-keeps-parent-timeline.md)
 - [After a cancelled `DROP DATABASE`, the store keeps the database's files](bug-cancelled-database-drop-stays-in-store.md)
 - [A cancelled `ALTER DATABASE ... SET TABLESPACE` reappears at each start](bug-cancelled-database-move-reappears.md)
+- [A reused database OID got dropped rows of another tablespace](bug-reused-oid-gets-rows-of-other-tablespace.md)
+- [A compute's health check passed during a smart shutdown](bug-compute-health-ignores-smart-shutdown.md)
 - [Commit timestamps and origins became NULL after a clean restart](bug-commit-timestamp-lost-with-origin.md)
 - [A complete overlay was mounted under the name of another database](bug-complete-overlay-of-another-database.md)
 - [A cut-off or paused compute answered from the state before its successor](bug-compute-answers-after-its-successor.md)
