@@ -12,7 +12,22 @@ from pagestore import Client, Credentials
 from tests.support import postgres
 from tests.support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster
 from tests.support.disks import Disks
+from tests.support.events import recorded_events
 from tests.support.network import enter_network_namespace
+
+
+@pytest.fixture(autouse=True)
+def check_events(request):
+    """Fails a test whose programs log an event that no mark `expects_events` names.
+
+    The tests of two directories damage data in most cases, and judge the outcome themselves.
+    """
+    recorded_events.clear()
+    yield
+    if request.path.parent.name not in ("faults", "compatibility"):
+        marks = request.node.iter_markers("expects_events")
+        names = recorded_events.keys() - {name for mark in marks for name in mark.args}
+        assert not names, f"unexpected events: {[recorded_events[name] for name in names]}"
 
 
 @pytest.fixture(autouse=True)

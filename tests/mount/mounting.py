@@ -12,6 +12,7 @@ from typing import Any
 from tests.oracle.database import OracleDatabase
 from tests.support import postgres
 from tests.support.cluster import wait_until
+from tests.support.events import record_events
 
 
 class Mount:
@@ -31,6 +32,8 @@ class Mount:
     def __exit__(self, *_: object) -> None:
         self.kill()
         subprocess.run(["fusermount3", "-u", "-z", "-q", self.mount_point], check=False)
+        if self.log_path.exists():
+            record_events(self.log_path.read_text(errors="replace"))
 
     def start(self, *options: str) -> Any:
         """Returns the command's JSON result, or raises RuntimeError with its standard error."""

@@ -16,6 +16,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
+from tests.support.events import record_events
+
 T = TypeVar("T")
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -103,8 +105,9 @@ class Cluster:
             self.stop()
         # pytest shows this output if the test has failed.
         for log_file in sorted(self.directory.glob("logs/*.log")):
-            last_lines = log_file.read_text(errors="replace").splitlines()[-30:]
-            print(f"--- {log_file.name}", *last_lines, sep="\n")
+            text = log_file.read_text(errors="replace")
+            record_events(text)
+            print(f"--- {log_file.name}", *text.splitlines()[-30:], sep="\n")
         shutil.rmtree(self.directory, ignore_errors=True)
         assert not excess_ratios, f"peak memory over budget: {excess_ratios}"
 
@@ -136,8 +139,9 @@ class Cluster:
             timeout=COMMAND_TIMEOUT_SECONDS,
             group=group_id,
         )
+        error_text = result.stderr.decode(errors="replace")
+        record_events(error_text)
         if check and result.returncode != 0:
-            error_text = result.stderr.decode(errors="replace")
             raise RuntimeError(f"{command} exited with status {result.returncode}: {error_text}")
         return result
 

@@ -13,6 +13,7 @@ import psycopg2
 
 from tests.support import postgres
 from tests.support.cluster import Cluster, fetch_url, wait_until
+from tests.support.events import record_events
 
 Rows = list[tuple[Any, ...]]
 
@@ -54,6 +55,7 @@ class Compute:
     def __exit__(self, *_: object) -> None:
         self.kill()
         subprocess.run(["fusermount3", "-u", "-z", "-q", self.mount_point], check=False)
+        record_events(self.read_log())
         # pytest shows this output if the test has failed.
         print(f"--- {self.log_path}", *self.read_log().splitlines()[-40:], sep="\n")
 
