@@ -11,6 +11,7 @@
 #include "compute/received_wal.h"
 #include "metadata/history.h"
 #include "postgres/state/detached_configuration.h"
+#include "postgres/state/restored_settings.h"
 #include "protocol/origin_messages.h"
 #include "wal_server/timelines.h"
 
@@ -63,6 +64,24 @@ Task<Status> check_route_has_origin(const ComputeContext& context) {
                        id);
 }
 
+bool replaces_source(const ComputeContext& context, const ComputeFiles& saved,
+                     const WalPosition& position) {
+  return (has_source_mark(saved) || has_follower_mark(saved, position.active_writer_epoch)) &&
+         !wal_server::is_copy(context.database.get_route());
+}
+
+// The source's applications would otherwise continue with other settings and access rules.
+Status check_source_configuration(const std::filesystem::path& config_file,
+                                  const std::string& mount_point) {
+  // The paths are compared as text, because this thread serves the mount.
+  const auto default_file = std::filesystem::absolute(mount_point) / "postgresql.conf";
+  if (config_file.lexically_normal() != default_file.lexically_normal()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the import has no postgresql.conf, because its source kept that outside its "
+                    "data directory, as on Debian. Give every compute and replica the source's "
+                    "files with `-- -c config_file=FILE`, or FILE=/dev/null for the defaults");
+}
+
 }  // namespace
 
 Task<Result<bool>> check_database_and_program(const ComputeContext& context,
@@ -85,12 +104,11 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
   CO_RETURN_IF_ERROR(co_await check_route_has_origin(context));
   CO_ASSIGN_OR_RETURN(const auto writers, co_await database.announce_compute(0));
   // open_first_writer refuses a connected follower.
-  if (!writers.has_other_writer) {
-    CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
-    if (has_follower_mark(files, position.active_writer_epoch))
-      CO_RETURN_IF_ERROR(co_await check_source_has_shut_down(context, position.cursor));
-  }
-  co_return writers.has_predecessor || writers.has_other_writer;
+  if (writers.has_other_writer) co_return true;
+  CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
+  if (has_follower_mark(files, position.active_writer_epoch))
+    CO_RETURN_IF_ERROR(co_await check_source_has_shut_down(context, position.cursor));
+  co_return writers.has_predecessor || replaces_source(context, files, position);
 }
 
 Task<Status> check_source_has_shut_down(const ComputeContext& context,
@@ -130,6 +148,8 @@ Task<Status> check_configuration(const ComputeContext& context,
   std::error_code error;
   const auto prepared_count = static_cast<size_t>(std::distance(
       std::filesystem::directory_iterator(writer.get_directory() / "pg_twophase", error), {}));
+  CO_ASSIGN_OR_RETURN(const bool lacks_main_file,
+                      postgres::has_generated_main_file(writer.get_directory()));
   CO_RETURN_IF_ERROR(write_hba_check_directory(writer, state.control_file));
   std::vector<ChildProcess> queries;  // Their destructors block, so the mount must end first.
   ReceivedWal wal(context.runtime, context.database, cursor, cursor.end_lsn);
@@ -141,9 +161,15 @@ Task<Status> check_configuration(const ComputeContext& context,
   CO_RETURN_IF_ERROR(co_await directory.mount_files(writer.get_directory(), {}));
   CO_RETURN_IF_ERROR(co_await check_archive_mode(context, command));
   // For the last, PostgreSQL checks combinations of settings and loads shared_preload_libraries.
-  constexpr std::array kNames{
-      "port",      "listen_addresses",      "unix_socket_directories",   "hba_file",
-      "wal_level", "max_replication_slots", "max_prepared_transactions", "shared_memory_size"};
+  constexpr std::array kNames{"port",
+                              "listen_addresses",
+                              "unix_socket_directories",
+                              "hba_file",
+                              "config_file",
+                              "wal_level",
+                              "max_replication_slots",
+                              "max_prepared_transactions",
+                              "shared_memory_size"};
   for (const char* name : kNames) {
     CO_ASSIGN_OR_RETURN(auto query, start_setting_query(command, name, context.options.owner));
     queries.push_back(std::move(query));
@@ -153,6 +179,10 @@ Task<Status> check_configuration(const ComputeContext& context,
     while (!queries[index].has_exited()) co_await sleep_for(context.runtime, 1ms);
     CO_ASSIGN_OR_RETURN(values[kNames[index]], read_setting(queries[index], context.options.owner));
   }
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await context.database.get_wal_position());
+  if (lacks_main_file && replaces_source(context, saved, position))
+    CO_RETURN_IF_ERROR(
+        check_source_configuration(values["config_file"], context.options.mount_point));
   CO_RETURN_IF_ERROR(check_state_settings(values, saved, prepared_count));
   // The file can be on the mount, which this thread serves.
   CO_ASSIGN_OR_RETURN(auto hba_check,

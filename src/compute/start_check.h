@@ -8,7 +8,7 @@
 namespace pagestore::compute {
 
 // Checks the database, the program and the syntax of its options. Returns true if a start would
-// fence a running writer. Can be cancelled.
+// fence a running writer or replace a source, and so needs check_configuration. Can be cancelled.
 Task<Result<bool>> check_database_and_program(const ComputeContext& context,
                                               std::vector<std::string> command);
 

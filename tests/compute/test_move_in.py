@@ -99,3 +99,42 @@ def test_compute_has_the_commits_of_a_source_that_has_run_again(sources, scratch
             return
         notes = compute.run_sql(NOTES_QUERY)
         check_promise(notes == [("followed,missed",)], f"the compute has notes={notes}")
+
+
+@pytest.mark.parametrize("keeps_configuration", [True, False])
+def test_move_of_a_debian_server_needs_a_choice_of_its_configuration(
+    sources, scratch_directory, keeps_configuration
+):
+    primary = sources.start_primary({"default_text_search_config": "german"})
+    primary.stop()
+    directory = sources.create_directory()
+    for name in ("postgresql.conf", "pg_hba.conf"):
+        (primary.data_directory / name).rename(directory / name)
+    with (directory / "pg_hba.conf").open("a") as file:
+        file.write("local all blocked reject\n")
+    with (directory / "postgresql.conf").open("a") as file:
+        file.write(f"data_directory = '{primary.data_directory}'\n")
+        file.write(f"hba_file = '{directory}/pg_hba.conf'\n")
+    primary.start(f"--config_file={directory}/postgresql.conf")
+    sources.import_server(primary)
+    with sources.start_follower(primary) as follower:
+        sources.wait_for_log(follower, insert_note(primary, "followed"))
+        primary.stop()
+        follower.terminate()
+
+    sources.cluster.run("database", "branch", "copy", f"--from={DATABASE_NAME}")
+    with Compute(sources.cluster, "copy", scratch_directory / "copy") as copy:
+        copy.start()
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        with pytest.raises(RuntimeError, match="-c config_file=FILE"):
+            compute.start()
+        path = directory / "postgresql.conf" if keeps_configuration else "/dev/null"
+        compute.start(settings={"config_file": path})
+        assert (
+            compute.get_postmaster_pid()
+            and not (primary.data_directory / "postmaster.pid").exists()
+        )
+        if keeps_configuration:
+            assert compute.run_sql("SHOW default_text_search_config") == [("german",)]
+            query = "SELECT user_name FROM pg_hba_file_rules WHERE auth_method = 'reject'"
+            assert compute.run_sql(query) == [(["blocked"],)]

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kMainName = "postgresql.conf";
 constexpr std::string_view kAutomaticName = "postgresql.auto.conf";
+constexpr std::string_view kGeneratedHeading = "# Written by pagestore restore;";
 constexpr std::string_view kOverridesHeading = "\n# Added by pagestore restore.\n";
 
 constexpr std::array kLimitNames{"max_connections", "max_worker_processes", "max_wal_senders",
@@ -92,9 +93,8 @@ std::string format_overrides(const DetachedSettings& settings, const RequiredSet
 Status write_if_missing(const DataDirectoryWriter& writer, std::string_view name,
                         std::string_view content) {
   if (std::error_code error; exists(writer.get_directory() / name, error)) return {};
-  return writer.write_file(
-      name, to_bytes(fmt::format("# Written by pagestore restore; the base backup has no {}.\n{}",
-                                 name, content)));
+  return writer.write_file(name, to_bytes(fmt::format("{} the base backup has no {}.\n{}",
+                                                      kGeneratedHeading, name, content)));
 }
 
 Status append_settings(const DataDirectoryWriter& writer, std::string_view name,
@@ -127,6 +127,11 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
   return append_settings(
       writer, kAutomaticName,
       overrides + format_missing_parameters(settings.values, required.parameters));
+}
+
+Result<bool> has_generated_main_file(const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(directory / kMainName));
+  return to_text(content).starts_with(kGeneratedHeading);
 }
 
 Status add_missing_overrides(const std::filesystem::path& directory) {

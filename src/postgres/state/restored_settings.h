@@ -27,6 +27,9 @@ struct RequiredSettings {
 // a mount, a compute and a replica all get their settings from this function.
 Status write_restored_settings(const DataDirectoryWriter& writer, const RequiredSettings& required);
 
+// Returns true if write_restored_settings has had to create postgresql.conf in directory.
+Result<bool> has_generated_main_file(const std::filesystem::path& directory);
+
 // For a data directory of release 0.3.0 or earlier, whose overrides ALTER SYSTEM RESET ALL removes.
 // Appends to postgresql.conf those whose settings postgresql.auto.conf still has, which changes no
 // effective value. Has no effect on another directory.
