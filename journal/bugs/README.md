@@ -6,6 +6,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 ## Mounts, computes and restore
 
 - [ALTER SYSTEM ends the inheritance of logged settings](bug-alter-system-ends-inherited-settings.md)
+- [Moving a Debian server in dropped its configuration](bug-move-in-drops-debian-configuration.md)
 - [A compute on a branch consumed its parent's subscription](bug-branch-consumes-parent-subscription.md)
 - [A branch kept its parent's timeline, so a WAL archive mixed two histories](bug-branch-keeps-parent-timeline.md)
 - [After a cancelled `DROP DATABASE`, the store keeps the database's files](bug-cancelled-database-drop-stays-in-store.md)

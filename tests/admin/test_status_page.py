@@ -108,6 +108,7 @@ def check_drawn_ranges(browser):
     assert boxes[4][2] == boxes[5][2] > boxes[1][2]
 
 
+@pytest.mark.expects_events("corruption_found", "image_failed")
 def test_page_shows_load_split_quarantine_and_failed_node(start_cluster, browser, write_workload):
     cluster = start_cluster(
         "--controllers=2", "--shard-servers=3", "--workers=1", "--memory-mib=512", has_hooks=True

@@ -77,6 +77,7 @@ def test_read_at_the_lsn_after_a_page_header(cluster, create_client, segment, li
 
 
 @pytest.mark.parametrize("library", ["cpp", "python"])
+@pytest.mark.expects_events("corruption_found", "image_failed")
 def test_failed_page_is_reported_at_the_lsn_after_a_page_header(cluster, create_client, library):
     cluster.run("database", "create", "db", "--shards=1")
     database, wal = create_client(cluster).open_database("db"), WalGenerator()

@@ -6,6 +6,8 @@ import pytest
 
 from tests.support.cluster import wait_until
 
+pytestmark = pytest.mark.expects_events("corruption_found", "image_failed")
+
 WORKLOAD = """
 duration_seconds = 2
 warmup_seconds = 0

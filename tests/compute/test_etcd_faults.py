@@ -3,6 +3,8 @@
 import os
 import signal
 
+pytestmark = pytest.mark.expects_events("etcd_refused", "lease_failed")
+
 
 def test_server_restarts_during_an_outage_and_continues_after_a_recovery(
     cluster, create_database, start_compute

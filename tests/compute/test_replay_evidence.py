@@ -7,6 +7,10 @@ import pytest
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import open_bug, wait_for_promise
 
+pytestmark = pytest.mark.expects_events(
+    "corruption_found", "image_failed", "mismatched_page_replaced"
+)
+
 
 @pytest.fixture
 def cluster(start_cluster):

@@ -11,6 +11,10 @@ from tests.mount.test_copy_of_repaired_page import replace_stored_bytes
 from tests.support.cluster import wait_until
 from tests.support.stored_objects import list_objects
 
+pytestmark = pytest.mark.expects_events(
+    "corruption_found", "corruption_repaired", "image_failed", "page_not_checked"
+)
+
 INTACT_BYTES, DAMAGED_BYTES = b"intact1", b"broken1"
 # The damaged block of the layer has only pages of these tables besides the sequence.
 PADDING = "create table {} as select generate_series(1, 20000)"

@@ -4,12 +4,18 @@ import os
 import re
 from types import SimpleNamespace
 
+import pytest
+
 from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.test_quarantine import advance_retention, create_database, source
 from tests.mount.mounting import Mount
 from tests.mount.test_copy_with_quarantine import PAGE_SIZE
 from tests.support.cluster import wait_until
 from tests.support.stored_objects import list_objects
+
+pytestmark = pytest.mark.expects_events(
+    "corruption_found", "corruption_repaired", "page_not_checked"
+)
 
 __all__ = ["create_database", "source"]
 

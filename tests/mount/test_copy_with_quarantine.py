@@ -10,6 +10,8 @@ from tests.faults.test_quarantine import create_database, source
 from tests.mount.mounting import Mount
 from tests.support.cluster import wait_until
 
+pytestmark = pytest.mark.expects_events("corruption_found", "image_failed", "page_not_checked")
+
 __all__ = ["create_database", "source"]
 
 PAGE_SIZE = 8192

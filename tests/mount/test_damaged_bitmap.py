@@ -7,6 +7,8 @@ import pytest
 
 from tests.mount.test_mount import mount, source
 
+pytestmark = pytest.mark.expects_events("overlay_bitmap_damaged")
+
 __all__ = ["mount", "source"]
 
 

@@ -2,9 +2,13 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from tests.faults.test_quarantine import create_database, source
 from tests.faults.test_restore_without_failed_fsm import quarantine_leaf
 from tests.mount.mounting import Mount
+
+pytestmark = pytest.mark.expects_events("corruption_found", "image_failed")
 
 __all__ = ["create_database", "source"]
 

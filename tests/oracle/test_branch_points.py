@@ -57,6 +57,7 @@ def rebuild_merged_layer(branch):
     assert "log" in [finding["repaired_from"] for finding in report["findings"]], report
 
 
+@pytest.mark.expects_events("corruption_found", "corruption_repaired")
 def test_branches_within_records_survive_merge_and_expiry_of_parent(
     cluster, sources, start_server, create_database
 ):

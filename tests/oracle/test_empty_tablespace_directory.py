@@ -7,6 +7,8 @@ from tests.oracle.sources import DATABASE_NAME, insert_note
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import make_key
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 
 @pytest.mark.parametrize("has_files", [True, False])
 def test_backup_without_tablespace_files_is_refused(sources, create_client, has_files):

@@ -9,6 +9,8 @@ from tests.oracle.test_import_input import read_validation_refusal
 from tests.support import postgres
 from tests.support.open_bugs import check_promise, open_bug
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 
 def consume_ids(count):
     return f"DO $$BEGIN FOR i IN 1..{count} LOOP PERFORM txid_current(); COMMIT; END LOOP; END$$;"

@@ -8,6 +8,8 @@ from tests.oracle.sources import insert_note
 from tests.oracle.test_import_input import read_import_refusal, read_validation_refusal
 from tests.support.postgres import grant_to_server_user
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 CREATE_TABLESPACE = """CREATE TABLESPACE embedded LOCATION '';
     CREATE TABLE item TABLESPACE embedded AS SELECT 7 AS id;"""
 

@@ -18,6 +18,8 @@ from tests.support.stored_objects import (
     wait_for_log_removal,
 )
 
+pytestmark = pytest.mark.expects_events("corruption_found", "corruption_repaired", "image_failed")
+
 COPY_STATEMENT = "CREATE DATABASE copy TEMPLATE original STRATEGY FILE_COPY"
 # A shard flushes at its idle timeout only after this much log.
 FILLER_STATEMENT = "INSERT INTO filler SELECT generate_series(1, 10000)"

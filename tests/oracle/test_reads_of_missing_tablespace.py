@@ -8,6 +8,8 @@ from tests.oracle.test_incomplete_backups import CREATE_TABLESPACE
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import make_key
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 
 def import_standby_backup(sources, primary):
     standby = sources.start_standby(sources.take_backup(primary), primary)

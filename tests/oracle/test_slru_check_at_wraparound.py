@@ -8,6 +8,8 @@ from tests.oracle.sources import insert_note
 from tests.oracle.test_import_input import read_validation_refusal
 from tests.support import postgres
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 IDS_PER_OFFSET_SEGMENT = 65536
 LAST_SEGMENT_NUMBER = 0xFFFF
 

@@ -7,6 +7,8 @@ from tests.oracle.test_import_input import read_validation_refusal
 from tests.oracle.test_incomplete_backups import CREATE_TABLESPACE
 from tests.support.postgres import get_import_options
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 
 def take_tar_backup(sources, sql_before, sql_during):
     """Returns the primary, and its backup without WAL."""

@@ -14,6 +14,8 @@ from tests.support.postgres import (
 )
 from tests.support.wal_generator import make_key
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 
 def take_manual_backup(server, backup_directory, copy_script):
     server.run_sql(f"""

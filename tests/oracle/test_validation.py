@@ -13,6 +13,8 @@ from tests.support.cluster import wait_until
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import make_key
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 PG_CLASS_KEY = make_key(0, Relation(1663, 5, 1259))
 TAR_OPTIONS = ("--format=tar", "--wal-method=none")
 CREATE_DATABASE = f"{CREATE_TABLESPACE} CREATE DATABASE moved OID 50000 TABLESPACE embedded;"

@@ -10,6 +10,8 @@ from tests.restore.test_restore import move_counters_before_wraparound
 from tests.support import postgres
 from tests.support.postgres import PostgresServer
 
+pytestmark = pytest.mark.expects_events("database_not_readable")
+
 MEMBERS_PER_SEGMENT = 32 * 1636
 
 

@@ -184,6 +184,7 @@ def test_never_reuses_ids_of_open_subtransactions(start_server, create_database,
         assert restored.run_sql("SELECT count(*) FROM events") == "0"
 
 
+@pytest.mark.expects_events("lease_failed")
 def test_restores_after_history_is_dropped(start_server, create_database, scratch_directory):
     server = start_server()
     database = create_database(Recording.start(server), 4, stripe_size=1, keeps_history=False)

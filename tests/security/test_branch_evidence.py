@@ -8,6 +8,8 @@ from pagestore import PagestoreError
 
 from tests.support.wal_generator import PAGE_SIZE, WalGenerator, make_key, pack_relation
 
+pytestmark = pytest.mark.expects_events("corruption_found", "image_failed", "finding_not_shared")
+
 
 def append_hint_image(wal, key, image):
     reference = struct.pack("<BBHHHB", 0, 0x10, 0, PAGE_SIZE, 0, 2)
