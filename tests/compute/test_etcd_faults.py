@@ -3,6 +3,8 @@
 import os
 import signal
 
+import pytest
+
 pytestmark = pytest.mark.expects_events("etcd_refused", "lease_failed")
 
 
