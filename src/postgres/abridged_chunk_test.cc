@@ -41,7 +41,10 @@ void expect_original_effects(const TestRecord& record, size_t max_retained_size)
   size_t retained_size = 0;
   const Buffer abridged =
       abridge_chunk(make_initial_cursor(), chunk, 100'003, &retained_size, 0).value();
-  const Buffer with_raw_wal = abridge_chunk(make_initial_cursor(), chunk).value();
+  size_t retained_size_with_raw_wal = 0;
+  const Buffer with_raw_wal =
+      abridge_chunk(make_initial_cursor(), chunk, 100'003, &retained_size_with_raw_wal).value();
+  EXPECT_LE(retained_size_with_raw_wal, max_retained_size + chunk.size() + chunk.size() / 100);
   EXPECT_LE(retained_size, max_retained_size);
   EXPECT_LT(abridged.size(), 256 * kKiB);
   EXPECT_LT(with_raw_wal.size(), abridged.size() + chunk.size() + chunk.size() / 100);

@@ -333,10 +333,15 @@ void FaultInjector::slow_down_disk() {
   schedule(draw_fault_duration(), [this, &faults] { faults = healthy_disk_; });
 }
 
-// Prefers a log server, because few runs would otherwise have a failed write of a journal.
+// Often adds a log server, because few runs would otherwise have a failed write of a journal.
 void FaultInjector::fail_disk() {
-  SimulatedNode& node =
-      (random_.draw_boolean(0.5) ? *unreliable_log_server_ : choose_server()).get_node();
+  SimulatedServer& server = choose_server();
+  fail_disk_of_node(server.get_node());
+  if (random_.draw_boolean(0.5) && &server != unreliable_log_server_)
+    fail_disk_of_node(unreliable_log_server_->get_node());
+}
+
+void FaultInjector::fail_disk_of_node(SimulatedNode& node) {
   DiskFaults& faults = node.get_disk().get_faults();
   const double probability = random_.draw_boolean(0.5) ? 1 : 0.1;
   const uint64_t kind = random_.draw_below(3);

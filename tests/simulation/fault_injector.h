@@ -65,6 +65,7 @@ class FaultInjector {
   void degrade_network();
   void slow_down_disk();
   void fail_disk();
+  void fail_disk_of_node(SimulatedNode& node);
   void lose_disk();
   void lose_disk_of_only_follower();
   void corrupt_disk();

@@ -1,4 +1,5 @@
 // What a database with little traffic costs, and how far its archive lags.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/metrics.h"
@@ -118,6 +119,9 @@ TEST_F(SlowDatabaseTest, HourAtThreeKilobytesPerSecondCostsFewRequests) {
   EXPECT_LT(write_count - pointer_copies.size(), 70);
   EXPECT_LE(pointer_copies.size(), 16);
   EXPECT_LT(marker_count, 32);
+  // An open bug: journal/bugs/bug-marker-requests-grow-with-workers.md.
+  const uint64_t total_call_count = object_store.call_count - first_call_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(total_call_count, 250), "total_call_count");
 }
 
 TEST_F(SlowDatabaseTest, RecordIsArchivedWithinTheDelayAndAnOutageShowsAsLag) {
