@@ -3,7 +3,9 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "base/version.h"
 #include "controller/database_validator.h"
+#include "controller/log_archiving.h"
 #include "controller/log_release.h"
 #include "controller/manifest_repair.h"
 #include "controller/retention_rules.h"
@@ -39,6 +41,8 @@ LeaseExpiry get_lease_expiry(const TermContext& context) {
 }
 
 constexpr Duration kMemberBackupDelay = 1s;
+// An earlier log server reports a request for unarchived entries as damage.
+constexpr uint32_t kFirstVersionWithArchivedRetention = 8;
 
 auto get_replica_id(const LogMemberRecord& member) {
   return std::tie(member.worker, member.disk_uuid);
@@ -72,17 +76,31 @@ Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWrite
 }
 
 // Returns the pointers for advance_retention. They move the retention LSN only if the backup has
-// their manifests, because the log cannot reproduce the images that these name.
+// their manifests, because the log cannot reproduce the images that these name. The archive must
+// reach the new LSN too, because a recovery from the archive starts at a retained entry.
+// archived_lsn caches the archive's end between calls.
 Task<Result<std::vector<ShardPointer>>> save_prepared_pointers(const TermContext& context,
                                                                BackupWriter& backups,
                                                                DatabaseId database_id,
-                                                               std::vector<ShardPointer> pointers) {
+                                                               std::vector<ShardPointer> pointers,
+                                                               LogStatus log, Lsn& archived_lsn) {
   const DatabaseRecord* database = context.catalog.find_database(database_id);
   if (database == nullptr) co_return make_missing_database_error(database_id);
   if (database->retention.lsn == database->retention.target_lsn) co_return pointers;
   DatabaseRecord next = *database;
   advance_retention(next, pointers, get_cluster_time_ms(context), get_lease_expiry(context));
   if (next.retention.lsn == database->retention.lsn) co_return std::vector<ShardPointer>();
+  if (*next.branch) archived_lsn = std::max(archived_lsn, (*next.branch)->point.cursor.end_lsn);
+  if (next.retention.lsn > archived_lsn &&
+      get_active_version() >= kFirstVersionWithArchivedRetention) {
+    const Result<Lsn> lsn =
+        co_await archive_up_to_lsn(context, database_id, std::move(log), next.retention.lsn);
+    if (!lsn) {
+      log_warning("retention_failed", {{"database_id", database_id}, {"error", lsn.error()}});
+      co_return std::vector<ShardPointer>();
+    }
+    archived_lsn = *lsn;
+  }
   co_return co_await backups.save_database(database_id);
 }
 
@@ -297,7 +315,8 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
   CO_ASSIGN_OR_RETURN(const std::vector<ShardPointer> pointers,
                       co_await load_manifest_pointers(context_.metadata_store, database_id));
   CO_ASSIGN_OR_RETURN(const std::vector<ShardPointer> saved_pointers,
-                      co_await save_prepared_pointers(context_, backups_, database_id, pointers));
+                      co_await save_prepared_pointers(context_, backups_, database_id, pointers,
+                                                      log, state.archived_lsn));
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
       database_id, [this, &state, saved_pointers, log_end = log.cursor](auto& edit) -> Status {
         const uint64_t now_ms = get_cluster_time_ms(context_);

@@ -39,7 +39,8 @@ class RetentionManager {
     bool has_released_references = false;  // By a branch, since the last collection started.
     // The longest delay of the next round, if something has changed since the last one started.
     Duration requested_delay = Duration::max();
-    Lsn commit_lsn;  // At the last round, or at the first activity.
+    Lsn commit_lsn;    // At the last round, or at the first activity.
+    Lsn archived_lsn;  // A lower bound of the archive's end.
     // The highest pointer revision and the placed shard count at the last collection.
     std::pair<uint64_t, size_t> collected_version;
     std::pair<uint64_t, Lsn> released_bound;  // Of the last release, unless that has failed.
