@@ -4,6 +4,7 @@
 #include "controller/manifest_repair.h"
 #include "controller/retention_rules.h"
 #include "integrity/finding_log.h"
+#include "metadata/replaced_name.h"
 #include "protocol/shard_messages.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr Duration kSearchTimeout = 20s;  // The leader can search its archive.
 constexpr Duration kFlushTimeout = 2s;
+constexpr Duration kReplacedLeaderWait = 1s;
 constexpr Duration kMaxPublicationWait = 20s;
 constexpr size_t kConcurrentLoadCount = 32;
 
@@ -46,7 +48,14 @@ Task<Result<BranchPoint>> find_inherited_point(const TermContext& context, Datab
   for (auto ancestors = parent.branch->value_or(BranchRecord{}).ancestors;
        !ancestors.empty() && lsn < ancestors.back().lsn; ancestors.pop_back()) {
     const DatabaseId ancestor_id = ancestors.back().database_id;
-    if (context.catalog.find_database(ancestor_id) == nullptr) continue;
+    const DatabaseRecord* const ancestor = context.catalog.find_database(ancestor_id);
+    if (ancestor == nullptr) continue;
+    // The log of a replaced database has a leader only if its former disks have returned.
+    if (is_replaced_name(ancestor->name, ancestor_id) &&
+        !co_await context.call_log_leader(GetLogStatusRequest{ancestor_id},
+                                          context.runtime.get_time() + kReplacedLeaderWait)) {
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(const auto log, co_await prepare_log(context, {ancestor_id, lsn}));
     if (log.point) co_return *log.point;
   }

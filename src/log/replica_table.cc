@@ -5,6 +5,7 @@
 #include "log/journal_replay.h"
 #include "log/stored_log.h"
 #include "metadata/history_guard.h"
+#include "metadata/replaced_name.h"
 #include "metadata/worker_catalog.h"
 #include "runtime/retry.h"
 
@@ -249,7 +250,7 @@ void ReplicaTable::track_former_disk(const DatabaseRoute& route, RouteOrigin ori
                                                member.disk_uuid != context.node.disk_uuid);
     }
   }
-  if (has_former_disk) {
+  if (has_former_disk && !is_replaced_name(route.name, route.database_id)) {
     former_disk_revisions_[route.database_id] = route.revision;
   } else {
     former_disk_revisions_.erase(route.database_id);
@@ -396,11 +397,14 @@ size_t ReplicaTable::count_recovering_replicas() const {
   size_t replica_count = former_disk_revisions_.size();
   for (const auto& [database_id, log] : logs_) {
     const Replica& replica = *log.replica;
-    if (replica.find_route() == nullptr) continue;
+    const DatabaseRoute* const route = replica.find_route();
+    // A replaced database takes no commits, and its log is normally stopped for good.
+    if (route == nullptr || is_replaced_name(route->name, database_id)) continue;
     replica_count += replica.is_recovering() || replica.is_incomplete_on_disk() ||
                      (!has_leader(replica) && has_timed_out(log.leader_loss_time));
   }
   for (const auto& [database_id, joining] : joining_routes_) {
+    if (is_replaced_name(joining.route.name, database_id)) continue;
     replica_count +=
         has_timed_out(joining.start_time) && !former_disk_revisions_.contains(database_id);
   }

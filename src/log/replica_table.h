@@ -91,7 +91,7 @@ class ReplicaTable {
   // The logs whose epoch is being read from etcd.
   absl::btree_map<DatabaseId, JoiningLog> joining_routes_;
   // The logs that still have a former disk of this worker as a member, with their routes'
-  // revisions.
+  // revisions. It omits those of replaced databases.
   absl::btree_map<DatabaseId, uint64_t> former_disk_revisions_;
   // On worker 0, the keys of former_disk_revisions_ whose member's worker no longer exists.
   absl::btree_set<DatabaseId> removed_worker_log_ids_;

@@ -84,6 +84,22 @@ Task<Result<ShardMap>> ArchiveCopier::read_initial_map() {
   }
 }
 
+Task<Result<bool>> ArchiveCopier::has_wal_after(Lsn lsn) {
+  CO_RETURN_IF_ERROR(co_await list_source_objects());
+  const auto range = std::ranges::find_if(
+      ranges_, [lsn](const Archive::ObjectRange& object) { return object.last_lsn > lsn; });
+  if (range == ranges_.end()) co_return false;
+  for (uint64_t index = range->first_index;;) {
+    const auto entries = co_await read_valid_entries(index, kBatchBytes);
+    if (!entries && is_damage(entries.error())) co_return false;
+    CO_RETURN_IF_ERROR(entries);
+    for (const LogEntryPtr& entry : *entries) {
+      if (entry->position.lsn > lsn) co_return entry->start_cursor.end_lsn <= lsn;
+    }
+    index += entries->size();
+  }
+}
+
 Task<Status> ArchiveCopier::list_source_objects() {
   CO_ASSIGN_OR_RETURN(ranges_, co_await archive_.list_objects(source_id_, std::nullopt));
   CO_ASSIGN_OR_RETURN(epoch_starts_, co_await EpochStarts::load_starts(object_store_, source_id_));

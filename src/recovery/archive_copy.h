@@ -32,6 +32,8 @@ class ArchiveCopier {
   // Returns the first map of the log. Returns kNotFound or kCorruption unless the archive starts
   // with an empty log, which that of a branch does not.
   Task<Result<ShardMap>> read_initial_map();
+  // Returns true if an intact entry continues the WAL that ends at lsn.
+  Task<Result<bool>> has_wal_after(Lsn lsn);
   // Precedes the following calls.
   Task<Status> list_source_objects();
   // Returns kCorruption if the archive has an entry of another epoch at the index of the last of

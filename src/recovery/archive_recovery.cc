@@ -1,5 +1,7 @@
 #include "recovery/archive_recovery.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "integrity/finding_log.h"
@@ -200,7 +202,7 @@ class SuccessorPlanner {
       if (pointer.position.lsn <= lsn) continue;
       plan.add_warning(fmt::format(
           "its archive lacks index={}, although the layers of database_id={} have commits up to "
-          "lsn={}; if the store is a copy, complete it and begin again",
+          "lsn={}; if the store is a copy, complete it, delete this database and begin again",
           copy.last_source_index + 1, former.id, pointer.position.lsn));
       break;
     }
@@ -352,6 +354,57 @@ Task<Status> save_replacement(ObjectStore& object_store, const DatabaseRecord& f
   co_return co_await store_recovered_backup(object_store, former, /*has_backup=*/true);
 }
 
+// former_id is one of the databases that plan has replaced.
+Task<Status> compare_replaced_archive(Scheduler& scheduler, ObjectStore& object_store,
+                                      DatabaseId former_id, DatabasePlan& plan) {
+  const auto ancestors = plan.record.branch->value_or(BranchRecord{}).ancestors;
+  const auto former = std::ranges::find(ancestors, former_id, &BranchRecord::Ancestor::database_id);
+  const Lsn copied_lsn = former != ancestors.end() ? former->lsn : Lsn{};
+  ArchiveCopier copier(scheduler, object_store, former_id);
+  const Result<bool> has_later_wal = co_await copier.has_wal_after(copied_lsn);
+  if (!has_later_wal) {
+    // No successor needs that archive, so the recovery continues.
+    plan.add_warning(fmt::format("the archive of the replaced database_id={} is unreadable: {}",
+                                 former_id, has_later_wal.error()));
+  }
+  if (!has_later_wal.value_or(false)) co_return {};
+  const std::vector<DatabaseId> ids = (*plan.record.archive_end)->list_replaced_ids();
+  std::vector<DatabaseId> successor_ids(std::next(std::ranges::find(ids, former_id)), ids.end());
+  successor_ids.push_back(plan.record.id);
+  plan.add_warning(fmt::format(
+      "the archive of the replaced database_id={} now continues after lsn={}, and this database "
+      "lacks those commits; to recover them, delete database_id={} and begin again",
+      former_id, copied_lsn, fmt::join(successor_ids, ",")));
+  co_return {};
+}
+
+// The archive of a replaced database can have been completed since. Its successor can have commits
+// of its own, so the operator chooses between the two histories.
+Task<Status> add_uncopied_archive_warnings(Scheduler& scheduler, ObjectStore& object_store,
+                                           const std::set<DatabaseId>& replaced_ids,
+                                           std::vector<DatabasePlan>& plans) {
+  std::set<DatabaseId> kept_ids;
+  for (const DatabasePlan& plan : plans) {
+    if (!plan.record.is_deleted && replaced_ids.contains(plan.record.id)) {
+      kept_ids.insert(plan.record.id);
+    }
+  }
+  std::vector<std::pair<DatabaseId, DatabasePlan*>> replacements;
+  for (DatabasePlan& plan : plans) {
+    const DatabaseRecord& record = plan.record;
+    if (record.is_deleted || !*record.archive_end || is_replaced_name(record.name, record.id))
+      continue;
+    for (const DatabaseId former_id : (*record.archive_end)->list_replaced_ids()) {
+      if (kept_ids.contains(former_id)) replacements.emplace_back(former_id, &plan);
+    }
+  }
+  co_return co_await run_concurrently(
+      scheduler, replacements.size(), kConcurrentDatabaseCount, [&](size_t index) {
+        return compare_replaced_archive(scheduler, object_store, replacements[index].first,
+                                        *replacements[index].second);
+      });
+}
+
 }  // namespace
 
 std::string make_replaced_name(const DatabaseRecord& record) {
@@ -428,7 +481,7 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
     }
     plans.push_back(std::move(*successor));
   }
-  co_return {};
+  co_return co_await add_uncopied_archive_warnings(scheduler, object_store, replaced_ids, plans);
 }
 
 Task<Status> save_successors(Scheduler& scheduler, ObjectStore& object_store,

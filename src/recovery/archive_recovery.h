@@ -21,7 +21,9 @@ Task<Status> remove_unused_copies(Scheduler& scheduler, ObjectStore& object_stor
                                   const ClusterInventory& inventory, uint64_t last_id);
 
 // Renames each such database of plans, and appends its successor, with the ID first_id plus its
-// index in plans. A database whose objects do not suffice gets only a warning.
+// index in plans. A database whose objects do not suffice gets only a warning. So does the
+// successor of an earlier recovery that lacks archived entries of the database that it has
+// replaced.
 Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
                             const ClusterInventory& inventory, uint64_t first_id,
                             std::vector<DatabasePlan>& plans);

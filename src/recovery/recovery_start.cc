@@ -1,6 +1,7 @@
 // Implements begin_recovery.
 #include <algorithm>
 
+#include "base/test_hook.h"
 #include "metadata/cluster_version.h"
 #include "metadata/generation_objects.h"
 #include "metadata/lost_disks.h"
@@ -62,6 +63,16 @@ Task<Status> check_unfinished_recovery(MetadataStore& store, ObjectStore& object
                                      generation, min_generation));
 }
 
+// Returns the number of database IDs that a generation skips. Recoveries from two copies of one
+// store start the same generation, and overlays, clients, tokens and timelines know only the ID.
+uint64_t choose_skip_count(uint64_t term_id) {
+  // Successors are placed by remainders of their IDs, which multiples of 7! normally preserve.
+  constexpr uint64_t kStepSize = 5040;
+  constexpr int kRandomBitCount = 22;
+  if (is_test_hook_active("force.recovery.consecutive_ids")) return 0;
+  return kStepSize * (term_id >> (64 - kRandomBitCount));
+}
+
 Task<Status> start_generation(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
                               const ClusterBackup& backup, uint64_t min_generation) {
   CO_ASSIGN_OR_RETURN(const auto lost_disks, co_await load_lost_disks(object_store));
@@ -75,8 +86,9 @@ Task<Status> start_generation(Runtime& runtime, MetadataStore& store, ObjectStor
   CO_ASSIGN_OR_RETURN(const uint64_t last_generation, co_await load_last_generation(object_store));
   const uint64_t base = kGenerationSpan * std::max({backup.position.term / kGenerationSpan + 1,
                                                     last_generation + 1, min_generation});
+  const uint64_t term_id = runtime.get_random() | 1;
   const TermRecord term{
-      .term = base, .last_database_id = base, .term_id = runtime.get_random() | 1};
+      .term = base, .last_database_id = base + choose_skip_count(term_id), .term_id = term_id};
   CO_ASSIGN_OR_RETURN(const StoreIdentityRecord store_identity,
                       co_await write_store_identity(runtime, object_store, backup.cluster_uuid));
   const std::vector<Transaction::Condition> is_empty{{kClusterKey, 0}};

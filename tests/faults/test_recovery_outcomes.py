@@ -229,7 +229,8 @@ def test_replaced_database_keeps_its_name_in_later_recoveries(start_cluster):
 
 
 def test_copy_of_a_failed_run_is_removed_in_a_later_generation(start_cluster):
-    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster = start_cluster(*SMALL_CLUSTER, has_hooks=True)
+    cluster.activate_hook("force.recovery.consecutive_ids")
     wal = create_loaded_database(cluster, "db")
     archive_logs(cluster, "db")
     erase_all_disks(cluster)

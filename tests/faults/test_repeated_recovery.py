@@ -59,7 +59,8 @@ def test_backup_that_is_restored_after_a_run_is_used(start_cluster):
 
 @pytest.mark.parametrize("has_backup", [True, False])
 def test_run_after_an_interrupted_one_has_its_warnings(start_cluster, has_backup):
-    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster = start_cluster(*SMALL_CLUSTER, has_hooks=True)
+    cluster.activate_hook("force.recovery.consecutive_ids")
     _, archive_path = create_database_with_archive_objects(cluster)
     erase_all_disks(cluster)
     archive_path.unlink()
