@@ -19,7 +19,7 @@ A model that had written none of the system followed the manual on real processe
 | `wal follow` and the `follower` service on a successor, whose slot is beyond the archive's end | 2 each, and a pending import |
 | `NAME-lost-ID` with its returned disks: a restore, a branch, a refused compute, a rename, a compute and two further recoveries | 1 |
 | A missing layer, backup or whole archive that is restored for a second run, with branches of branches | 4 |
-| Restores by time and LSN below the branch point of a twice recovered database | 13 |
+| Restores by time and LSN below the branch point of a twice recovered database | 11 |
 | 0.3.0 and this version in turn, with imports, branches, renames, splits, deletions, computes and recoveries before the activation | 5 rolling restarts, 4 recoveries, 136 comparisons |
 | Idle databases and branches whose retention is at the log's end, after 45 restarts of log servers | 4 databases, 2 recoveries |
 | FSM reads beside a window of 1 s, against exports of a database that retains everything | 25 |
