@@ -262,7 +262,10 @@ Status ServerRegistry::check_ready(const std::string& node_name) const {
   }
   if (server->record.node.role != NodeRole::kLogServer) return {};
   for (const DatabaseId id : server->database_ids) {
-    const LogRecord& log = context_.catalog.find_database(id)->log;
+    const DatabaseRecord& database = *context_.catalog.find_database(id);
+    // A replaced database takes no commits, and its log is normally stopped for good.
+    if (is_replaced_name(database.name, id)) continue;
+    const LogRecord& log = database.log;
     if (!log.leaving_members.empty() ||
         std::ranges::any_of(log.members, &LogMemberRecord::is_disk_lost)) {
       return make_error(ErrorCode::kTimeout, "the log of database_id={} is replacing a member", id);
