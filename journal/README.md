@@ -175,6 +175,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [A second independent test of the core](independent-test-of-core-2.md)
 - [An independent test of the operator's tools of 0.3.0](independent-test-of-operations.md)
 - [A second independent test of the operator's tools](independent-test-of-operations-2.md)
+- [A third independent test of the operator's tools](independent-test-of-operations-3.md)
 - [A second independent test of the clients and connectors](independent-test-of-connectors-2.md)
 - [A third independent test of the clients and connectors](independent-test-of-connectors-3.md)
 - [A quick tier of the tests](quick-tier.md)

@@ -29,7 +29,7 @@ The design named the newest LSN that all shards can reconstruct as the branch po
 
 ## Limits
 
-The command copies the log since each database's last backup through one process. It needs one archived entry at or above the retention LSN, so a retention window below the archive's delay can leave no recoverable LSN; it says so.
+The command copies the log since each database's last backup through one process. It needs one archived entry at or above the retention LSN, so retention [waits for the archive](bugs/bug-retention-passes-archive.md).
 
 ## Independent test
 

@@ -67,7 +67,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | What happens | Evidence | Source |
 |---|---|---|
 | Barriers of drops, truncations and database copies go to shards that own no page of them, where the brief says "exactly the shards". An independent reader judged that a breach; P6 got an exception. | by reading | journal/gaps-and-contradictions.md (gap 2), docs/architecture.md |
-| A retention window below the archive's delay of 5 minutes can leave `--from-archive` no recoverable LSN. After that command, a scrub of the cluster fails until each `NAME-lost-ID` is deleted. | by reading | journal/recovery-from-archive.md, docs/operations.md |
+| After `--from-archive`, a scrub of the cluster fails until each `NAME-lost-ID` is deleted. | by reading | journal/recovery-from-archive.md, docs/operations.md |
 | A rollback of etcd that loses only publications is not detected, and a running primary then cannot publish until it restarts. | by reading | journal/metadata-recovery.md (What remains) |
 | Other valid input is refused: a plain backup with a manifest that spans `CREATE TABLESPACE ... LOCATION` (seen), an archive that still has an earlier cluster's segments, and a repacked tar archive with a blocking factor above 20. | seen once | journal/independent-tests.md, journal/database-validation.md |
 | The periodic scrub reads 8 MiB/s, so a worker's daily pass over 2 TB takes three days. The background audit samples 16 pages in 5.5 s and no state pages; the brief asks that rot and replay bugs be caught across 10^10 pages. | by reading | src/integrity/behavior.md (Scrub, Audit) |

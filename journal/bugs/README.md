@@ -98,6 +98,8 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`--from-archive` skipped a former `NAME-lost-ID` that was back in use](bug-archive-recovery-skips-resumed-database.md)
 - [`--from-archive` returned to a layer that a scrub had replaced](bug-archive-recovery-undoes-repair.md)
 - [`--from-archive` refused three log servers of which one was draining](bug-archive-recovery-waits-for-drained-server.md)
+- [A branch of a recovered database waited for the lost log](bug-branch-waits-for-replaced-ancestor.md)
+- [A repeated `--from-archive` ignored a completed archive](bug-completed-archive-is-ignored.md)
 - [A copied local cluster read and wrote the log of its running original](bug-copied-cluster-reaches-original.md)
 - [Some damaged imports of 0.2.0 or earlier count as valid](bug-damaged-early-import-is-valid.md)
 - [One flipped bit in the cluster's backup blocked every recovery](bug-damaged-cluster-backup-blocks-recovery.md)
@@ -124,6 +126,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [An outdated marker in a copy of the store made a recovery erase a database](bug-outdated-copy-marker-erases-successor.md)
 - [After `--from-archive`, a branch served a page that its parent had quarantined](bug-recovered-branch-misses-finding.md)
 - [With nodes of 0.3.0, a recovered database is not a copy](bug-recovered-database-is-no-copy-before-upgrade.md)
+- [Recoveries from two copies of one store gave their databases the same IDs](bug-recoveries-repeat-database-ids.md)
 - [`metadata recover` accepted a copy of the store that left a gap in a log](bug-recovery-accepts-log-gap.md)
 - [`metadata recover` accepted a merged shard without layers](bug-recovery-accepts-merge-without-layers.md)
 - [After a revert, a recovery adopts a publication of the abandoned history](bug-recovery-adopts-abandoned-publication.md)
@@ -156,6 +159,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After a recovery, returning disks dropped a log that had moved](bug-recovery-uses-former-log-members.md)
 - [After a recovery, the release of one lease ended another](bug-release-after-recovery-ends-other-lease.md)
 - [`metadata recover` of 0.2.0 erases an upgraded cluster's etcd, fails, and advises `--abandon`](bug-released-recovery-erases-etcd.md)
+- [No log server was ready while a `NAME-lost-ID` existed](bug-replaced-database-blocks-node-wait.md)
 - [A replica stopped for good at the source's past recovery target](bug-replica-obeys-imported-recovery-target.md)
 - [A client reached another database after a revert of its cluster](bug-reverted-cluster-repeats-ids.md)
 - [A recovery chose a stale backup after etcd was copied key by key](bug-stale-backup-after-etcd-key-copy.md)
@@ -444,6 +448,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [An overlay mounts in an outage although its lease was released](bug-released-lease-stays-recorded.md)
 - [`set-retention` and `release-lease` time out on a slow object store](bug-retention-changes-time-out.md)
 - [Retention cannot free a full object store](bug-retention-needs-free-space.md)
+- [A short retention window left `--from-archive` no LSN to recover](bug-retention-passes-archive.md)
 - [Settings that 0.3.0 has saved keep the source's lines](bug-saved-settings-of-release-keep-source-lines.md)
 - [`scrub` passed with a damaged backup of a deleted parent](bug-scrub-skips-backup-of-deleted-parent.md)
 - [A warm replica never adopted the FSM images of retention](bug-secondary-misses-retention-images.md)
