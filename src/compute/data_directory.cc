@@ -52,6 +52,19 @@ std::optional<uint32_t> DataDirectory::parse_database_oid(const std::string& dir
   return segment ? std::optional(segment->fork_id.relation.directory.database_oid) : std::nullopt;
 }
 
+bool DataDirectory::has_database_directory(uint32_t database_oid) const {
+  const std::string name = std::to_string(database_oid);
+  if (tree_.find_node("base/" + name) != nullptr) return true;
+  const Node* tablespaces = tree_.find_node("pg_tblspc");
+  if (tablespaces == nullptr) return false;
+  for (const auto& [oid, tablespace] : tablespaces->children) {
+    for (const auto& [version, directory] : tablespace->children) {
+      if (directory->find_child(name) != nullptr) return true;
+    }
+  }
+  return false;
+}
+
 Lsn DataDirectory::get_oldest_wal_lsn() const {
   if (const Node* directory = tree_.find_node("pg_wal")) {
     for (const auto& [name, node] : directory->children) {
@@ -147,12 +160,16 @@ Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
   if (const Reply<> reply = check_change(path); !reply) co_return ErrorReply(reply.error());
   const auto segment = postgres::parse_segment_path(path, get_major_version());
   if (segment && !S_ISREG(mode)) co_return ErrorReply(std::errc::operation_not_permitted);
-  // Only CREATE DATABASE with STRATEGY WAL_LOG starts with this file. Unlike the record of a file
-  // copy, its records keep the store's former content of the directory.
-  if (name.name == "PG_VERSION" && directory.children.empty() && parts_.saved_files != nullptr) {
-    if (const auto oid = parse_database_oid(directory.path); oid && removed_oids_.contains(*oid))
+  if (parts_.saved_files != nullptr) {
+    // Only CREATE DATABASE makes the first directory of an OID. No strategy's records remove the
+    // former relations from the other tablespaces of the store, or from the buffers of a replica.
+    if (const auto oid = parse_database_oid(path);
+        oid && removed_oids_.contains(*oid) && !has_database_directory(*oid)) {
       reused_oids_.insert(*oid);
-    parts_.template_check.start_copy(directory.path);
+    }
+    // Only STRATEGY WAL_LOG starts with this file.
+    if (name.name == "PG_VERSION" && directory.children.empty())
+      parts_.template_check.start_copy(directory.path);
   }
   // The statement flushes the WAL before its first relation, and so any record of the removal.
   if (segment) {

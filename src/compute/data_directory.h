@@ -70,6 +70,7 @@ class DataDirectory final : public fuse::FileSystem {
   [[nodiscard]] fuse::Attributes add_reference(Node& node) const;
   [[nodiscard]] std::optional<Lsn> parse_wal_path(std::string_view path) const;
   [[nodiscard]] std::optional<uint32_t> parse_database_oid(const std::string& directory_path) const;
+  [[nodiscard]] bool has_database_directory(uint32_t database_oid) const;
   [[nodiscard]] std::shared_ptr<FileContent> create_content(const std::string& path) const;
   [[nodiscard]] Reply<> check_change(std::string_view path) const;
   Task<Reply<>> check_oid_reuse(uint32_t database_oid);
@@ -84,7 +85,7 @@ class DataDirectory final : public fuse::FileSystem {
   absl::flat_hash_set<fuse::NodeId> open_node_ids_;
   // The databases of which this server has removed a directory, possibly without a record.
   absl::flat_hash_set<uint32_t> removed_oids_;
-  // Those of removed_oids_ that STRATEGY WAL_LOG is creating, until their first relation.
+  // Those of removed_oids_ that CREATE DATABASE is creating, until their first relation.
   absl::flat_hash_set<uint32_t> reused_oids_;
   Lsn slot_restart_lsn_ = kMaxLsn;  // Includes temporary slots, and those that are being created.
   Semaphore slot_mutex_;

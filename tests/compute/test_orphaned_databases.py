@@ -121,3 +121,35 @@ def test_reused_oid_gets_no_former_rows_of_any_tablespace(
     assert (compute.mount_point / "base/30000").exists() == (tablespace == "pg_default")
     compute.stop()
     cluster.verify_database("db")
+
+
+def test_replica_has_no_former_rows_in_a_file_copy_with_a_reused_oid(
+    cluster, create_database, start_compute, scratch_directory
+):
+    create_database()
+    compute = start_compute(autovacuum="off", bgwriter_lru_maxpages=0)
+    compute.run_sql(*CREATE_TABLESPACE)
+    compute.run_sql("create table item as select 0 as id", database="template1")
+    compute.run_sql("create database shop oid 30000")
+    compute.run_sql("update item set id = 7", database="shop")
+    with Compute(cluster, "db", scratch_directory / "replica") as replica:
+
+        def read_replica_rows():
+            [(lsn,)] = compute.run_sql("checkpoint", "select pg_current_wal_flush_lsn()")
+            query = f"select from pg_last_wal_replay_lsn() as lsn where lsn >= '{lsn}'"
+            wait_until(lambda: replica.run_sql(query), "the replica has replayed the checkpoint")
+            return replica.run_sql("table item", database="shop")
+
+        replica.start("--read-only", settings={"allow_in_place_tablespaces": "on"})
+        assert read_replica_rows() == [(7,)]
+        compute.run_sql("checkpoint", DELETION.format("shop"))
+        shutil.rmtree(compute.mount_point / "base/30000")
+        creation = "create database shop oid 30000 strategy file_copy"
+        with pytest.raises(psycopg2.Error, match="Operation not supported"):
+            compute.run_sql(creation)
+        compute.run_sql(creation)
+        assert read_replica_rows() == [(0,)]
+    # Neither a move back to a removed directory nor a reuse after a complete drop is refused.
+    for tablespace in ("space", "pg_default"):
+        compute.run_sql(f"alter database shop set tablespace {tablespace}")
+    compute.run_sql("drop database shop", creation)
