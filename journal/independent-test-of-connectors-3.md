@@ -35,7 +35,7 @@ The slots' owner, the guard of a replica's backups, the skipped pages of dropped
 
 - With 40 MB/s of WAL on four saturated cores, a replica's start failed once because an FSM read got no reply within 20 s. The shards' logs were not kept. It did not repeat at a lower rate.
 - After cancelled drops and the reuse of that OID by `FILE_COPY`, a replica of 17 crashed in a later move of the database, and was replaced (three of four runs, two with a log). It wrote a buffer of a file that no longer existed.
-  The unlogged drop probably leaves the former database's buffers, which could also give wrong rows. A stock standby gets the same WAL; none was run.
+  The unlogged drop probably leaves the former database's buffers, which [did give wrong rows](bugs/bug-replica-keeps-rows-of-reused-oid.md).
 - In those runs, a database's directory without a relation map outlasted its database. No start drops it, and its OID stays in use. A killed or cancelled `FILE_COPY` probably left it.
 - `has_dangling_entry` accepts an index entry for an unused line pointer, so an outdated page of `pg_database` can still look like a drop.
 - By the code, a backup with WAL is refused if it ends during a `FILE_COPY` that has copied a later segment first. After `--source`, a restore between the backup's end and that copy's record may fail at the gap.

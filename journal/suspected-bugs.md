@@ -24,7 +24,6 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | A copy of the store from long before a deletion can bring back the log of a voter that was down, without a warning, if another voter's disk is lost. | by reading | journal/bugs/bug-recovery-counts-lagging-voter-as-lost.md |
 | For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` stayed null, and `audit` ignores its unreadable pages. A copy of a local cluster that 0.2.0 saved last is not recognized as a copy, and may reach its original. | seen once | journal/independent-tests.md (Leads), journal/bugs/bug-audit-fails-without-backup-manifest.md |
 | A shard server that is paused or cut off for over a minute during the deletion of a database can upload a layer afterwards, which stays in the object store. | by reading | journal/bugs/bug-late-upload-survives-deletion.md |
-| After a cancelled `DROP DATABASE` and the reuse of its OID by `FILE_COPY`, a replica may keep buffers of the dropped database. It crashed at a later move, and could return their rows. | crash seen twice; rows by reading | journal/independent-test-of-connectors-3.md |
 
 ## Crashes and memory
 

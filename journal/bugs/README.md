@@ -6,6 +6,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 ## Mounts, computes and restore
 
 - [ALTER SYSTEM ends the inheritance of logged settings](bug-alter-system-ends-inherited-settings.md)
+- [A replica returned the rows of a dropped database from a file copy with its OID](bug-replica-keeps-rows-of-reused-oid.md)
 - [Moving a Debian server in dropped its configuration](bug-move-in-drops-debian-configuration.md)
 - [A compute on a branch consumed its parent's subscription](bug-branch-consumes-parent-subscription.md)
 - [A branch kept its parent's timeline, so a WAL archive mixed two histories](bug-branch-keeps-parent-timeline.md)
@@ -586,6 +587,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Shards, placement and failover
 
+- [The tail spool kept its files on a full disk](bug-tail-spool-keeps-disk-space.md)
 - [Automatic splits stop at 1,024 entries of a map](bug-automatic-splits-stop-at-map-limit.md)
 - [Brief common outages made a standby take the term](bug-brief-outages-cause-takeover.md)
 - [A primary that could not reach the log's leader did not slow the writer](bug-cut-off-primary-does-not-slow-writer.md)
