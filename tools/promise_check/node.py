@@ -61,9 +61,14 @@ def build_cli_command(config: JsonObject, *arguments: object) -> list[str]:
     ]
 
 
+def get_etcd_scheme(config: JsonObject) -> str:
+    return "https" if config.get("has_etcd_tls") else "http"
+
+
 def get_store_options(config: JsonObject) -> list[str]:
     etcd = ",".join(
-        f"http://{config['addresses'][f'control-{number}']}:2379" for number in (1, 2, 3)
+        f"{get_etcd_scheme(config)}://{config['addresses'][f'control-{number}']}:2379"
+        for number in (1, 2, 3)
     )
     return [
         "--etcd",
@@ -183,6 +188,34 @@ class Service:
         self.snapshot_directory = state_directory.parent / f"promise-snapshot-{name}"
         self.filler_file = data_directory / "filler"
 
+    def build_etcd_security_options(self) -> list[str]:
+        root_directory = self.config["credentials_directory"]
+        directory = f"{root_directory}/{self.host}"
+        options = [
+            f"--{prefix}{option}"
+            for prefix in ("", "peer-")
+            for option in (
+                "client-cert-auth",
+                f"trusted-ca-file={directory}/ca.crt",
+                f"cert-file={directory}/node.crt",
+                f"key-file={directory}/node.key",
+            )
+            if self.config.get("has_etcd_tls")
+        ]
+        if self.config.get("has_etcd_jwt"):
+            key_file = f"{root_directory}/control-1/token"
+            options.append(f"--auth-token=jwt,priv-key={key_file},sign-method=HS256,ttl=2s")
+        return options
+
+    def build_worker_options(self) -> list[str]:
+        """With max_worker_counts, each new data directory gets a random number of workers."""
+        if "worker_count" in self.overrides:
+            return [f"--workers={self.overrides['worker_count']}"]
+        max_count = self.config.get("max_worker_counts", {}).get(self.name.partition("-")[0])
+        if not max_count or (self.directory / "identity").exists():
+            return []
+        return [f"--workers={random.randint(1, max_count)}"]
+
     def build_command(self) -> list[str]:
         addresses, bin_directory = self.config["addresses"], self.config["bin_directory"]
         address, kind = (
@@ -201,8 +234,9 @@ class Service:
                 str(self.directory),
             ]
         if kind == "etcd":
+            scheme = get_etcd_scheme(self.config)
             members = ",".join(
-                f"etcd-{n}=http://{addresses[f'control-{n}']}:2380" for n in (1, 2, 3)
+                f"etcd-{n}={scheme}://{addresses[f'control-{n}']}:2380" for n in (1, 2, 3)
             )
             return [
                 f"{bin_directory}/etcd",
@@ -210,17 +244,18 @@ class Service:
                 self.name,
                 "--data-dir",
                 str(self.directory),
-                "--listen-client-urls=http://"
+                f"--listen-client-urls={scheme}://"
                 + ("127.0.0.1:2378" if self.config.get("has_proxies") else "0.0.0.0:2379"),
-                f"--advertise-client-urls=http://{address}:2379",
-                "--listen-peer-urls=http://0.0.0.0:2380",
-                f"--initial-advertise-peer-urls=http://{address}:2380",
+                f"--advertise-client-urls={scheme}://{address}:2379",
+                f"--listen-peer-urls={scheme}://0.0.0.0:2380",
+                f"--initial-advertise-peer-urls={scheme}://{address}:2380",
                 f"--initial-cluster={members}",
                 "--auto-compaction-mode=periodic",
                 "--auto-compaction-retention=5m",
                 "--quota-backend-bytes=8589934592",
                 *["--bcrypt-cost=4", "--auth-token-ttl=2"]
                 * self.config.get("has_etcd_authentication", False),
+                *self.build_etcd_security_options(),
             ]
         role = kind if kind == "controller" else f"{kind}-server"
         return [
@@ -240,8 +275,7 @@ class Service:
             "--credentials",
             f"{self.config['credentials_directory']}/{self.host}",
             *self.config["options"][role],
-            *[f"--workers={self.overrides.get('worker_count')}"]
-            * ("worker_count" in self.overrides),
+            *self.build_worker_options(),
             *[f"--zone=zone-{get_zone(self.host)}"] * self.config.get("has_zones", False),
         ]
 

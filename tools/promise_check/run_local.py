@@ -13,6 +13,7 @@ import os
 import random
 import re
 import shutil
+import ssl
 import struct
 import subprocess
 import sys
@@ -205,7 +206,12 @@ class LocalCluster:
     def call_etcd(self, path: str, **fields: Any) -> bool:
         """Calls /v3/auth/PATH of a random member as root."""
         url = random.choice(node.get_store_options(self.config)[1].split(","))
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        directory = f"{self.config['credentials_directory']}/control-1"
+        context = ssl.create_default_context(cafile=f"{directory}/ca.crt")
+        context.load_cert_chain(f"{directory}/node.crt", f"{directory}/node.key")
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
 
         def send_request(path: str, fields: JsonObject, headers: JsonObject) -> Any:
             return json.load(

@@ -541,6 +541,8 @@ class FaultInjector:
             if wiped_host not in LOG_HOSTS
             else None
         )
+        if self.cluster.config.get("drains_before_etcd_loss"):
+            drained_host = self.random.choice(LOG_HOSTS + SHARD_HOSTS)
         if drained_host:  # The loss interrupts changes of membership.
             self.run_cli(
                 "node", "drain", drained_host, timeout_seconds=self.random.uniform(0.05, 0.4)
@@ -1409,4 +1411,71 @@ PROFILES["upgrade"] = DEFAULT_PROFILE | {
     "faults": PROCESS_FAULTS + DISK_FAULTS + OTHER_FAULTS + LOG_FAULTS,
     "families": LIGHT_FAMILIES,
     "databases": [make_database("alpha", log_mb_per_s=1.5, branch_seconds=30)],
+}
+PROFILES["etcd_tls"] = PROFILES["etcd_authentication"] | {
+    "has_etcd_tls": True,
+    "fault_seconds": [0, 1, 3, 6],
+    "faults": PROFILES["etcd_authentication"]["faults"]
+    + ["kill_etcd:control", "pause:control", "isolate:control", "power_loss:control"] * 2
+    + ["power_loss:controls", "kill:logs", "packet_loss:control"],
+}
+PROFILES["etcd_jwt"] = PROFILES["etcd_tls"] | {"has_etcd_jwt": True}
+# The numbers of workers are the defaults on 32 cores.
+PROFILES["many_workers"] = PROFILES["identity"] | {
+    "log_options": ["--workers=8", "--memory-mib=1024"],
+    "shard_options": ["--workers=16", "--memory-mib=2048"],
+    "log_image_mib": 2000,
+    "shard_image_mib": 2000,
+    "faults": PROCESS_FAULTS + DISK_FAULTS + OTHER_FAULTS + LOG_FAULTS,
+}
+RANDOM_WORKER_COUNTS = {"max_worker_counts": {"log": 4, "shard": 6}}
+PROFILES["worker_counts"] = PROFILES["swapped_disks"] | {
+    **RANDOM_WORKER_COUNTS,
+    "controller_options": [*FAST_OPTIONS, "--worker-reads=200"],
+    "faults": PROFILES["swapped_disks"]["faults"]
+    + ["swap:shard", "swap:shards", "wipe:shard", "wipe:leader", "detach:two_logs"] * 2,
+}
+PROFILES["drained_recovery"] = PROFILES["metadata"] | {
+    **RANDOM_WORKER_COUNTS,
+    "has_etcd_tls": True,
+    "drains_before_etcd_loss": True,
+}
+# No promise depends on a controller option, so each starts its operations as early as it can.
+PROFILES["short_timeouts"] = PROFILES["identity"] | {
+    **RANDOM_WORKER_COUNTS,
+    "controller_options": [
+        "--collection-interval=0.3",
+        "--suspicion-timeout=0.05",
+        "--shard-failover-delay=0.1",
+        "--log-replacement-delay=0.3",
+        "--rebalance-delay=1",
+        "--catch-up-timeout=1",
+        "--hot-shard-delay=0.5",
+        "--cold-shard-delay=2",
+        "--warm-replica-reads=20",
+        "--worker-reads=300",
+        "--max-shard-bytes=2000000",
+    ],
+    "log_options": ["--memory-mib=512", "--scrub-interval=2", "--archive-compression=lz4"],
+    "shard_options": [
+        "--memory-mib=768",
+        "--scrub-interval=2",
+        "--idle-timeout=0.3",
+        "--layer-compression=zstd",
+    ],
+    "faults": PROCESS_FAULTS + DISK_FAULTS + OTHER_FAULTS + LOG_FAULTS,
+}
+PROFILES["short_timeouts_real"] = PROFILES["short_timeouts"] | {
+    "families": [],
+    "databases": PROFILES["identity_real"]["databases"],
+}
+# Each fault outlasts a read lease.
+PROFILES["long_single"] = PROFILES["single"] | {
+    "fault_seconds": [16],
+    "families": [],
+    "faults": ["isolate:shard", "isolate:leader", "pause:shard", "kill_etcd:controls"],
+}
+PROFILES["lost_objects_real"] = PROFILES["lost_objects"] | {
+    "families": [],
+    "databases": [make_database("alpha", log_mb_per_s=1.5, branch_seconds=15, shard_count=2)],
 }
