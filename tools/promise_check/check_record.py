@@ -101,7 +101,7 @@ class Checker:
         appends = [event for event in events if event["operation"] == "append"]
         self.first_lsn = self.oracle.end_lsns[events[0]["settings"].get("branch_index", 0)]
         acknowledged = RunningMaximum(
-            [(e["end"], max(e["result"])) for e in appends if "result" in e], self.first_lsn
+            [(e["end"], max(e["result"])) for e in appends if e.get("result")], self.first_lsn
         )
         sent = RunningMaximum(
             [(event["start"], event["lsns"][-1]) for event in appends], self.first_lsn
