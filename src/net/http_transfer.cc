@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,6 +20,9 @@ constexpr long kConnectTimeoutMs = 3000;
 // A transfer fails if it moves less than kMinBytesPerSecond for this long.
 constexpr long kStallSeconds = 15;
 constexpr long kMinBytesPerSecond = 1024;
+// Each idle connection whose packets are lost would otherwise cost a later request its timeout.
+constexpr long kKeepaliveIntervalSeconds = 3;
+constexpr int kKeepaliveProbeCount = 3;
 constexpr long kTransferBufferBytes = 128 * kKiB;
 
 ErrorCode get_error_code(CURLcode code) {
@@ -117,11 +122,16 @@ void HttpTransfer::set_connection_options() {
   set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
   set_option(CURLOPT_LOW_SPEED_TIME, kStallSeconds);
   set_option(CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+  set_option(CURLOPT_TCP_KEEPALIVE, 1L);
+  set_option(CURLOPT_TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_option(CURLOPT_TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(CURLOPT_BUFFERSIZE, kTransferBufferBytes);
   set_option(CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
   set_option(
       CURLOPT_SOCKOPTFUNCTION, +[](void* /*data*/, curl_socket_t descriptor, curlsocktype) {
         ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+        // libcurl has this option only from version 8.9.
+        ::setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPCNT, &kKeepaliveProbeCount, sizeof(int));
         return int{CURL_SOCKOPT_OK};
       });
   if (request_.connection != nullptr) set_option(CURLOPT_SHARE, request_.connection->get_cache());

@@ -13,6 +13,9 @@ class JobRunner {
   [[nodiscard]] virtual Scheduler& get_scheduler() = 0;
   // Like Scheduler::offload.
   virtual void run_job(ThreadPool& pool, Callback work, Callback completion) = 0;
+  // Returns a function that posts completion to the loop. Any thread may call it once. Unlike a
+  // job, it does not delay the destruction of the runtime, after which it has no effect.
+  [[nodiscard]] virtual Callback create_notifier(Callback completion) = 0;
   // An I/O handler calls this first, because the loop sleeps and runs the handler in one call.
   virtual void record_wakeup() = 0;
 

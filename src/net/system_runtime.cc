@@ -126,6 +126,10 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   }
 
   ~EventLoopRuntime() override {
+    {
+      const std::lock_guard lock(link_->mutex);
+      link_->runtime = nullptr;
+    }
     std::unique_lock lock(job_mutex_);
     job_finished_.wait(lock, [this] { return running_job_count_ == 0; });
     lock.unlock();
@@ -239,6 +243,14 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     using io_context::shutdown;
   };
 
+  // Lets other threads find the runtime for as long as it exists.
+  struct Link {
+    explicit Link(EventLoopRuntime* owner) : runtime(owner) {}
+
+    std::mutex mutex;
+    EventLoopRuntime* runtime;
+  };
+
   Scheduler& get_scheduler() override { return *this; }
 
   void record_wakeup() override {
@@ -248,14 +260,29 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   }
 
   // completion stays on this thread, so that it is also destroyed here.
+  uint64_t register_completion(Callback completion) {
+    job_completions_.emplace(++last_job_id_, std::move(completion));
+    return last_job_id_;
+  }
+
+  void post_completion(uint64_t job_id) {
+    post_from_any_thread([this, job_id] { job_completions_.extract(job_id).mapped()(); });
+  }
+
+  Callback create_notifier(Callback completion) override {
+    return [link = link_, job_id = register_completion(std::move(completion))] {
+      const std::lock_guard lock(link->mutex);
+      if (link->runtime != nullptr) link->runtime->post_completion(job_id);
+    };
+  }
+
   void run_job(ThreadPool& pool, Callback work, Callback completion) override {
-    const uint64_t job_id = ++last_job_id_;
-    job_completions_.emplace(job_id, std::move(completion));
+    const uint64_t job_id = register_completion(std::move(completion));
     ++running_job_count_;
     pool.submit([this, job_id, work = std::move(work)]() mutable {
       work();
       work = nullptr;
-      post_from_any_thread([this, job_id] { job_completions_.extract(job_id).mapped()(); });
+      post_completion(job_id);
       const std::lock_guard lock(job_mutex_);
       if (--running_job_count_ == 0) job_finished_.notify_all();
     });
@@ -407,6 +434,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   std::mutex job_mutex_;
   std::condition_variable job_finished_;
   std::atomic<size_t> running_job_count_ = 0;
+  const std::shared_ptr<Link> link_ = std::make_shared<Link>(this);
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "net/authenticator.h"
 #include "net/host_and_port.h"
+#include "net/name_resolver.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
 
@@ -47,19 +48,17 @@ struct WriteJob {
   std::atomic<uint32_t> written_count = 0;
 };
 
-void resolve_and_connect(boost::asio::io_context& context, const HostAndPort& target,
+void resolve_and_connect(JobRunner& jobs, const HostAndPort& target,
                          const std::shared_ptr<TcpConnection>& connection) {
   boost::system::error_code error;
   const auto ip_address = boost::asio::ip::make_address(target.host, error);
   if (!error) return connection->connect(target.host, {{ip_address, target.port}});
-  const auto resolver = std::make_shared<tcp::resolver>(context);
-  resolver->async_resolve(
-      target.host, std::to_string(target.port), tcp::resolver::numeric_service,
-      [resolver, connection, host = target.host](const boost::system::error_code& error,
-                                                 const tcp::resolver::results_type& results) {
-        if (error) return connection->fail({ErrorCode::kUnavailable, error.message()});
-        connection->connect(host, {results.begin(), results.end()});
-      });
+  resolve_host(jobs, target.host, [connection, target](const HostAddresses& addresses) {
+    if (!addresses) return connection->fail(addresses.error());
+    std::deque<tcp::endpoint> endpoints;
+    for (const auto& address : *addresses) endpoints.emplace_back(address, target.port);
+    connection->connect(target.host, std::move(endpoints));
+  });
 }
 
 }  // namespace
@@ -173,7 +172,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address,
 std::shared_ptr<Connection> TcpNetwork::connect(const Address& address) {
   const auto connection = std::make_shared<TcpConnection>(*this);
   if (Result<HostAndPort> target = parse_address(address)) {
-    resolve_and_connect(context_, *target, connection);
+    resolve_and_connect(jobs_, *target, connection);
   } else {
     connection->fail(std::move(target.error()));
   }

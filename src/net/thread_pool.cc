@@ -21,6 +21,8 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kMaxIoThreadCount = 64;
+// The names of all servers of a lost zone can time out together.
+constexpr size_t kMaxResolverThreadCount = 512;
 constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr Duration kForegroundPollDuration = 3ms;
 constexpr Duration kMaxDrainDuration = 5s;
@@ -80,6 +82,12 @@ ThreadPool& ThreadPool::get_io_pool() {
 ThreadPool& ThreadPool::get_object_store_pool() {
   static auto* const pool = create_pool<get_object_store_pool>(
       "object-store-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
+  return *pool;
+}
+
+ThreadPool& ThreadPool::get_resolver_pool() {
+  static auto* const pool =
+      create_pool<get_resolver_pool>("resolver", ThreadRole::kBlockingIo, kMaxResolverThreadCount);
   return *pool;
 }
 

@@ -20,6 +20,8 @@ class ThreadPool {
   static ThreadPool& get_io_pool();
   // For the system calls of a directory object store, which can block for any time.
   static ThreadPool& get_object_store_pool();
+  // For lookups of host names, which can block for any time.
+  static ThreadPool& get_resolver_pool();
   // For computation that a request is about to wait for. Its busy threads poll for jobs.
   static ThreadPool& get_foreground_pool();
   // For the public key operations of new connections. Few threads, because anyone can ask for them.
