@@ -505,6 +505,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [An active controller that could read from S3, but not upload, kept its term](bug-controller-cannot-upload.md)
 - [An active controller that alone lacked the object store, or all servers of a role, kept its term](bug-controller-without-object-store.md)
 - [Lost replies of etcd made a creation time out](bug-creation-outlasts-lost-etcd-replies.md)
+- [Dead idle connections kept a reachable S3 store unusable for two minutes](bug-dead-idle-connections-prolong-store-outage.md)
 - [A deleted database left the files of interrupted uploads](bug-deleted-database-leaves-uploads.md)
 - [A DNS timeout for the S3 host blocked all requests to etcd](bug-dns-timeout-blocks-etcd.md)
 - [A failover during an outage of the object store ended cached reads](bug-failover-drops-cache-in-store-outage.md)
@@ -533,6 +534,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A mistyped S3 location became a local directory](bug-s3-location-becomes-directory.md)
 - [An S3 status of 403 was a final error, and stopped a restart](bug-s3-refusal-is-final.md)
 - [A shard server that could read from S3, but not upload, kept its shards](bug-shard-server-cannot-upload.md)
+- [The slow name lookups of a dead server blocked all other new connections](bug-slow-lookup-blocks-other-connections.md)
 - [A store that was slow for everybody made shards alternate between servers](bug-slow-store-moves-shards.md)
 - [SIGTERM takes 25 s while etcd is silent](bug-stop-waits-for-silent-etcd.md)
 - [Under load, an outdated copy became the cluster's object store](bug-unrecorded-marker-validates-copy.md)
