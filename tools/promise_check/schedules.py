@@ -1428,7 +1428,7 @@ PROFILES["many_workers"] = PROFILES["identity"] | {
     "shard_image_mib": 2000,
     "faults": PROCESS_FAULTS + DISK_FAULTS + OTHER_FAULTS + LOG_FAULTS,
 }
-RANDOM_WORKER_COUNTS = {"max_worker_counts": {"log": 4, "shard": 6}}
+RANDOM_WORKER_COUNTS: JsonObject = {"max_worker_counts": {"log": 4, "shard": 6}}
 PROFILES["worker_counts"] = PROFILES["swapped_disks"] | {
     **RANDOM_WORKER_COUNTS,
     "controller_options": [*FAST_OPTIONS, "--worker-reads=200"],
