@@ -28,16 +28,13 @@ Status write_hba_check_directory(const postgres::DataDirectoryWriter& writer,
 }
 
 Result<ChildProcess> start_hba_check(const ComputeContext& context, const std::string& program,
-                                     const std::string& hba_path) {
+                                     std::span<const std::string> settings) {
   std::vector<std::string> command{
-      program,
-      "-c",
-      fmt::format("data_directory={}/{}", context.options.mount_point, kDirectoryName),
-      "-c",
-      "hba_file=" + hba_path,
-      "-c",
+      program, "-c",
+      fmt::format("data_directory={}/{}", context.options.mount_point, kDirectoryName), "-c",
       fmt::format("unix_socket_directories=@pagestore-{:x}", context.runtime.get_random())};
   for (const char* setting : kSettings) command.insert(command.end(), {"-c", setting});
+  for (const std::string& setting : settings) command.insert(command.end(), {"-c", setting});
   return start_postgres_process(std::move(command), context.options.owner);
 }
 

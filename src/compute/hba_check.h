@@ -12,9 +12,10 @@ Status write_hba_check_directory(const postgres::DataDirectoryWriter& writer,
                                  ByteSpan control_file);
 
 // Starts program on that subdirectory of the mount point, without the configuration or the
-// addresses of any other server.
+// addresses of any other server. settings has the assignments of hba_file and of what its parser
+// reads.
 Result<ChildProcess> start_hba_check(const ComputeContext& context, const std::string& program,
-                                     const std::string& hba_path);
+                                     std::span<const std::string> settings);
 
 // Returns kInvalidArgument if the process, which has exited, could not read or parse hba_path.
 Status read_hba_check_result(const ChildProcess& process, const std::string& hba_path,

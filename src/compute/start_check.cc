@@ -12,6 +12,7 @@
 #include "metadata/history.h"
 #include "postgres/state/detached_configuration.h"
 #include "postgres/state/restored_settings.h"
+#include "postgres/version_layouts.h"
 #include "protocol/origin_messages.h"
 #include "wal_server/timelines.h"
 
@@ -161,32 +162,38 @@ Task<Status> check_configuration(const ComputeContext& context,
   CO_RETURN_IF_ERROR(co_await directory.mount_files(writer.get_directory(), {}));
   CO_RETURN_IF_ERROR(co_await check_archive_mode(context, command));
   // For the last, PostgreSQL checks combinations of settings and loads shared_preload_libraries.
-  constexpr std::array kNames{"port",
-                              "listen_addresses",
-                              "unix_socket_directories",
-                              "hba_file",
-                              "config_file",
-                              "wal_level",
-                              "max_replication_slots",
-                              "max_prepared_transactions",
-                              "shared_memory_size"};
-  for (const char* name : kNames) {
+  std::vector<std::string> names{"port",
+                                 "listen_addresses",
+                                 "unix_socket_directories",
+                                 "hba_file",
+                                 "config_file",
+                                 "wal_level",
+                                 "max_replication_slots",
+                                 "max_prepared_transactions",
+                                 "shared_memory_size"};
+  const std::string_view parser_setting =
+      postgres::get_layouts(cursor.major_version).hba_parser_setting;
+  if (!parser_setting.empty()) names.emplace(names.begin(), parser_setting);
+  for (const std::string& name : names) {
     CO_ASSIGN_OR_RETURN(auto query, start_setting_query(command, name, context.options.owner));
     queries.push_back(std::move(query));
   }
   postgres::SettingValues values;
-  for (size_t index = 0; index < kNames.size(); ++index) {
+  for (size_t index = 0; index < names.size(); ++index) {
     while (!queries[index].has_exited()) co_await sleep_for(context.runtime, 1ms);
-    CO_ASSIGN_OR_RETURN(values[kNames[index]], read_setting(queries[index], context.options.owner));
+    CO_ASSIGN_OR_RETURN(values[names[index]], read_setting(queries[index], context.options.owner));
   }
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await context.database.get_wal_position());
   if (lacks_main_file && replaces_source(context, saved, position))
     CO_RETURN_IF_ERROR(
         check_source_configuration(values["config_file"], context.options.mount_point));
   CO_RETURN_IF_ERROR(check_state_settings(values, saved, prepared_count));
+  std::vector<std::string> hba_settings{"hba_file=" + values["hba_file"]};
+  if (!parser_setting.empty())
+    hba_settings.push_back(
+        fmt::format("{}={}", parser_setting, values[std::string(parser_setting)]));
   // The file can be on the mount, which this thread serves.
-  CO_ASSIGN_OR_RETURN(auto hba_check,
-                      start_hba_check(context, command.front(), values["hba_file"]));
+  CO_ASSIGN_OR_RETURN(auto hba_check, start_hba_check(context, command.front(), hba_settings));
   queries.push_back(std::move(hba_check));
   while (!queries.back().has_exited()) co_await sleep_for(context.runtime, 1ms);
   CO_RETURN_IF_ERROR(

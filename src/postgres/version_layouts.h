@@ -38,6 +38,7 @@ struct VersionLayouts {
   uint8_t slru_page_number_size = 0;
   uint8_t statistics_item_size = 0;  // In a commit or abort record.
   std::string_view origin_limit_setting;
+  std::string_view hba_parser_setting;  // One without which a valid hba_file can fail to load.
 };
 
 // In ascending order without gaps. Each version lists its changes to the previous one.
@@ -80,6 +81,7 @@ inline constexpr std::array<VersionLayouts, 4> kVersionLayouts = [] {
   version_18.has_frozen_page_count = true;
   version_18.statistics_item_size = 16;
   version_18.origin_limit_setting = "max_active_replication_origins";
+  version_18.hba_parser_setting = "oauth_validator_libraries";
   return std::array{version_15, version_16, version_17, version_18};
 }();
 

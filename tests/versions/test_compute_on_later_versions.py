@@ -81,3 +81,17 @@ def test_slot_that_is_invalidated_as_idle_gets_no_lease(cluster, start_compute):
         renewed_leases = [lease for lease in list_slot_leases() if lease not in previous_leases]
         assert not renewed_leases, f"slot_lsn={slot_lsn}"
         time.sleep(0.5)
+
+
+def test_successor_with_an_oauth_rule_needs_only_its_validator_setting(
+    start_compute, scratch_directory
+):
+    path = scratch_directory / "rules"
+    path.write_text("local all all trust\nhost all all all oauth issuer=https://issuer scope=all\n")
+    path.chmod(0o644)
+    compute = start_compute()
+    with pytest.raises(RuntimeError, match="oauth_validator_libraries must be set"):
+        start_compute(hba_file=path)
+    compute.run_sql("create table item ()")
+    # PostgreSQL loads the library only for a connection that matches the rule.
+    start_compute(hba_file=path, oauth_validator_libraries="validator").run_sql("drop table item")
