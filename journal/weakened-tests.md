@@ -118,6 +118,8 @@ For each change, a model that had not written it compared the test with its form
 | `test_truncation_and_reuse` | Runs `VACUUM (FREEZE)`, which waits for pinned pages | As strict for truncation and reuse; the surviving rows are now frozen before their eviction. Under load, plain `VACUUM` once left 192 pages instead of 3. With the background writer stopped at random, 4 of 480 runs left pages, each reported as `cleanup lock contention`; with `FREEZE`, none of 960 did |
 | `test_scrub_during_splits.py` | Replaced by `scrub_during_splits_test.cc` | Not read by a second reader yet. It passed either way; the simulator's test fails without the fix, but runs no real processes |
 | `test_verify_after_quarantine.py`, `test_copy_of_repaired_page.py`, `test_blocked_evidence.py` | No longer expect their bugs. The first two wait for the release of the log, and the last requires `corruption` | Not read by a second reader yet. Each has failed without its fix |
+| `test_mount_repeats_no_value_of_a_restored_sequence` | No longer an expected failure. It accepted a failed read or a repaired page, and now requires the first, also after a remount, and the second in a new overlay | Stricter |
+| `test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby` | Its former input must pass. A second one, without the promotion's segment, is the expected failure | Stricter |
 
 ## Restorations
 
@@ -131,7 +133,6 @@ For each change, a model that had not written it compared the test with its form
 | `tests/security/test_limits.py` | Also bounds each node's peak resident memory, because the cap on the address space misses a heap that is already mapped |
 | `defect.metadata.publish_without_fencing` | Unchanged. The random simulation misses it, but three cases of `MetadataTest` fail with it |
 | `test_page_creates_and_shows_a_branch` | Expects the parent's name instead of its ID |
-| `test_mount_repeats_no_value_of_a_restored_sequence` | No longer an expected failure. It accepted a failed read or a repaired page, and now requires the first, also after a remount, and the second in a new overlay | Stricter, by its author. Not checked by a second reader |
 | Overloads of `simulate_cluster` | Had the default first attempt and step of a chain | **Restored,** with [the fix](bugs/bug-slow-reads-after-overload-with-branch.md#fix) of what that had hidden |
 | `ReadsOfLockedUncachedPageWaitWithoutReadingBlocks` | Runs while memory is short | Same assertions. With spare capacity it required the unbounded wait that was [the bug](bugs/bug-slow-reads-after-overload-with-branch.md#fix); a new test requires no read for 190 ms there, and then the page |
 | `test_lost_log_servers_do_not_confirm_a_reused_name` | Passes `--force` to `node mark-lost` | As strict. It marks all three servers of a log on purpose, which now needs that option |

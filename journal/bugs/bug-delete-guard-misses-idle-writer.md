@@ -78,3 +78,4 @@ The first was not kept. A complete form must commit the mark before `open_writer
 
 A later review, by a model, considered the mark in the entry of `open_writer` itself, which needs no further entry. The leader cannot see the end of a writer that closes within 250 ms while its client stays connected.
 Its mark would survive the next rolling restart, and plain deletions would then need `--force`. So both libraries would need a request at the close, which a killed program never sends. It was not built.
+A second reader, a model, noted that a killed program is no obstacle: its connection closes, which the leader already sees. The request at the close is therefore an untried fix, and nothing shows that none exists.

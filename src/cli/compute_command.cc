@@ -28,9 +28,17 @@ class CommandHost final : public compute::ComputeHost {
                                                     Lsn read_lsn,
                                                     postgres::RestorePoint point) override {
     const std::shared_ptr<SnapshotReader> reader = make_reader(read_lsn);
-    CO_ASSIGN_OR_RETURN(const RestoreContent content,
+    CO_ASSIGN_OR_RETURN(RestoreContent content,
                         co_await read_restore_content(*reader, postgres::ForkScope::kState));
-    co_return co_await write_state(reader, read_lsn, writer, content, point);
+    // The store keeps these, as it does after PostgreSQL has removed them without a record.
+    const auto is_abandoned = [this](const ForkId& fork_id) {
+      return abandoned_copies_.contains(fork_id.relation.directory);
+    };
+    std::erase_if(content.state_forks,
+                  [&](const ForkListing& fork) { return is_abandoned(fork.fork_id); });
+    CO_ASSIGN_OR_RETURN(auto state, co_await write_state(reader, read_lsn, writer, content, point));
+    std::erase_if(state.fork_ids, is_abandoned);
+    co_return state;
   }
 
   Task<Result<compute::StartupState>> restore_standby(const postgres::DataDirectoryWriter& writer,
@@ -72,8 +80,11 @@ class CommandHost final : public compute::ComputeHost {
                         co_await read_prepared_ids(*reader, content.state, content.state_forks));
     // A skipped page of pg_class can name any relation.
     if (!unchecked_keys_.empty()) catalogs.clear();
-    CO_ASSIGN_OR_RETURN(changes.orphaned_directories,
+    CO_ASSIGN_OR_RETURN(OrphanedDirectories directories,
                         co_await read_orphaned_directories(*reader, content, catalogs));
+    changes.orphaned_directories = std::move(directories.of_dropped_databases);
+    abandoned_copies_ = std::move(directories.abandoned_copies);
+    for (const DirectoryId& directory : abandoned_copies_) catalogs.erase(directory);
     for (const DirectoryId& directory : changes.orphaned_directories) catalogs.erase(directory);
     CO_ASSIGN_OR_RETURN(changes.missing_init_forks,
                         co_await read_missing_init_forks(*reader, catalogs));
@@ -127,7 +138,9 @@ class CommandHost final : public compute::ComputeHost {
   ClientContext& context_;
   Database& database_;
   const compute::ComputeOptions& options_;
-  std::set<PageKey> unchecked_keys_;  // Of the last read_startup_changes.
+  // Both are those of the last read_startup_changes.
+  std::set<PageKey> unchecked_keys_;
+  std::set<DirectoryId> abandoned_copies_;
 };
 
 class ComputeCommand : public DatabaseCommand {

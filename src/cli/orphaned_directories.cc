@@ -1,7 +1,5 @@
 #include "cli/orphaned_directories.h"
 
-#include <set>
-
 #include "base/log.h"
 #include "postgres/shared_catalog.h"
 #include "postgres/state/state_file.h"
@@ -107,9 +105,9 @@ Task<Result<DatabaseTablespaces>> read_database_tablespaces(SnapshotReader& read
 }
 
 // A move fails if its destination has a relation, but later statements can have added some.
-std::vector<DirectoryId> list_abandoned_copies(const DatabaseTablespaces& tablespaces,
-                                               const ClassCatalogs& catalogs) {
-  std::vector<DirectoryId> directories;
+std::set<DirectoryId> list_abandoned_copies(const DatabaseTablespaces& tablespaces,
+                                            const ClassCatalogs& catalogs) {
+  std::set<DirectoryId> directories;
   for (const auto& [directory, copied_catalog] : catalogs) {
     const auto database = tablespaces.find(directory.database_oid);
     if (database == tablespaces.end() || database->second.size() != 1 ||
@@ -120,9 +118,9 @@ std::vector<DirectoryId> list_abandoned_copies(const DatabaseTablespaces& tables
     if (std::ranges::none_of(catalog->second.rows, [&](const postgres::ClassRow& row) {
           return row.fork_id.relation.directory == directory;
         })) {
-      log_info("abandoned_database_copy_dropped",
+      log_info("abandoned_database_copy_omitted",
                {{"oid", directory.database_oid}, {"tablespace_oid", directory.tablespace_oid}});
-      directories.push_back(directory);
+      directories.insert(directory);
     }
   }
   return directories;
@@ -130,16 +128,17 @@ std::vector<DirectoryId> list_abandoned_copies(const DatabaseTablespaces& tables
 
 }  // namespace
 
-Task<Result<std::vector<DirectoryId>>> read_orphaned_directories(SnapshotReader& reader,
-                                                                 const RestoreContent& content,
-                                                                 const ClassCatalogs& catalogs) {
-  std::vector<DirectoryId> directories;
+Task<Result<OrphanedDirectories>> read_orphaned_directories(SnapshotReader& reader,
+                                                            const RestoreContent& content,
+                                                            const ClassCatalogs& catalogs) {
+  OrphanedDirectories result;
   const Result<DatabaseTablespaces> live_databases = co_await read_database_tablespaces(reader);
   if (!live_databases && live_databases.error().code != ErrorCode::kCorruption)
     co_return Failure(live_databases.error());
   if (!live_databases) log_warning("databases_not_checked", {{"error", live_databases.error()}});
-  if (!live_databases || live_databases->empty()) co_return directories;
-  directories = list_abandoned_copies(*live_databases, catalogs);
+  if (!live_databases || live_databases->empty()) co_return result;
+  result.abandoned_copies = list_abandoned_copies(*live_databases, catalogs);
+  std::vector<DirectoryId>& directories = result.of_dropped_databases;
   std::set<uint32_t> orphaned_oids;
   for (const ForkListing& fork : content.state_forks) {
     const auto& [directory, relation_number] = fork.fork_id.relation;
@@ -149,7 +148,7 @@ Task<Result<std::vector<DirectoryId>>> read_orphaned_directories(SnapshotReader&
       directories.push_back(directory);
     }
   }
-  if (orphaned_oids.empty()) co_return directories;
+  if (orphaned_oids.empty()) co_return result;
   // The directories in other tablespaces are first, because a later start finds only these.
   CO_ASSIGN_OR_RETURN(const auto fork_ids,
                       co_await reader.list_fork_ids(postgres::ForkScope::kRelations));
@@ -161,7 +160,7 @@ Task<Result<std::vector<DirectoryId>>> read_orphaned_directories(SnapshotReader&
     }
   }
   for (const uint32_t oid : orphaned_oids) log_info("orphaned_database_dropped", {{"oid", oid}});
-  co_return directories;
+  co_return result;
 }
 
 }  // namespace pagestore

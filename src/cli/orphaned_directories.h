@@ -2,17 +2,26 @@
 // store.
 #pragma once
 
+#include <set>
+
 #include "cli/class_catalogs.h"
 
 namespace pagestore {
 
-// Returns the directories of each database that has a relation map, but no row in pg_database once
-// the running transactions have aborted. Also returns a directory with a relation map outside of
-// its database's tablespace, if catalogs has the pg_class of that tablespace, and no row of it
-// names a relation of the directory. Returns none if a page that shows this is corrupt, or if
-// pg_database has lost a row that its index has.
-Task<Result<std::vector<DirectoryId>>> read_orphaned_directories(SnapshotReader& reader,
-                                                                 const RestoreContent& content,
-                                                                 const ClassCatalogs& catalogs);
+struct OrphanedDirectories {
+  // Those of each database that has a relation map, but no row in pg_database once the running
+  // transactions have aborted.
+  std::vector<DirectoryId> of_dropped_databases;
+  // Those with a relation map outside of their database's tablespace, in which no row of its
+  // pg_class names a relation. Their drop must not be logged: that record makes a standby discard
+  // the dirty buffers and the logical slots of the whole database.
+  std::set<DirectoryId> abandoned_copies;
+};
+
+// Omits the abandoned copies of a database whose pg_class is not in catalogs. Returns no directory
+// if a page of pg_database is corrupt, or if it has lost a row that its index has.
+Task<Result<OrphanedDirectories>> read_orphaned_directories(SnapshotReader& reader,
+                                                            const RestoreContent& content,
+                                                            const ClassCatalogs& catalogs);
 
 }  // namespace pagestore

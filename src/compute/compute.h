@@ -58,7 +58,7 @@ struct StartupChanges {
   TransactionIdRange skipped_ids;
   std::vector<postgres::PageRepair> page_repairs;
   std::vector<uint32_t> prepared_ids;             // Includes subtransactions.
-  std::vector<DirectoryId> orphaned_directories;  // Of databases that pg_database lacks there.
+  std::vector<DirectoryId> orphaned_directories;  // Of databases that pg_database lacks.
   std::vector<ForkId> missing_init_forks;
   std::vector<AbortedRelation> aborted_relations;
 };

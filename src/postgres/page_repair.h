@@ -29,7 +29,8 @@ struct PageRepair {
 // the store verifies its previous version against the image.
 void append_page_repair(WalWriter& writer, const PageRepair& repair, bool is_evidence = false);
 
-// Appends the record with which DROP DATABASE removes a directory.
+// Appends the record with which DROP DATABASE removes a directory. Its database must not exist in
+// any tablespace, because a standby also discards all buffers of that database.
 void append_directory_drop(WalWriter& writer, const DirectoryId& directory);
 
 // Appends the creation of an empty fork.

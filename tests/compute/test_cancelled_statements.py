@@ -5,9 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg2
 import pytest
 
-from tests.compute.test_page_repairs import check_each_successor, run_script
+from tests.compute.test_page_repairs import check_each_successor, run_script, start_standby
+from tests.compute.test_replica import wait_for_replay
+from tests.compute.test_wal_serve import password_path, start_wal_server
+from tests.oracle.sources import wait_for_result
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import check_promise, open_bug
+
+__all__ = ["password_path", "start_standby", "start_wal_server"]
 
 CREATE_TABLESPACE = ["set allow_in_place_tablespaces = on", "create tablespace space location ''"]
 
@@ -47,6 +52,47 @@ def test_cancelled_database_move_can_be_repeated_after_a_restart(create_database
     statement = cancel_database_move(compute)
     compute.stop()
     check_statement_succeeds(start_compute(), statement, "are already in tablespace")
+
+
+def test_start_after_a_cancelled_move_keeps_the_rows_of_standbys(
+    cluster, create_database, start_compute, start_standby
+):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    replica = start_compute("--read-only", allow_in_place_tablespaces="on")
+    options = ["--allow_in_place_tablespaces=on", "--shared_buffers=32MB"]
+    query = "select count(*) from item"
+    with start_standby(compute, *options) as standby:
+        move = cancel_database_move(compute)
+        compute.run_sql("create table item as select generate_series(1, 1000)", database="shop")
+        # The second start follows a move into the directory that the first has omitted.
+        for marker in ("before_move", "after_move"):
+            compute.stop()
+            compute = start_compute(autovacuum="off")
+            compute.run_sql(f"create table {marker} ()")
+            wait_for_result(standby, f"select to_regclass('{marker}')", marker)
+            wait_for_replay(compute, replica)
+            assert run_script(standby, query, "shop") == "1000"
+            for server in (compute, replica):
+                assert server.run_sql(query, database="shop") == [(1000,)]
+            compute.run_sql(move)
+    compute.stop()
+    cluster.run("verify", "db")
+
+
+@open_bug("bug-cancelled-database-move-reappears")
+def test_copy_of_a_cancelled_move_leaves_the_store(
+    cluster, create_database, start_compute, scratch_directory
+):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    cancel_database_move(compute)
+    compute.stop()
+    start_compute().stop()
+    directory = scratch_directory / "restored"
+    cluster.run("restore", "db", f"--output-directory={directory}")
+    copies = list(directory.glob("pg_tblspc/*/*/*"))
+    check_promise(not copies, f"the restore has {copies=}")
 
 
 def test_table_in_the_destination_of_a_cancelled_move_is_kept(create_database, start_compute):
