@@ -13,6 +13,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After a cancelled `DROP DATABASE`, the store keeps the database's files](bug-cancelled-database-drop-stays-in-store.md)
 - [A cancelled `ALTER DATABASE ... SET TABLESPACE` reappears at each start](bug-cancelled-database-move-reappears.md)
 - [A reused database OID got dropped rows of another tablespace](bug-reused-oid-gets-rows-of-other-tablespace.md)
+- [Commands for a local cluster aborted in a removed working directory](bug-removed-working-directory-aborts-command.md)
 - [A compute's health check passed during a smart shutdown](bug-compute-health-ignores-smart-shutdown.md)
 - [Commit timestamps and origins became NULL after a clean restart](bug-commit-timestamp-lost-with-origin.md)
 - [A complete overlay was mounted under the name of another database](bug-complete-overlay-of-another-database.md)

@@ -2,6 +2,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "base/absolute_path.h"
 #include "cli/command.h"
 #include "cli/text_table.h"
 #include "node/local_cluster.h"
@@ -96,7 +97,7 @@ class UpCommand final : public LocalClusterCommand {
     for (const auto& [role, settings] : settings_by_role_) {
       if (!settings.config_path.empty()) {
         options_.arguments_by_role[role].push_back(
-            "--config=" + std::filesystem::absolute(settings.config_path).string());
+            "--config=" + make_absolute_path(settings.config_path).string());
       }
       for (const std::string& setting : settings.overrides) {
         options_.arguments_by_role[role].push_back("--" + setting);

@@ -8,6 +8,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "base/absolute_path.h"
 #include "base/quote.h"
 #include "cli/client_command.h"
 #include "cli/print_text.h"
@@ -92,7 +93,7 @@ Task<uint64_t> find_unused_generation(Disk& disk, ClusterLayout layout) {
 }
 
 void kill_controllers(const std::string& directory) {
-  const auto layout = ClusterLayout::load(std::filesystem::absolute(directory));
+  const auto layout = ClusterLayout::load(make_absolute_path(directory));
   if (!layout) return;
   for (const LocalNode& node : layout->nodes) {
     const auto process = DetachedProcess::find_running(layout->get_pid_path(node));
@@ -223,8 +224,7 @@ class RecoverCommand final : public Command {
   }
 
   Status start_local_etcd(const std::string& directory) {
-    ASSIGN_OR_RETURN(ClusterLayout layout,
-                     ClusterLayout::load(std::filesystem::absolute(directory)));
+    ASSIGN_OR_RETURN(ClusterLayout layout, ClusterLayout::load(make_absolute_path(directory)));
     for (const LocalNode& node : layout.nodes) {
       if (node.role == kEtcdRole) RETURN_IF_ERROR(LocalCluster(directory).start_node(node.name));
     }
@@ -260,7 +260,7 @@ class RecoverCommand final : public Command {
   }
 
   Result<recovery::RecoveryReport> recover_local_cluster(const std::string& directory) {
-    ASSIGN_OR_RETURN(const auto layout, ClusterLayout::load(std::filesystem::absolute(directory)));
+    ASSIGN_OR_RETURN(const auto layout, ClusterLayout::load(make_absolute_path(directory)));
     options_.timeout = std::min(options_.timeout, kLocalTimeout);
     RETURN_IF_ERROR(raise_min_generation(layout));
     LocalEtcd etcd(layout);

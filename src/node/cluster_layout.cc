@@ -10,6 +10,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/absolute_path.h"
 #include "base/machine.h"
 #include "metadata/node_registration.h"
 #include "node/descriptor.h"
@@ -144,7 +145,7 @@ std::vector<std::string> make_etcd_command_line(const ClusterLayout& layout,
 
 std::string normalize_location(const std::string& location) {
   if (is_store_url(location)) return location;
-  return (fs::current_path() / location).lexically_normal();
+  return make_absolute_path(location).lexically_normal();
 }
 
 }  // namespace
@@ -221,7 +222,12 @@ Status ClusterLayout::apply_options(const LocalClusterOptions& options) {
     }
     object_store_location = options.object_store_location.value_or("objects");
     if (options.object_store_location && !is_store_url(object_store_location)) {
-      object_store_location = fs::current_path() / object_store_location;
+      object_store_location = make_absolute_path(object_store_location);
+      if (!object_store_location.starts_with('/')) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "object_store={} is relative to a removed working directory",
+                          object_store_location);
+      }
     }
   } else if (const auto& location = options.object_store_location;
              location &&

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/absolute_path.h"
 #include "base/quote.h"
 #include "metadata/records.h"
 #include "node/cluster_starter.h"
@@ -73,7 +74,7 @@ std::vector<std::string> LocalClusterStatus::get_seed_addresses() const {
 }
 
 LocalCluster::LocalCluster(const std::string& directory)
-    : directory_(std::filesystem::current_path() / directory) {
+    : directory_(make_absolute_path(directory)) {
   while (directory_.size() > 1 && directory_.ends_with('/')) directory_.pop_back();
 }
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/absolute_path.h"
 #include "base/blocking_file.h"
 #include "security/certificate.h"
 
@@ -29,7 +30,7 @@ Status sync_path(const fs::path& path) {
 
 Status rename_durably(const std::string& old_path, const std::string& path) {
   if (::rename(old_path.c_str(), path.c_str()) != 0) return make_file_error("rename", old_path);
-  return sync_path(fs::absolute(path).parent_path());
+  return sync_path(make_absolute_path(path).parent_path());
 }
 
 Status create_private_directory(const std::string& path) {
