@@ -29,6 +29,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 
 | What happens | Evidence | Source |
 |---|---|---|
+| Reads that queue during a failover in an S3 outage took a starved server to 1.3 times its budget, before the allocator had its settings for small budgets. | seen once; not in 56 later runs, nor in 4 with half the budget and 20 times the FSM reads | journal/bugs/bug-queued-reads-exhaust-memory.md |
 | The limits on history and FSM requests apply to each connection, so many connections exceed the budget; four reached 2.4 times it before the last reduction. The history of one key is built whole. | by reading | journal/bugs/bug-history-request-exhausts-memory.md |
 | Each connection takes up to 200 KiB outside the budget, which is 3.1 GiB for a worker's 16,384. Received stream frames are not charged, and the early frames of stalled logs (16 MiB for each replica) have no limit in sum. | by reading | docs/limits.md, journal/bugs/bug-excess-appends-exceed-memory-budget.md, journal/early-frames.md |
 | A failed allocation on a client library's own thread aborts the calling program. | by reading | src/client/behavior.md |

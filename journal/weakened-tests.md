@@ -10,7 +10,7 @@ A model that wrote none of these changes compared each test with its former vers
 | `FailoverTest.LimitedLinkMovesStreams...` | b99f25c reads 1 page for each append instead of 3, derives the link's rate from the measured traffic, and replaces two counts of stream moves by a limit of 100 ms on reads during a partition | **Weaker, and restored** beside it as `FullLinksMoveEveryStreamToFollowerAndBack`, which failed because of [a bug](bugs/bug-full-link-causes-elections.md). The changed workload avoids a full link of a shard server, and growth of the log's traffic raises the rate with it. The new limit shows that one server's streams have left the leader; the count covered all shards |
 | `tests/faults/test_split_matrix.py` | 8cbed6d has 8 steps instead of 6, but starts each case with a warm replica | **Coverage was lost, and is restored.** All 10 cases also run with `warm-replica-reads=0`, with the same steps and assertions |
 | `LoadBalancerTest.ShortBursts...` | The same commit shortened the split delay, and the bursts from 67% of it to 47% | **Slightly weaker, and restored.** The bursts last 2 s of 3 |
-| `OverloadTest` | 728ba2f takes the reference p99 after 16 s instead of 1 s, and requires 90% goodput instead of 60% | **Stricter on goodput, weaker on recovery,** whose reference rose from 0.8 to 1.3 ms. The reason holds: by the commit's measurement, a new store's p99 rises that much without any overload |
+| `OverloadTest` | 728ba2f takes the reference p99 after 16 s instead of 1 s, and requires 90% goodput instead of 60% | **Stricter on goodput. The former reference of the recovery was wrong,** and rose from 0.8 to 1.3 ms. The reason holds: by the commit's measurement, a new store's p99 rises that much without any overload |
 
 ## In 0.2.1
 
@@ -26,10 +26,8 @@ the fix's entry; [ended-losses.md](ended-losses.md) lists the entries.
 | Test | Change | Verdict |
 |---|---|---|
 | `OverloadTest` | Its reference p99 takes 30 s instead of 5 s | The short one failed 1 of 20 seeds with and without read leases. The long one is 15% higher on average, but not at the test's seed. Kept |
-| `SlowObjectStoreReceivesEachEntryOnce` | Allows one read for each object, and 25% more writes and listings | Looser in requests, for the read-back. A new limit on uploaded bytes still detects a repeated upload |
+| `SlowObjectStoreReceivesEachEntryOnce` | Allows one read for each object, and 25% more writes and listings | Looser in requests, for the read-back. A new limit on uploaded bytes still detects a repeated upload. The former limit is an expected failure for writes and listings: 115 against 99 |
 | The controller's repeated scrub pass | Deleted with the scrub | `test_scrub_command_reports_skipped_data` has the case with 30 databases |
-
-Not checked by a second reader: the new setup of the test of an accepted store copy and the expected failure that it replaces, the `pg_receivewal` case of `test_wal_end.py`, and the first `ReadBackTest` cases.
 
 Four assertions went with the import's former file filter. `test_import_input.py` has three again: its memory with a large server log, a symbolic link within a backup, and a stored file above 1 MiB. The fourth required `server.crt` in a restore, which no longer has that file by design.
 
@@ -81,7 +79,7 @@ For each change, a model that had not written it compared the test with its form
 
 | Test | Change | Verdict |
 |---|---|---|
-| `CommitRuleTest` | Covers every combination of damaged last frames, and expects two writes for a commit | Stricter for safety. **Weaker for availability:** a log with two damaged last frames no longer has to continue |
+| `CommitRuleTest` | Covers every combination of damaged last frames, and expects two writes for a commit | Stricter for safety. **Weaker for availability, and restored as an expected failure:** `LogContinuesFromTheOnlyIntactCopyOfAUnanimousEntry` has the 45 combinations that no longer had to continue, of which 24 stop the log |
 | `AbridgedChunkTest` | Its bounds on sizes apply to the form without a trailer | **Weaker, and restored:** the size with a trailer and its retained size have bounds again |
 | `log_fault_test.cc`, `FaultInjector` | Half of the rollbacks also remove etcd's copy of the journal's end | They cover both kinds, with half as many undetected ones for each seed |
 | `FleetTest` | Waits 2 s instead of 1 s for the last markers, and lets `cluster-time` change | As strict: the same number of marker writes. Two advances can take over 1 s |
@@ -97,10 +95,10 @@ For each change, a model that had not written it compared the test with its form
 | `test_failback_of_many_shards.py`, three tests of `--from-archive` | Accept the verified mark in a name; adopt a database without a backup | As strict |
 | `test_checker_detects_vote_of_rolled_back_disk`, two tests of `test_branch_faults.py` | The first also plants a defect in the new detection of rollbacks; the others wait for the erasure of the deleted parent's archive | As strict. `LogDefectTest` still plants the former defect alone |
 | `test_replay_evidence.py` | Waits for the finding instead of asking once | As strict. The former test failed in half of its runs: `--report-only` starts no pass, and the background verifier reported within 0.11 s in 12 of 12. It fails with `full_page_writes` off |
-| `bounded_work_test.cc` | Reads a leaf without the new check of its evidence, which has a test of its own | **Weaker, and not restored:** random histories no longer bound a client's read of a leaf |
+| `bounded_work_test.cc` | Reads a leaf without the new check of its evidence, which has a test of its own | **Weaker, and restored:** random histories bound a client's read of a leaf again, with the former limits on pieces and blocks. It reads 10 keys instead of 6, after the short history and after the long one |
 | `backpressure_test.cc` | The writer's window is 256 KiB again, instead of 120 KiB, since a commit takes two writes again | As strict: about the same load. With one write, a window of 128 KiB or a latency of 20 ms each failed one case, which was not recorded. With two writes, either halves the writer to 5 MB/s, and two or three cases fail because their fault then slows nothing: the standby keeps up, or no pressure arises in time. 120 or 128 KiB at 5 ms, and 288 or 320 KiB at 10 ms, pass |
 | `model_test.cc` | Branches under object damage, and fails on a primary's `corruption` | Stricter. Between a merge and the next backup, only the runs with object loss damage the merged manifest, and they accept `corruption` |
-| The simulator's check that a deletion erases everything | Exempts the objects that a recovery has listed as [inherited by an omitted branch](bugs/bug-omitted-branch-loses-shared-layers.md), and then their owner's record | The former check required that loss, in seeds 5, 540 and 700. As strict in runs without such a branch. **Weaker** in the others: it trusts the recovery's list, so an object that is listed needlessly passes |
+| The simulator's check that a deletion erases everything | Exempts the objects that a recovery has listed as [inherited by an omitted branch](bugs/bug-omitted-branch-loses-shared-layers.md), and then their owner's record | The former check required that loss, in seeds 5, 540 and 700. As strict in runs without such a branch. **Weaker** in the others: it trusts the recovery's list. **Restored** outside the random runs, by `test_deletion_keeps_only_the_layers_that_an_abandoned_branch_has_inherited`, which does not read that list |
 | `test_abandoned_branch_survives_the_deletion_of_its_parent`, `test_abandoned_history_is_not_recovered_without_a_warning` | Were expected failures. The first waits for the erasure instead of 30 s, and reads the branch; the second waits for the leader's upload, and has a case without it | Stricter |
 | `test_manual.py` | Finds the known issues in the README | As strict |
 | `simulated_seeds` | Omitted [seed 268](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) | Restored |
@@ -111,15 +109,46 @@ For each change, a model that had not written it compared the test with its form
 | `test_example_file_loads`, `test_unit_starts_the_program_with_a_valid_configuration` | Pass `--credentials` | As strict, by a second reader: same assertions, and `test_example_file_requires_credentials` checks the overridden key. The shipped files now name a directory that only an installation has |
 | `DisablesOnlyActiveDataDirectoryLines` | Removed with its function | A restore now has only files that the server reads. `detach_configuration` disables the setting in those, as `test_included_data_directory_is_not_used` requires. A second reader found the name in mixed case without `=` uncovered, so that test now has this form too |
 | `test_replica_starts_or_fails_after_an_overflowed_snapshot` | Replaced with [its fix](bugs/bug-replica-start-hangs-after-overflow.md) by two tests without its limit of 15 s | It accepted a start or an error. One test now requires the start with the same steps, and the other the error. **Stricter** by a second model's reading, except that only the suite's timeout now ends a hang |
-| The comparison in `newest_source.cc` | Ignores `history_start_lsn` of any absent key, not only of a size, and now compares sizes | **Weaker for absent pages, and stricter for sizes,** by a second reader. [Two correct replays can differ there](bugs/bug-absent-key-differs-in-history-start.md), and a barrier that hides a version still changes the page or size. A false barrier on a page without a version is no longer detected |
+| The comparison in `newest_source.cc` | Ignores `history_start_lsn` of any absent key, not only of a size, and now compares sizes | **Stricter for sizes; the former check of absent pages was wrong,** by two readers. [Two correct replays can differ there](bugs/bug-absent-key-differs-in-history-start.md), and a barrier that hides a version still changes the page or size. Either side can have the barrier, so no one-sided check can detect a false one on a page without a version |
 | The three deletion tests of `tests/faults/test_ancestor_logs.py` | Set the hook `hold.ancestor_check`, and so run `pagestore_testing` | As strict, by a second reader: same steps and assertions. The hook precedes the branch's creation, so only the deletion can make the finding, as before [the new check](bugs/bug-branch-ignores-idle-parent.md) |
 | `test_sealed_shard_refuses_a_contradicted_page` | Waits until no shard is open before the kill | As strict. Same assertions, and no child can now find the evidence by opening at the restart |
 | `test_readers_of_a_large_record_fit_the_budget` | A budget of 480 MiB instead of 384 | A higher cap, of 576 MiB, which the recorded 822 MiB without the fix still exceeds. Three runs peaked at 0.88 to 0.90 times the budget |
 | `test_truncation_and_reuse` | Runs `VACUUM (FREEZE)`, which waits for pinned pages | As strict for truncation and reuse; the surviving rows are now frozen before their eviction. Under load, plain `VACUUM` once left 192 pages instead of 3. With the background writer stopped at random, 4 of 480 runs left pages, each reported as `cleanup lock contention`; with `FREEZE`, none of 960 did |
-| `test_scrub_during_splits.py` | Replaced by `scrub_during_splits_test.cc` | Not read by a second reader yet. It passed either way; the simulator's test fails without the fix, but runs no real processes |
-| `test_verify_after_quarantine.py`, `test_copy_of_repaired_page.py`, `test_blocked_evidence.py` | No longer expect their bugs. The first two wait for the release of the log, and the last requires `corruption` | Not read by a second reader yet. Each has failed without its fix |
-| `test_mount_repeats_no_value_of_a_restored_sequence` | No longer an expected failure. It accepted a failed read or a repaired page, and now requires the first, also after a remount, and the second in a new overlay | Stricter |
+| `test_scrub_during_splits.py` | Replaced by `scrub_during_splits_test.cc` | Stricter, by a second reader: the same limit of 20 splits, and exact counts of passes. The former test passed either way; the simulator's fails without the fix, but runs no real processes |
+| `test_verify_after_quarantine.py`, `test_copy_of_repaired_page.py`, `test_blocked_evidence.py` | No longer expect their bugs. The first two wait for the release of the log, and the last requires `corruption` | Stricter, by a second reader: each former promise is an assertion, and the first two assert their preconditions. Each has failed without its fix |
+| `test_mount_repeats_no_value_of_a_restored_sequence` | No longer an expected failure. It accepted a failed read or a repaired page, and now requires the first, also after a remount, and the second in a new overlay | Stricter, by a second reader |
 | `test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby` | Its former input must pass. A second one, without the promotion's segment, is the expected failure | Stricter |
+
+### Second readings of earlier changes
+
+By a model that wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_unchecked_evidence.py` | The expected failure for a cached FSM leaf became a test that first reads the heap page, and `scrub` ended the case of a sealed shard | **Weaker, and restored** since: `test_cached_fsm_leaf_is_refused_while_the_evidence_against_a_slot_is_queued` has no such read, and `test_evidence_of_successors.py` no scrub |
+| `test_no_read_returns_a_wrong_page` | Deleted | **Restored** since, as two strict expected failures. The former one passed either way |
+| `test_copy_is_refused_after_the_loss_of_the_uploader` | Replaced by a test of an accepted copy, which waits for each upload and appends too little for a trim | **Weaker, and restored** since: its case with `trims` is an expected failure of the loss itself. The other case requires that nothing is lost, which the former test did not |
+| `test_page_has_the_value_of_stock_recovery` | Replaced by a test of the refusal until `database accept` | Stricter for reads without an acceptance, which must now fail. Stock recovery's `pd_lsn` would contradict the same file's requirement that an accepted page keeps its value |
+| `test_restore_and_export_need_no_log_quorum`, `test_idle_shard_serves_pages_without_log_quorum` | Lose the leader and the controllers instead of the majority, and are renamed | **Weaker, and restored as one expected failure:** `test_cached_page_is_readable_without_a_log_majority`. All three depend on the same read lease |
+| `OverloadTest` | Its reference p99 is from 30 s, after 16 s | The former reference was wrong: 1.5 times 0.8 ms is below the 1.34 ms without any overload. The five recoveries have 0.96 to 1.70 ms against the limit of 2.0, so a change of the schedule can still fail one |
+| `FleetTest.WorkIsBatched...` | The first 2 s have a limit of their own | It permits the two claims of markers, which the former limit of 41 predates. Stricter afterwards: 40 transactions, and none may write another key than the term and the time |
+| `ParallelWritesToManySubscribersKeepOrderOfEach` | Disables `TCP_USER_TIMEOUT`, and makes one handshake at a time | As strict: both are setup, and each connection must still deliver all 50 frames in order |
+| `test_reverted_cluster_uses_no_file_of_its_abandoned_history`, `test_full_cache_disk_loses_no_commit` | Run `verify` later; repeat the scan | As strict. `verify` has the same LSN, each scan's sum is asserted, and a missing replacement still fails |
+| The `pg_receivewal` case of `test_wal_end.py`, `ReadBackTest` | Read only in their current form | They can fail: the first requires the refusal and then the exact rows, and each case of a repair reads all values after the removal of the log and a restart |
+| `MigratedShardFetchesItsBlocksFromPeer` | None. It had failed for 1 of 20 other seeds | Seeds 1 to 40 pass now |
+| `FaultInjector::fail_disk`, `AbridgedChunkTest`, `slow_database_test.cc` | Their restorations in e5790d1b | Confirmed. The chosen server always fails, the retained size may grow only by the raw WAL and 1%, and the expected failure counts every request |
+
+### Expected failures that passed either way
+
+`open_bug` no longer has a parameter for races. No second reader has checked these changes.
+
+| Test | Change |
+|---|---|
+| `test_replacement_of_a_crashed_server_...` | A hook holds the request that the failover interrupts. Only the leader is killed, instead of all log servers |
+| `test_lsn_of_the_primary_takes_no_abandoned_record_...` | Pauses the background writers while the records of both timelines are written |
+| `tests/security/test_bulk_permit.py` | Replaced by `BulkPermitTest` in the simulator, where the server's 10 s and 20 s cannot pass by load |
+| `test_queued_reads.py` | Must stay below 2 times the budget instead of 6. Of its two checks that could not fail the suite, [the simulator has one, and the other did not reproduce](bugs/bug-queued-reads-exhaust-memory.md#deterministic-tests) |
+| `test_shard_server_fits_the_memory_budget` | Skipped after a timeout of its preload. It now starts another cluster then, checks the memory of each, and passes only after a complete workload |
 
 ## Restorations
 

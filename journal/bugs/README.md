@@ -146,6 +146,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After a recovery, `version activate` misses a stopped old controller](bug-recovery-forgets-stopped-controller.md)
 - [A recovery from an outdated backup destroyed the database](bug-recovery-from-outdated-backup.md)
 - [`metadata recover` advised abandoning an intact database, and accepted any name as lost](bug-recovery-gives-wrong-advice.md)
+- [An unacknowledged creation or deletion needs an operator after the loss of etcd](bug-unacknowledged-changes-need-operator-after-recovery.md)
 - [A failed recovery into a wrong etcd stopped the healthy cluster](bug-recovery-into-wrong-etcd-stops-cluster.md)
 - [A recovery on a slow clock lost short leases](bug-recovery-lease-uses-operators-clock.md)
 - [`shard split` reported a conflict for its own split after `metadata recover`](bug-recovery-loses-split-token.md)

@@ -27,5 +27,5 @@ to 320 s for each turn, after four revocations.
 
 ## Open
 
-`tests/security/test_bulk_permit.py` shows that an unfinished chunk refuses that of another database, and is expected to fail. It covers only the first turn. No fix has been attempted.
+`BulkPermitTest` shows that an unfinished chunk refuses that of another database, and is expected to fail. It covers only the first turn. No fix has been attempted.
 Letting a writer without revocations take the permit after 20 s would starve a slow writer beside a fast one, which the doubling prevents; a writer that never completes looks like that slow one.

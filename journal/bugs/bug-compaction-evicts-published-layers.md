@@ -21,3 +21,4 @@ Before a write that needs an eviction, a compaction now requires an answer from 
 It costs one request for each such write.
 
 Flushes and the merges of unpublished layers still evict during an outage, because ingest would stop otherwise. So does a compaction just before an outage: a cache cannot keep more than its size.
+`SmallCacheTest.FlushEvictsNoLayerDuringAnOutage` is the expected failure for flushes.

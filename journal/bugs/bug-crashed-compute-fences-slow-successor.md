@@ -21,4 +21,4 @@ library writer that does not append represents the successor.
 If a request of the predecessor also fails at that moment, as in a failover of the log, it can still fence a successor that has not appended
 within 1 s. A complete fix sends a random ID with `OpenWriter` and keeps it in the log's state, which is a change of format. It has not been built.
 
-The test's case with `has_log_failover` is expected to fail. It is marked as a race, because the replacement's first request must precede the election.
+The test's case with `has_log_failover` is expected to fail. A hook holds the replacement's first request in the leader, which is then killed.

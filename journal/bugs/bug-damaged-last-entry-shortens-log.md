@@ -32,7 +32,7 @@ write must precede the acknowledgement, and on two disks, because one may be los
 ## Tests
 
 - `CommitRuleTest.PowerLossAndDamagedDisksNeverShortenTheLog` now tries all 125 combinations of damage, including those without an intact disk.
-  It no longer requires a log with two damaged disks to continue: both now detect their damage, and the log stops, as documented.
+  It no longer requires a log with two damaged disks to continue: both now detect their damage, and the log stops, as documented. `LogContinuesFromTheOnlyIntactCopyOfAUnanimousEntry` has those cases as an expected failure.
 - `CommitRuleTest.DestructionOfEveryCopyStopsTheLog` no longer waits before the power loss.
 - The three tests of the number of writes expect two. `WriterThatSaturatesTheDiskWaitsOnlyForAWorkingArchive` gets its commit of 2 ms from two writes of 1 ms.
 - `BackpressureTest` and `LeaderWhoseFollowersAnswerLateAsksForNoSuccessor` again have the parameters of release 0.2.1.

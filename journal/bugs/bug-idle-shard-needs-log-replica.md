@@ -33,7 +33,7 @@ failures would separate the two for a restart in place, but not after a failover
 
 ## Tests
 
-`test_idle_shard_serves_pages_without_log_quorum` in `tests/faults/test_restart_in_outage.py`, and
+`test_idle_shard_serves_pages_without_log_leader_controller_and_etcd` in `tests/faults/test_restart_in_outage.py`, and
 `test_shard_with_short_tail_serves_pages_without_the_log` in `tests/faults/test_quarantine_availability.py`, whose case
 `restart_during_outage` is expected to fail. So is a test in `tests/faults/test_outage_after_server_change.py`, in which one log server restarts with the shard server.
 

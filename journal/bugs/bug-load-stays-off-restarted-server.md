@@ -31,6 +31,7 @@ A controller that takes over after the failover has no records, and the children
 ## Tests
 
 `ReadCapacityTest.LoadReturnsToRestartedServerWhenOtherLinksAreFull`, and the tests of returns in `rebalancer_test.cc`.
+`RestartedServerRelievesFullLinksBeforeTheRebalanceDelay` is the expected failure for the default delay.
 
 ## Later
 

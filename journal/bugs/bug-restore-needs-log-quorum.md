@@ -19,7 +19,7 @@ faster, but they can lag, and cannot tell a target beyond the log from one that 
 
 ## Tests
 
-`test_restore_and_export_need_no_log_quorum` in `tests/restore/test_targets.py`.
+`test_restore_and_export_need_no_log_leader` in `tests/restore/test_targets.py`.
 
 ## Cost
 

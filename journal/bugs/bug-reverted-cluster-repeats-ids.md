@@ -31,3 +31,4 @@ the manual's examples and the tests number a new cluster's databases from 1.
 
 **What remains.** IDs repeat if both creations are within the first 10 minutes of a term, in a cluster whose controller and log servers have never restarted. A database that is in the snapshot
 keeps its ID, and its clients do not learn of the revert. No server keeps a fact that could reveal a revert with memory, so the [fault model](../../docs/architecture.md#fault-model) excludes it.
+`SnapshotTest.DatabaseIdsDoNotRepeatAfterARevertWithinTheFirstMinutes` is the expected failure.

@@ -34,3 +34,4 @@ Findings of earlier versions, those that `--from-archive` has copied, and the fi
 ## Tests
 
 `SealedShardOpensQuicklyAfterManyArchivedFindings`, `SealedShardOpensQuicklyAfterFindingsInSeparateObjects` and `SealedShardAppliesEveryFindingOfSeveralLeadersAndObjects` in `FindingAvailabilityTest`.
+`SealedShardServesAHealthyPageAfterManyFindingsInASlowStore` is the expected failure of the remainder, with 2,000 findings at 300 ms. With 20,000 at 30 ms the read fails too, but that takes 40 s to simulate.

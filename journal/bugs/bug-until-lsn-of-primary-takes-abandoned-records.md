@@ -28,4 +28,4 @@ It misses a directory without the segment of the promotion, a stated LSN before 
 **Cost.** If the new primary's clock is stepped back to before its promotion, the last page of a standby's WAL is refused until a later page exists.
 
 **Test.** `test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby` in `tests/oracle/test_abandoned_records_in_standby_wal.py`. Its case without the promotion's segment is expected to fail.
-A record of the background writer can hide the bug.
+It pauses the background writers, whose records could hide the bug.

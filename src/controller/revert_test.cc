@@ -1,4 +1,6 @@
 // What follows a revert of all disks, or a restart that can be one.
+#include <gtest/gtest-spi.h>
+
 #include "controller/testing/cluster_fixture.h"
 #include "log/archive.h"
 #include "log/epoch_starts.h"
@@ -117,6 +119,14 @@ TEST(SnapshotTest, DatabaseIdsDoNotRepeatAfterARevertOfTheControllersMemory) {
     EXPECT_EQ(SnapshotCopy().create_database_after(delay, restarts_controller), id);
     EXPECT_NE(SnapshotCopy().create_database_after(delay + 1ms, restarts_controller), id);
   }
+}
+
+// An open bug: journal/bugs/bug-reverted-cluster-repeats-ids.md.
+TEST(SnapshotTest, DatabaseIdsDoNotRepeatAfterARevertWithinTheFirstMinutes) {
+  const DatabaseId id = SnapshotCopy().create_database_after(1min, /*restarts_controller=*/false);
+  const DatabaseId later_id =
+      SnapshotCopy().create_database_after(2min, /*restarts_controller=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(later_id, id), "later_id");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // An entry is committed when a majority has it below a durable end.
+#include <gtest/gtest-spi.h>
+
 #include "log/testing/log_scenario.h"
 #include "tests/hooks/hooks.h"
 
@@ -71,13 +73,17 @@ class CommitScenario : public LogScenario {
   }
 };
 
+// Returns one digit of number, in base kDamageCount, for each disk.
+std::vector<Damage> make_damages(size_t number) {
+  return {Damage(number % kDamageCount), Damage(number / kDamageCount % kDamageCount),
+          Damage(number / kDamageCount / kDamageCount)};
+}
+
 // Tries every damage of the three disks, with and without a replica that has missed the entry.
 size_t count_shortened_logs() {
   size_t shortened_count = 0;
   for (size_t number = 0; number < kDamageCount * kDamageCount * kDamageCount; ++number) {
-    const std::vector damages{Damage(number % kDamageCount),
-                              Damage(number / kDamageCount % kDamageCount),
-                              Damage(number / kDamageCount / kDamageCount)};
+    const std::vector<Damage> damages = make_damages(number);
     const auto intact_count = std::ranges::count(damages, Damage::kNone);
     for (const bool is_unanimous : {true, false}) {
       CommitScenario log;
@@ -99,6 +105,20 @@ size_t count_shortened_logs() {
 
 TEST(CommitRuleTest, PowerLossAndDamagedDisksNeverShortenTheLog) {
   EXPECT_EQ(count_shortened_logs(), 0);
+}
+
+// An expected failure: journal/bugs/bug-damaged-last-entry-shortens-log.md.
+TEST(CommitRuleTest, LogContinuesFromTheOnlyIntactCopyOfAUnanimousEntry) {
+  size_t stopped_count = 0;
+  for (size_t number = 0; number < kDamageCount * kDamageCount * kDamageCount; ++number) {
+    const std::vector<Damage> damages = make_damages(number);
+    if (std::ranges::count(damages, Damage::kNone) != 1) continue;
+    if (std::ranges::count(damages, Damage::kEmptyDisk) == 2) continue;
+    CommitScenario log;
+    log.append_marker();
+    if (!log.restart_with_damage(damages)) ++stopped_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stopped_count, 0), "stopped_count");
 }
 
 TEST(CommitRuleTest, MajorityWithoutDurableEndsCanShortenTheLog) {

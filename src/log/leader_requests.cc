@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/quote.h"
+#include "base/test_hook.h"
 #include "log/archive_release.h"
 #include "log/epoch_starts.h"
 #include "log/finding_requests.h"
@@ -197,6 +198,8 @@ Status Leader::check_log_is_open() const {
 
 Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
     std::optional<uint64_t> replaced_epoch) {
+  while (is_test_hook_active("hold.log.open_writer"))
+    co_await sleep_for(environment_.runtime, 10ms);
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   if (has_replaced_name()) CO_RETURN_IF_ERROR(co_await confirm_rename());
   const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;

@@ -1,4 +1,6 @@
 // Requests of clients and of the controller, without faults of the replicas.
+#include <gtest/gtest-spi.h>
+
 #include "log/testing/log_scenario.h"
 #include "log/traffic_counters.h"
 
@@ -140,6 +142,9 @@ TEST(LogWorkerTest, SlowObjectStoreReceivesEachEntryOnce) {
   // Each object is also read back once, and one listing serves several.
   EXPECT_LE(store.call_count - store.write_or_list_count, store.objects.size());
   EXPECT_LE(store.write_or_list_count, store.objects.size() * 5 / 4);
+  // An open bug: journal/bugs/bug-marker-requests-grow-with-workers.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(store.write_or_list_count, store.objects.size() + 2),
+                          "write_or_list_count");
   EXPECT_LT(stored_bytes, kAppendCount * 3000 * 5 / 4);
   log.expect_complete_log(1);
 }

@@ -1,4 +1,5 @@
 // Ingest and reads while etcd or the object store is down, and the publication afterwards.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/layered_store.h"
@@ -193,6 +194,35 @@ class SmallCacheTest : public StoreFixture {
  protected:
   SmallCacheTest() : StoreFixture(make_small_cache_options()) {}
 };
+
+// An open bug: journal/bugs/bug-compaction-evicts-published-layers.md.
+TEST_F(SmallCacheTest, FlushEvictsNoLayerDuringAnOutage) {
+  const ScopedTestHook hold("hold.storage.compaction");
+  TestReplica& replica = cluster.add_primary();
+  const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  BlockNumber page_count = 0;
+  const auto append_pages = [&] {
+    for (int index = 0; index < 250; ++index) {
+      append({make_base(make_key(page_count++), draw_content())});
+    }
+  };
+  while (state.context.disk_cache.get_used_bytes() < cluster.options.disk_cache_bytes / 4 * 3) {
+    append_pages();
+    flush(replica);
+  }
+  const BlockNumber cached_count = page_count;
+  const Lsn lsn = get_last_lsn();
+  const auto are_pages_readable = [&] {
+    return std::ranges::all_of(
+        std::views::iota(BlockNumber{0}, cached_count),
+        [&](BlockNumber block) { return try_read(replica, make_key(block), lsn).has_value(); });
+  };
+  cluster.simulator.get_object_store_state().faults.is_unavailable = true;
+  ASSERT_TRUE(are_pages_readable());
+  while (page_count < cached_count * 3 / 2) append_pages();
+  run_for(2h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_pages_readable()), "are_pages_readable");
+}
 
 TEST_F(SmallCacheTest, CompactionEvictsNoLayerDuringAnOutage) {
   TestReplica& replica = cluster.add_primary();

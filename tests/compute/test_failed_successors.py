@@ -51,13 +51,7 @@ def test_compute_with_an_unparsable_file_fences_nobody(
 
 @pytest.mark.parametrize(
     "has_log_failover",
-    [
-        False,
-        # The first request of the replacement must precede the election.
-        pytest.param(
-            True, marks=open_bug("bug-crashed-compute-fences-slow-successor", is_race=True)
-        ),
-    ],
+    [False, pytest.param(True, marks=open_bug("bug-crashed-compute-fences-slow-successor"))],
 )
 def test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_first_append(
     start_cluster, create_client, scratch_directory, has_log_failover
@@ -66,16 +60,20 @@ def test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_f
     cluster = start_cluster("--shard-servers=1", "--workers=1", has_hooks=True)
     cluster.run("database", "create", "db", "--shards=1", "--initdb")
     database = create_client(cluster).open_database("db")
-    killed_names = [node.name for node in cluster.list_nodes("log-server") if has_log_failover]
     with Compute(cluster, "db", scratch_directory / "compute") as compute:
         compute.start()
         with cluster.hold_at_hook("hold.compute.before_reopen"):
             os.kill(compute.get_postmaster_pid(), signal.SIGKILL)
             cluster.wait_for_hook("hold.compute.before_reopen")
             database.open_writer()
-            cluster.kill_node(*killed_names)
-        for name in killed_names:
-            cluster.start_node(name)
+            leader_name = cluster.show_database("db")["log"]["leader"]
+            cluster.activate_hook("hold.log.open_writer")
+        cluster.wait_for_hook("hold.log.open_writer")
+        if has_log_failover:  # The held request gets no response.
+            cluster.kill_node(leader_name)
+        cluster.deactivate_hook("hold.log.open_writer")
+        if has_log_failover:
+            cluster.start_node(leader_name)
         wait_until(
             lambda: not compute.is_running() or compute.read_log().count("server_ready") > 1,
             "the compute has exited or replaced its server",

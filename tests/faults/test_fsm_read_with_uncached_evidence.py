@@ -1,20 +1,28 @@
 """In an outage of the object store, an FSM leaf needs no version before its heap page's image."""
 
 import pytest
-from pagestore import Fork, PageKey, Relation
+from pagestore import Fork, PageKey, PagestoreError, Relation
 
 from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.minio import CREDENTIALS
 from tests.faults.test_quarantine import create_database, source
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import parse_lsn
 
 __all__ = ["create_database", "source"]
 
 
-@pytest.mark.parametrize("has_outage", [False, True])
+@pytest.mark.parametrize(
+    ("has_outage", "updates_slots"),
+    [
+        (False, True),
+        (True, True),
+        pytest.param(True, False, marks=open_bug("bug-sealed-shard-ignores-idle-successor")),
+    ],
+)
 def test_leaf_is_readable_after_a_hint_image(
-    minio, monkeypatch, source, create_database, create_client, has_outage
+    minio, monkeypatch, source, create_database, create_client, has_outage, updates_slots
 ):
     for name, value in CREDENTIALS.items():
         monkeypatch.setenv(name, value)
@@ -46,11 +54,17 @@ def test_leaf_is_readable_after_a_hint_image(
     if has_outage:
         minio.begin_outage("kill")
     source.run_sql("CHECKPOINT")
-    for block in (499, 500):  # Each pruning follows the page's hint image, and updates its slot.
+    # Each pruning follows the page's hint image, and updates its slot. Without a pruning, the slots
+    # depend on the earlier versions of more pages than the disk cache holds.
+    for block in (499, 500) if updates_slots else range(50, 1000, 50):
+        deletion = f"DELETE FROM item WHERE ctid = '({block},1)';" if updates_slots else ""
         source.run_sql(f"""
-            DELETE FROM item WHERE ctid = '({block},1)';
+            {deletion}
             SELECT count(*) FROM item WHERE ctid >= '({block},1)' AND ctid < '({block},9)'""")
     lsn = parse_lsn(database.append_wal())
     reader = create_client(cluster, 8).open_database("db")
     assert reader.get_page(PageKey(relation, Fork.MAIN, 500), lsn).is_present
-    assert reader.get_page(leaf_key, lsn).is_present
+    try:
+        assert reader.get_page(leaf_key, lsn).is_present
+    except PagestoreError as error:
+        check_promise(False, f"the cached leaf is unreadable: {error}")

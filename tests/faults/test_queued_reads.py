@@ -1,14 +1,12 @@
 """The memory of a shard server that takes over shards during an outage of S3."""
 
-import re
 import time
 
 from tests.faults.minio import CREDENTIALS
-from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.cluster import read_peak_memory_ratio
 
-# Without any bound on chains, the server passes this within 6 s of the end of the outage.
-UNBOUNDED_MEMORY_RATIO = 6
+# Without any bound on chains, the ratio exceeds 6 within 6 s of the end of the outage.
+MAX_MEMORY_RATIO = 2
 WORKLOAD = """
 duration_seconds = 600
 warmup_seconds = 0
@@ -24,8 +22,7 @@ reads = { cache_miss = 100, fsm_page = 50 }
 """
 
 
-@open_bug("bug-queued-reads-exhaust-memory", is_race=True)
-def test_reads_that_queue_during_an_outage_stay_within_the_budget(
+def test_reads_that_queue_during_an_outage_take_bounded_memory(
     minio, start_cluster, tmp_path, monkeypatch
 ):
     for name, value in CREDENTIALS.items():
@@ -40,7 +37,7 @@ def test_reads_that_queue_during_an_outage_stay_within_the_budget(
     def check_memory_for(duration_seconds):
         for _ in range(10 * duration_seconds):
             time.sleep(0.1)
-            assert 0 < read_peak_memory_ratio(server_pid) < UNBOUNDED_MEMORY_RATIO
+            assert 0 < read_peak_memory_ratio(server_pid) < MAX_MEMORY_RATIO
 
     check_memory_for(15)
     cluster.kill_node("shard-2")
@@ -48,10 +45,3 @@ def test_reads_that_queue_during_an_outage_stay_within_the_budget(
     check_memory_for(20)
     minio.end_outage("pause")
     check_memory_for(40)
-    peak_ratio = read_peak_memory_ratio(server_pid)
-    check_promise(peak_ratio <= MEMORY_CAP_FACTOR, f"peak_ratio={peak_ratio:.2f}")
-
-    # A read has 30 s, so one that fails in the last 9 s has started after the outage.
-    bench.kill()
-    failed_counts = re.findall(r", failed (\d+)\n", bench.stderr.read())[-10:]
-    check_promise(len(set(failed_counts)) == 1, f"reads still fail: {failed_counts}")

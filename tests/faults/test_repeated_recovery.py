@@ -149,6 +149,27 @@ def test_abandoned_branch_survives_the_deletion_of_its_parent(start_cluster, has
     assert_pages_match(cluster, "child", wal)
 
 
+def test_deletion_keeps_only_the_layers_that_an_abandoned_branch_has_inherited(start_cluster):
+    def list_layer_paths():
+        return set(cluster.directory.glob("objects/databases/1/shards/*.layer"))
+
+    cluster = start_cluster(*SMALL_CLUSTER, "--controller-options=collection-interval=1")
+    wal = create_loaded_database(cluster, "parent")
+    child_id = cluster.run_json("database", "branch", "child", "--from=parent")["id"]
+    inherited_paths = list_layer_paths()
+    append_pages(cluster, "parent", wal)
+    cluster.run("database", "branch", "sibling", "--from=parent")  # Publishes another layer.
+    assert list_layer_paths() - inherited_paths
+    lose_etcd(cluster)
+    cluster.run("metadata", "recover", f"--abandon={child_id}")
+    for name in ("sibling", "parent"):
+        cluster.run("database", "delete", name, "--force")
+    wait_until(
+        lambda: set(list_object_paths(cluster, 1)) <= inherited_paths, "the parent is erased"
+    )
+    assert list_layer_paths()
+
+
 def test_abandoned_branch_survives_the_collection_of_its_parent(start_cluster):
     def list_layer_paths():
         return set(cluster.directory.glob("objects/databases/1/shards/*.layer"))

@@ -1,7 +1,11 @@
 """`wal append` takes no record of an abandoned timeline from a standby's recycled segment."""
 
+import contextlib
 import functools
+import os
 import shutil
+import signal
+from pathlib import Path
 
 import pytest
 from pagestore import ErrorCode
@@ -16,6 +20,7 @@ from tests.oracle.sources import (
     wait_for_replay,
     wait_for_result,
 )
+from tests.support.cluster import wait_until
 from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import format_lsn, parse_lsn, run_program
 
@@ -23,15 +28,37 @@ SEGMENT_SIZE = 1 << 20
 WAL_PAGE_SIZE = 8192
 
 
+@contextlib.contextmanager
+def pause_background_writer(server):
+    """Prevents its RUNNING_XACTS record, which shifts the LSNs of later records."""
+    query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'"
+    pid = int(wait_until(lambda: server.run_sql(query), "the background writer runs"))
+
+    def pause_if_idle():
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: "State:\tT" in Path(f"/proc/{pid}/status").read_text(), "it has stopped")
+        if server.run_sql(f"{query} AND wait_event_type = 'Activity'"):  # It holds no lock.
+            return True
+        os.kill(pid, signal.SIGCONT)
+        return False
+
+    try:
+        wait_until(pause_if_idle, "the background writer is idle")
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
 def start_rewound_pair(sources, wal_recycle, old_note_count):
     """Returns a standby and its primary, whose next segment is the recycled one."""
     original = sources.start_primary({"wal_log_hints": "on", "wal_recycle": wal_recycle})
     backup_directory = sources.take_backup(original)
     sources.import_backup(backup_directory)
-    target_lsn = insert_note(original, "common")
-    original.run_sql("SELECT pg_switch_wal()")  # As archive_timeout does.
-    for number in range(1, old_note_count + 1):
-        lsn = insert_note(original, f"old_{number}")
+    with pause_background_writer(original):
+        target_lsn = insert_note(original, "common")
+        original.run_sql("SELECT pg_switch_wal()")  # As archive_timeout does.
+        for number in range(1, old_note_count + 1):
+            lsn = insert_note(original, f"old_{number}")
 
     # A delayed standby is promoted before these transactions, and recycles their segment.
     promoted = sources.start_standby(backup_directory, original, make_recovery_target(target_lsn))
@@ -79,21 +106,18 @@ def test_append_ends_with_the_wal_that_a_standby_has_received(sources, wal_recyc
 
 @pytest.mark.parametrize(
     "has_promotion_record",
-    [
-        True,
-        pytest.param(
-            False, marks=open_bug("bug-until-lsn-of-primary-takes-abandoned-records", is_race=True)
-        ),
-    ],
+    [True, pytest.param(False, marks=open_bug("bug-until-lsn-of-primary-takes-abandoned-records"))],
 )
 def test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby(
     sources, has_promotion_record
 ):
     standby, primary = start_rewound_pair(sources, "on", old_note_count=3)
-    primary.run_sql("SELECT FROM event FOR UPDATE; SELECT pg_switch_wal()")
-    lsn = insert_note(primary, "new_1")
-    wait_for_replay(standby, lsn)
-    standby.stop()
+    with pause_background_writer(primary):
+        primary.run_sql("SELECT FROM event FOR UPDATE; SELECT pg_switch_wal()")
+        lsn = insert_note(primary, "new_1")
+        wait_for_replay(standby, lsn)
+        standby.stop()
+        primary_lsn = insert_note(primary, "new_2")
     options = [f"--wal-directory={standby.wal_directory}"]
     if not has_promotion_record:  # As after a later restartpoint.
         segment_number = parse_lsn(lsn) // SEGMENT_SIZE
@@ -102,9 +126,7 @@ def test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby(
         for path in standby.wal_directory.glob("0" * 7 + "?" * 17):
             if int(path.name[8:], 16) < segment_number:
                 path.unlink()
-    sources.run_command(
-        "wal append", *options, f"--until-lsn={insert_note(primary, 'new_2')}", check=False
-    )
+    sources.run_command("wal append", *options, f"--until-lsn={primary_lsn}", check=False)
     notes = sources.query_restore()
     check_promise("old" not in notes, f"the restore has notes={notes}")
 

@@ -103,7 +103,7 @@ class BoundedWorkTest : public SmallClusterFixture {
   }
 
   // Checks the answer if lsn is the end of the log. Omits the check of an FSM leaf's evidence,
-  // which measure_leaf_check has.
+  // unless checks_leaves is set.
   Work measure_read(const PageKey& key, Lsn lsn) {
     const Work start = Work::get_totals();
     if (key.is_size_key()) {
@@ -115,8 +115,8 @@ class BoundedWorkTest : public SmallClusterFixture {
       return Work::get_increase(start);
     }
     const bool is_leaf = key.fork == Fork::kFsm && postgres::is_fsm_leaf_block(key.block);
-    const Result<PageData> data =
-        simulator.run_task((is_leaf ? replay_reader : database)->get_page(key, lsn));
+    const Result<PageData> data = simulator.run_task(
+        (is_leaf && !checks_leaves ? replay_reader : database)->get_page(key, lsn));
     CHECK(data, "{}", data.error());
     if (lsn == cursor.end_lsn) {
       EXPECT_EQ(postgres::compute_page_digest(key.fork, load<Page>(data->bytes.data())),
@@ -161,6 +161,7 @@ class BoundedWorkTest : public SmallClusterFixture {
   SimulatedServer* shard_server = nullptr;
   std::shared_ptr<Database> database;
   std::shared_ptr<Database> replay_reader;  // Reads as another shard does.
+  bool checks_leaves = false;
   std::unique_ptr<Writer> writer;
   postgres::WalWriter wal_writer;
   postgres::WalCursor cursor = wal_writer.get_cursor();
@@ -251,6 +252,13 @@ TEST_F(BoundedWorkTest, EveryKeyHasTheSameBoundAfterShortAndLongRandomHistories)
     EXPECT_LE(work.piece_count, 5 * kImageInterval);
     EXPECT_LE(work.block_count, 2 * kMaxLayerCount);
     EXPECT_LE(work.key_count, 2 + 64 / kStripeSizePages);
+    checks_leaves = true;
+    const Work client_work = measure_all_keys(20);
+    checks_leaves = false;
+    EXPECT_LE(client_work.piece_count, 5 * kImageInterval);
+    EXPECT_LE(client_work.block_count, 2 * kMaxLayerCount);
+    // The check of a leaf's evidence reads each slot group once more.
+    EXPECT_LE(client_work.key_count, 2 + 2 * 64 / kStripeSizePages);
   }
 }
 

@@ -1,4 +1,6 @@
 // Findings must not delay other reads.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/failed_page_fixture.h"
 
 namespace pagestore::simulation {
@@ -19,6 +21,24 @@ class FindingAvailabilityTest : public FailedPageFixture {
       tasks.spawn(read_page(key));
       co_await sleep_for(runtime, 20ms);
     }
+  }
+
+  // The findings are archived before the read.
+  void read_sealed_shard_after_findings(BlockNumber finding_count, Duration store_latency) {
+    options.log = make_tiny_log_options();
+    options.log.retained_journal_bytes = 0;
+    start_cluster();
+    create_database();
+    ASSERT_TRUE(simulator.run_task(client->split_shard({.name = "a", .shard_id = ShardId{1}})));
+    const Lsn later_lsn = insert_row();
+    for (BlockNumber block = 100; block < 100 + finding_count; ++block) {
+      const FailedKey failure{{kKey.relation, Fork::kMain, block}, later_lsn, later_lsn, "planted"};
+      ASSERT_TRUE(simulator.run_task(database->append_finding({{failure}})));
+    }
+    simulator.run_for(10min);
+    ServiceFaults& faults = simulator.get_object_store_state().faults;
+    faults.min_latency = faults.max_latency = store_latency;
+    simulator.run_task(read_page(kHealthyKey));
   }
 
   std::map<std::string, int> answer_counts;
@@ -98,21 +118,19 @@ TEST_F(FindingAvailabilityTest, FindingBecomesFinalBesideAnUnrepairableLayer) {
 }
 
 TEST_F(FindingAvailabilityTest, SealedShardOpensQuicklyAfterManyArchivedFindings) {
-  options.log = make_tiny_log_options();
-  options.log.retained_journal_bytes = 0;
-  start_cluster();
-  create_database();
-  ASSERT_TRUE(simulator.run_task(client->split_shard({.name = "a", .shard_id = ShardId{1}})));
-  const Lsn later_lsn = insert_row();
-  for (BlockNumber block = 100; block < 1100; ++block) {
-    const FailedKey failure{{kKey.relation, Fork::kMain, block}, later_lsn, later_lsn, "planted"};
-    ASSERT_TRUE(simulator.run_task(database->append_finding({{failure}})));
-  }
-  simulator.run_for(10min);
-  ServiceFaults& faults = simulator.get_object_store_state().faults;
-  faults.min_latency = faults.max_latency = 30ms;
-  simulator.run_task(read_page(kHealthyKey));
+  read_sealed_shard_after_findings(1000, 30ms);
   EXPECT_LT(max_milliseconds[kHealthyKey], 5000);
+}
+
+TEST_F(FindingAvailabilityTest, SealedShardServesAHealthyPageAfterFewFindingsInASlowStore) {
+  read_sealed_shard_after_findings(100, 300ms);
+  EXPECT_EQ(answer_counts["page"], 1);
+}
+
+// An open bug: journal/bugs/bug-sealed-shard-reads-every-finding.md.
+TEST_F(FindingAvailabilityTest, SealedShardServesAHealthyPageAfterManyFindingsInASlowStore) {
+  read_sealed_shard_after_findings(2000, 300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer_counts["page"], 1), "answer_counts");
 }
 
 TEST_F(FindingAvailabilityTest, SealedShardOpensQuicklyAfterFindingsInSeparateObjects) {

@@ -1,4 +1,5 @@
 // Open-loop loads above the capacity of one shard server, whose work takes simulated time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "postgres/page_mask.h"
@@ -62,8 +63,10 @@ class OverloadTest : public SmallClusterFixture {
   }
 
   Task<> append_once(size_t byte_count) {
-    generator::Append append =
-        compute.generate_nonempty_append(byte_count, {.by_kind = {0, kProbeCount}});
+    generator::ProbeCounts probe_counts;
+    const auto kind_index = static_cast<size_t>(probe_kind);
+    probe_counts.by_kind[kind_index] = kProbeCount;
+    generator::Append append = compute.generate_nonempty_append(byte_count, probe_counts);
     byte_count = append.chunk.bytes.size();
     unacknowledged_bytes += byte_count;
     const Result<Lsn> lsn = co_await writer->append(std::move(append.chunk));
@@ -71,8 +74,7 @@ class OverloadTest : public SmallClusterFixture {
     unacknowledged_bytes -= byte_count;
     current.completed.log_bytes_per_second += static_cast<double>(byte_count);
     acknowledged_lsn = append.end_lsn;
-    probes =
-        std::move(append.probes.by_kind[static_cast<size_t>(generator::ProbeKind::kSkewedPage)]);
+    probes = std::move(append.probes.by_kind[kind_index]);
   }
 
   // Like a compute whose transactions wait for their commits.
@@ -132,6 +134,7 @@ class OverloadTest : public SmallClusterFixture {
   std::unique_ptr<Database> database;
   std::unique_ptr<Writer> writer;
   SimulatedServer* shard_server = nullptr;
+  generator::ProbeKind probe_kind = generator::ProbeKind::kSkewedPage;
   Load load = kNormalLoad;
   Duration read_timeout = kReadTimeout;
   size_t unacknowledged_bytes = 0;
@@ -172,6 +175,23 @@ TEST_F(OverloadTest, ReadsThatWaitedForARestartAllSucceed) {
   // The catch-up takes 8 s, and a read at an old LSN three times as long as a current one.
   EXPECT_EQ(measure_load(kNormalLoad, 20s).failed_read_count, 0);
   expect_recovery();
+}
+
+// An open bug: journal/bugs/bug-queued-reads-exhaust-memory.md.
+TEST_F(OverloadTest, FsmReadsRecoverAfterARestartInAnOutageOfTheStore) {
+  constexpr Load kFsmLoad{2.5e6, 150};
+  read_timeout = 30s;
+  probe_kind = generator::ProbeKind::kFsmPage;
+  measure_load({kFsmLoad.log_bytes_per_second, 1}, 2s);  // Ends the reads with the short timeout.
+  ASSERT_EQ(measure_load(kFsmLoad, 5s).failed_read_count, 0);
+  shard_server->crash(CrashKind::kProcessKill);
+  simulator.get_object_store_state().faults.is_unavailable = true;
+  shard_server->start();
+  measure_load(kFsmLoad, 20s);
+  simulator.get_object_store_state().faults.is_unavailable = false;
+  measure_load(kFsmLoad, read_timeout + 1s);
+  const size_t failed_read_count = measure_load(kFsmLoad, 9s).failed_read_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_read_count, 0), "failed_read_count");
 }
 
 TEST_F(OverloadTest, ExcessAppendsSlowTheWriterAndNotTheReads) {

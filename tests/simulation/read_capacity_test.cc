@@ -17,7 +17,7 @@ class ReadCapacityTest : public SmallClusterFixture {
  protected:
   // Each of the three shard servers is in its own zone, and has two shards.
   void start_reads(BlockNumber block_count) {
-    options.controller.rebalance_delay = 4s;
+    options.controller.rebalance_delay = rebalance_delay;
     add_server("shard2", NodeRole::kShardServer);
     add_server("shard3", NodeRole::kShardServer);
     start_cluster("shard1");
@@ -79,6 +79,20 @@ class ReadCapacityTest : public SmallClusterFixture {
     }
   }
 
+  // Returns 30 s after the restart.
+  void restart_server_beside_full_links() {
+    start_reads(600);
+    // Three links carry 120% of the reads, and two 80%.
+    simulator.get_network().get_faults().host_bytes_per_second =
+        0.4 * kPageSize * (1.0s / kReadInterval);
+    simulator.get_network().get_faults().socket_buffer_bytes = 64 * kKiB;
+    ASSERT_EQ(count_failed_reads(10s), 0);
+    servers.back().crash(CrashKind::kProcessKill);
+    simulator.run_for(3s);
+    servers.back().start();
+    simulator.run_for(30s);
+  }
+
   SimulatedServer& start_active_databases(uint32_t shard_count = 1) {
     SimulatedServer& shard_server = start_cluster();
     // The links stand in for the CPU of the log workers. The steady load takes a third of theirs.
@@ -103,22 +117,21 @@ class ReadCapacityTest : public SmallClusterFixture {
 
   std::unique_ptr<Database> database;
   Lsn lsn;
+  Duration rebalance_delay = 4s;
   size_t failed_read_count = 0;
   TaskGroup tasks;
 };
 
 TEST_F(ReadCapacityTest, LoadReturnsToRestartedServerWhenOtherLinksAreFull) {
-  start_reads(600);
-  // Three links carry 120% of the reads, and two 80%.
-  simulator.get_network().get_faults().host_bytes_per_second =
-      0.4 * kPageSize * (1.0s / kReadInterval);
-  simulator.get_network().get_faults().socket_buffer_bytes = 64 * kKiB;
-  ASSERT_EQ(count_failed_reads(10s), 0);
-  servers.back().crash(CrashKind::kProcessKill);
-  simulator.run_for(3s);
-  servers.back().start();
-  simulator.run_for(30s);
+  restart_server_beside_full_links();
   EXPECT_EQ(count_failed_reads(10s), 0);
+}
+
+// journal/bugs/bug-load-stays-off-restarted-server.md
+TEST_F(ReadCapacityTest, RestartedServerRelievesFullLinksBeforeTheRebalanceDelay) {
+  rebalance_delay = ControllerOptions().rebalance_delay;
+  restart_server_beside_full_links();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failed_reads(10s), 0), "count_failed_reads");
 }
 
 // journal/bugs/bug-zone-loss-saturates-object-store.md

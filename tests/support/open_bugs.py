@@ -26,11 +26,11 @@ def wait_for_promise(
         raise BrokenPromiseError(error) from error
 
 
-def open_bug(journal_name: str, is_race: bool = False) -> pytest.MarkDecorator:
+def open_bug(journal_name: str) -> pytest.MarkDecorator:
     """Expects the test to fail in check_promise. journal/bugs/JOURNAL_NAME.md has details.
 
-    A pass fails the suite, unless is_race says that timing or load can hide the bug.
+    A pass fails the suite, so the test must be deterministic.
     """
     return pytest.mark.xfail(
-        raises=BrokenPromiseError, strict=not is_race, reason=f"journal/bugs/{journal_name}.md"
+        raises=BrokenPromiseError, strict=True, reason=f"journal/bugs/{journal_name}.md"
     )
