@@ -47,5 +47,16 @@ A new primary that had fetched one block before the outage kept the shard, and f
 From version 8 on, the controller asks degraded workers for the primaries with a read that cannot fetch a block, and all workers for their cached bytes of those manifests. It moves a shard to a worker with 5% more.
 Each move increases those bytes, so no shard alternates. The test is `test_shard_fails_back_from_a_primary_with_a_part_of_its_layers`.
 
-It costs two more requests a second to each degraded worker. A restarted worker counts its sparse files with their lengths, so it can get a shard of which it has less.
+It costs two more requests a second to each degraded worker.
 The test takes 30 s, so reads can wait long before the move. A worker without the present manifest counts as empty.
+
+## Third fix
+
+An independent test of the second fix, by a model, found a regression: one read of an uncached page ended the reads of cached ones for the rest of the outage.
+The shard left a primary with 6.1 of 8.1 MiB for a restarted server with 0.3 MiB, whose sparse file counted with its length. A server with more bytes, but other blocks, had the same effect.
+
+Workers now report each file of the manifest as absent, partial or complete. A file of an earlier process is complete if `SEEK_HOLE` finds no hole in it.
+The target must have a complete copy of every file of which the primary has a block, and more than the primary. So no move loses a cached block, and none is reversed.
+
+A shard now stays if both servers have a part of one file, even if the other's is larger. On a file system that reports no holes, a sparse file of full length still counts as complete.
+The test is `test_shard_stays_with_a_primary_whose_cached_blocks_another_server_lacks`.

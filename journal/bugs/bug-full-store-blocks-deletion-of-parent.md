@@ -26,11 +26,13 @@ A failure starts after the last base or intact evidence of its key, so only the 
 before them in memory. If that exceeds a quarter of the write buffer, each half of the keys gets its own passes. A failure becomes a finding as usual.
 
 My first design skipped every piece after a key's first image. A later database copy of such a key would then have been compared with an incomplete source, which quarantines a valid page.
-So a log with a copy has all its pieces gathered.
+So all pieces of a copy's source and destination are gathered. At first those of all directories were, and an independent test, by a model, found that a copy of `template1`
+beside 100 MB of other log made the deletion take 48 s instead of 16 s, so that its first attempt failed. `LogVerifierTest.CopyAddsNoChecksInOtherDirectories` shows that.
 
 ## Cost and limits
 
 That deletion reads the unreplayed log once for each stalled shard, twice if it has evidence, and more often if its deltas exceed the memory. A worker checks one shard at a time.
+The time grows with the square of the log of a copied database: with 200 MB and a budget of 128 MiB, the check had not ended after 60 s. It continues when the command times out.
 A check must reach the commit LSN of the attempt that uses it, so the deletion fails while a writer continues, and says so. It also fails if a branch is being created, or if the shard has not reached the branch point.
 
 ## Tests

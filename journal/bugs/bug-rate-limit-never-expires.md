@@ -14,6 +14,6 @@ But if under 30% are refused because of the rate, one reduction to 0.7 ends the 
 At such a share, the limit is at least 20 requests/s. My first version lacked that floor, and paced ten requests of a nearly idle worker at 5 a second.
 The second counted only the requests since the first refusal, so that one early refusal was a high share, and the test failed in one of five runs. The share now covers about the last second.
 
-**Limits.** Refusals of 30% or more still give the minimum. A real limit below about 20 requests/s, or one that begins during other refusals, has up to 30% of the requests refused.
+**Limits.** Refusals of 30% or more still give the minimum. A real limit below about 20 requests/s, or one that begins during other refusals, has about a third of the requests refused: 36% and 34% at limits of 8 and 15 requests/s, which were in full use.
 
 **Tests.** `IdleRequestPacerTest`, `RequestPacerTest.RefusalsAtAnyRateSetNoLimit` and `test_refusals_at_any_rate_do_not_minimize_the_rate`.

@@ -14,9 +14,7 @@ namespace {
 constexpr Duration kRoundInterval = 500ms;  // Half of the lifetime of an activity report.
 constexpr Duration kCallTimeout = 2s;
 constexpr size_t kMaxShardsPerRound = 256;
-constexpr uint32_t kFirstVersionWithCachedBytes = 8;
-// A failback replays the shard's unflushed log, which a smaller gain of cached bytes is not worth.
-constexpr double kMinCachedBytesRatio = 1.05;
+constexpr uint32_t kFirstVersionWithCacheStates = 8;
 
 struct Primary {
   WorkerId worker;
@@ -193,9 +191,19 @@ Task<std::vector<Primary>> find_stalled_primaries(const TermContext& context) {
   co_return sample_primaries(context, std::move(primaries));
 }
 
-// Each move increases the shard's cached bytes, so no shard alternates between two workers.
+// Returns true if a worker with target_states has every block of one with source_states, and more.
+bool is_strict_superset(std::span<const FileCacheState> target_states,
+                        std::span<const FileCacheState> source_states) {
+  const auto covers_file = [](FileCacheState target, FileCacheState source) {
+    return source == FileCacheState::kAbsent || target == FileCacheState::kComplete;
+  };
+  return std::ranges::equal(target_states, source_states, covers_file) &&
+         !std::ranges::equal(target_states, source_states);
+}
+
+// No move makes a cached block unreadable, and each adds one, so no shard alternates.
 Task<> move_to_larger_caches(const TermContext& context, std::vector<Primary> primaries) {
-  CountCachedBytesRequest request;
+  GetFileCacheStatesRequest request;
   for (const Primary& primary : primaries) request.manifests.push_back(primary.manifest);
   auto responses = co_await call_workers(context, list_running_workers(context), request);
   std::erase_if(responses,
@@ -203,13 +211,15 @@ Task<> move_to_larger_caches(const TermContext& context, std::vector<Primary> pr
   std::vector<Future<Status>> edits;
   for (size_t index = 0; index < primaries.size(); ++index) {
     const auto own = responses.find(primaries[index].worker);
-    // Without any bytes, it is a candidate of fail_back_shards.
-    if (own == responses.end() || own->second[index] == 0) continue;
-    const auto& [worker, byte_counts] = *std::ranges::max_element(
-        responses, {}, [&](const auto& response) { return response.second[index]; });
-    if (byte_counts[index] > kMinCachedBytesRatio * own->second[index]) {
-      edits.push_back(start_move(context, primaries[index], worker));
-    }
+    if (own == responses.end()) continue;
+    // Without any file, it is a candidate of fail_back_shards.
+    const auto is_absent = [](FileCacheState state) { return state == FileCacheState::kAbsent; };
+    if (std::ranges::all_of(own->second[index], is_absent)) continue;
+    const auto target = std::ranges::find_if(responses, [&](const auto& response) {
+      return is_strict_superset(response.second[index], own->second[index]);
+    });
+    if (target != responses.end())
+      edits.push_back(start_move(context, primaries[index], target->first));
   }
   for (Future<Status>& edit : edits) std::ignore = co_await edit;
 }
@@ -221,7 +231,7 @@ Task<> run_shard_failbacks(const TermContext& context) {
     co_await sleep_for(context.runtime, kRoundInterval);
     std::vector<Primary> primaries = co_await find_primaries_without_manifest(context);
     if (!primaries.empty()) co_await fail_back_shards(context, std::move(primaries));
-    if (get_active_version() < kFirstVersionWithCachedBytes) continue;
+    if (get_active_version() < kFirstVersionWithCacheStates) continue;
     primaries = co_await find_stalled_primaries(context);
     if (!primaries.empty()) co_await move_to_larger_caches(context, std::move(primaries));
   }

@@ -171,6 +171,13 @@ Result<uint64_t> FileHandle::get_size() const {
   return attributes.st_size;
 }
 
+Result<uint64_t> FileHandle::find_first_hole() const {
+  const off_t offset = ::lseek(descriptor_, 0, SEEK_HOLE);
+  if (offset >= 0) return offset;
+  if (errno == ENXIO) return 0;  // The file is empty.
+  return make_io_error("lseek", path_, errno);
+}
+
 Result<std::vector<std::string>> list_directory_blocking(const std::string& directory) {
   std::vector<std::string> names;
   std::error_code error;

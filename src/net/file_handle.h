@@ -56,6 +56,7 @@ class FileHandle {
   Status resize(uint64_t byte_count) const;
   Status allocate(uint64_t byte_count) const;
   Result<uint64_t> get_size() const;
+  Result<uint64_t> find_first_hole() const;
 
  private:
   const int descriptor_;

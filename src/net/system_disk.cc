@@ -127,6 +127,10 @@ class SystemFile final : public File {
   // The inode of an open file is in memory, so fstat does not block.
   Future<Result<uint64_t>> get_size() override { return make_ready_future(file_->get_size()); }
 
+  Future<Result<uint64_t>> find_first_hole() override {
+    return runner_.run_blocking([file = file_] { return file->find_first_hole(); });
+  }
+
  private:
   static auto make_blocking_write(std::shared_ptr<FileHandle> file, OperationKind kind,
                                   uint64_t offset, std::vector<Buffer> buffers) {

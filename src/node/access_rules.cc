@@ -147,7 +147,7 @@ AccessRules create_rules() {
   add_rules<RelayRequest, PaddedProbeRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});
-  add_rules<ListStalledPrimariesRequest, CountCachedBytesRequest>(rules, {kNode});
+  add_rules<ListStalledPrimariesRequest, GetFileCacheStatesRequest>(rules, {kNode});
   add_rules<ReadLeaseRequest, ReadFindingRequest, CheckEvidenceRequest>(rules, {kNode});
   add_rules<AppendFindingRequest>(rules, {kAdmin});
   add_rules<ListSkippedDatabasesRequest, ListQuarantineFindingsRequest>(rules, {kClusterAdmin});

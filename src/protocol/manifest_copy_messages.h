@@ -26,11 +26,13 @@ struct ListStalledPrimariesRequest {
   using Response = std::vector<ShardManifest>;
 };
 
-// Like FindManifestCopiesRequest, from version 8 on. Returns for each manifest the bytes of its
-// layers that the worker's disk has, or 0 if that lacks the manifest.
-struct CountCachedBytesRequest {
+enum class FileCacheState : uint8_t { kAbsent, kPartial, kComplete };
+
+// Like FindManifestCopiesRequest, from version 8 on. Returns for each manifest the state of each of
+// its files on the worker's disk, or no states if that lacks the manifest.
+struct GetFileCacheStatesRequest {
   static constexpr uint16_t kType = 315;
-  using Response = std::vector<uint64_t>;
+  using Response = std::vector<std::vector<FileCacheState>>;
 
   std::vector<ShardManifest> manifests;
 };

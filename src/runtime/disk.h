@@ -44,6 +44,8 @@ class File {
   // Extends an empty file to byte_count zeros, and reserves their space without writing them.
   virtual Future<Status> allocate(uint64_t byte_count) { return resize(byte_count); }
   virtual Future<Result<uint64_t>> get_size() = 0;
+  // Returns the size if the file has no hole, or if its file system reports none.
+  virtual Future<Result<uint64_t>> find_first_hole() { return get_size(); }
 };
 
 // Offsets and total lengths of direct I/O are multiples of this. Addresses need no alignment.

@@ -7,8 +7,8 @@ FailbackService::FailbackService(const WorkerContext& context, StorageEngine& en
     : engine_(engine), replicas_(replicas), handlers_(context.endpoint) {
   handlers_.handle_request<ListStalledPrimariesRequest>(
       tasks_, std::bind_front(&FailbackService::list_stalled_primaries, this));
-  handlers_.handle_request<CountCachedBytesRequest>(
-      tasks_, std::bind_front(&FailbackService::count_cached_bytes, this));
+  handlers_.handle_request<GetFileCacheStatesRequest>(
+      tasks_, std::bind_front(&FailbackService::get_file_cache_states, this));
 }
 
 Task<Result<std::vector<ShardManifest>>> FailbackService::list_stalled_primaries(
@@ -23,14 +23,14 @@ Task<Result<std::vector<ShardManifest>>> FailbackService::list_stalled_primaries
   co_return manifests;
 }
 
-Task<Result<std::vector<uint64_t>>> FailbackService::count_cached_bytes(
-    CountCachedBytesRequest request, RpcChannelPtr /*channel*/) {
-  std::vector<uint64_t> byte_counts;
-  byte_counts.reserve(request.manifests.size());
+Task<Result<GetFileCacheStatesRequest::Response>> FailbackService::get_file_cache_states(
+    GetFileCacheStatesRequest request, RpcChannelPtr /*channel*/) {
+  GetFileCacheStatesRequest::Response states;
+  states.reserve(request.manifests.size());
   for (const auto& [database_id, shard_id, pointer] : request.manifests) {
-    byte_counts.push_back(co_await engine_.count_cached_bytes(database_id, shard_id, pointer));
+    states.push_back(co_await engine_.get_file_cache_states(database_id, shard_id, pointer));
   }
-  co_return byte_counts;
+  co_return states;
 }
 
 }  // namespace pagestore

@@ -6,7 +6,7 @@
 
 namespace pagestore {
 
-// Answers ListStalledPrimariesRequest and CountCachedBytesRequest.
+// Answers ListStalledPrimariesRequest and GetFileCacheStatesRequest.
 class FailbackService {
  public:
   FailbackService(const WorkerContext& context, StorageEngine& engine,
@@ -15,8 +15,8 @@ class FailbackService {
  private:
   Task<Result<std::vector<ShardManifest>>> list_stalled_primaries(
       ListStalledPrimariesRequest request, RpcChannelPtr channel);
-  Task<Result<std::vector<uint64_t>>> count_cached_bytes(CountCachedBytesRequest request,
-                                                         RpcChannelPtr channel);
+  Task<Result<GetFileCacheStatesRequest::Response>> get_file_cache_states(
+      GetFileCacheStatesRequest request, RpcChannelPtr channel);
 
   StorageEngine& engine_;
   const ShardReplicaTable& replicas_;

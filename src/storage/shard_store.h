@@ -8,6 +8,7 @@
 #include "integrity/finding_log.h"
 #include "integrity/scrub_pacer.h"
 #include "object_store/object_store.h"
+#include "protocol/manifest_copy_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
 #include "storage/cache/peer_source.h"
@@ -278,10 +279,10 @@ class StorageEngine {
   // Returns true if the local disk has pointer's manifest. The shard need not be open.
   virtual Task<bool> has_manifest_copy(DatabaseId database_id, ShardId shard_id,
                                        ManifestPointer pointer) = 0;
-  // Returns the bytes that it has of that manifest's layers, or 0 without the manifest. A sparse
-  // file of an earlier process counts with its length.
-  virtual Task<uint64_t> count_cached_bytes(DatabaseId database_id, ShardId shard_id,
-                                            ManifestPointer pointer) = 0;
+  // Returns the states of that manifest's files in its order, or none without the manifest.
+  virtual Task<std::vector<FileCacheState>> get_file_cache_states(DatabaseId database_id,
+                                                                  ShardId shard_id,
+                                                                  ManifestPointer pointer) = 0;
 
   // What `pagestore scrub` reports for this worker.
   [[nodiscard]] virtual FindingLog& get_findings() = 0;

@@ -82,20 +82,20 @@ class LayeredEngine final : public StorageEngine {
     co_return copy.has_value();
   }
 
-  Task<uint64_t> count_cached_bytes(DatabaseId database_id, ShardId shard_id,
-                                    ManifestPointer pointer) override {
+  Task<std::vector<FileCacheState>> get_file_cache_states(DatabaseId database_id, ShardId shard_id,
+                                                          ManifestPointer pointer) override {
     const std::optional<Buffer> copy =
         co_await context_.manifest_cache.find_copy({database_id, shard_id}, pointer);
-    if (!copy) co_return 0;
+    if (!copy) co_return {};
     const auto manifest = co_await storage::parse_manifest(context_.runtime, pointer, *copy);
-    if (!manifest) co_return 0;
-    uint64_t byte_count = 0;
+    if (!manifest) co_return {};
+    std::vector<FileCacheState> states;
     for (const storage::LayerInfo& layer : manifest->layers) {
-      for (const storage::FileInfo& file : layer.files) {
-        byte_count += context_.disk_cache.get_local_bytes(file.name);
-      }
+      layer.visit_files([&](const storage::FileInfo& file) {
+        states.push_back(context_.disk_cache.get_file_state(file.name, file.byte_count));
+      });
     }
-    co_return byte_count;
+    co_return states;
   }
 
   [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }

@@ -179,3 +179,40 @@ def test_shard_with_an_empty_tail_serves_no_page_with_a_restarted_log_minority(
         reader.get_page(make_key(0), lsn)
     cluster.start()
     check_page_is_readable(reader, lsn)
+
+
+def test_shard_stays_with_a_primary_whose_cached_blocks_another_server_lacks(
+    minio, start_small_cluster, create_client
+):
+    with contextlib.closing(OutageProxy(minio.address)) as proxy:
+        location = f"--object-store=http://{proxy.address}/pages"
+        cluster = start_small_cluster(location, FAST_RETENTION_OPTION, environment=CREDENTIALS)
+        client = create_client(cluster, 60)
+        databases = [GeneratedDatabase(cluster, client, name) for name in ("sparse", "complete")]
+        for database in databases:
+            database.move_shard("shard-1")
+            database.append_pages(256)
+            database.wait_for_flush()
+        reader = client.open_database("sparse")
+        lsn = reader.get_commit_lsn()
+        cluster.kill_node("shard-1")
+        # Like a file of which only the last blocks were fetched.
+        for path in cluster.directory.glob("data/shard-1/*/cache/databases+1+*.layer"):
+            content = path.read_bytes()
+            with path.open("wb") as file:
+                file.seek(len(content) * 3 // 4)
+                file.write(content[file.tell() :])
+        for database in databases:
+            wait_until(
+                lambda database=database: database.list_shards()[0]["server"] == "shard-2",
+                "the shard fails over",
+            )
+            check_page_is_readable(client.open_database(database.name), lsn)
+        proxy.is_down = True
+        cluster.start_node("shard-1")
+        with pytest.raises(PagestoreError):
+            create_client(cluster, 3).open_database("sparse").get_page(make_key(128), lsn)
+        databases[1].check_pages()  # The controller has then compared the caches of both.
+        assert databases[0].list_shards()[0]["server"] == "shard-2"
+        check_page_is_readable(reader, lsn)
+        proxy.is_down = False

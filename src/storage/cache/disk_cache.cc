@@ -103,6 +103,7 @@ Task<> DiskCache::register_existing_files() {
     // The length overestimates a sparse file.
     const Result<uint64_t> byte_count = co_await (*handle)->get_size();
     if (byte_count && file->is_from_previous_run_) set_local_bytes(*file, *byte_count);
+    file->first_hole_offset_ = (co_await (*handle)->find_first_hole()).value_or(0);
   }
   make_space(0);
 }
@@ -114,9 +115,14 @@ LayerFilePtr DiskCache::find_or_add_file(const std::string& local_name) {
   return file;
 }
 
-uint64_t DiskCache::get_local_bytes(const std::string& object_name) const {
+FileCacheState DiskCache::get_file_state(const std::string& object_name,
+                                         uint64_t byte_count) const {
   const auto entry = files_.find(options_.cache_directory + "/" + make_local_name(object_name));
-  return entry != files_.end() ? entry->second->local_bytes_ : 0;
+  if (entry == files_.end() || !entry->second->has_local_bytes()) return FileCacheState::kAbsent;
+  const LayerFile& file = *entry->second;
+  const uint64_t offset = file.is_from_previous_run_ ? file.first_hole_offset_ : 0;
+  return offset >= byte_count || has_extent(file, {offset, byte_count}) ? FileCacheState::kComplete
+                                                                        : FileCacheState::kPartial;
 }
 
 LayerFilePtr DiskCache::get_reference(const LayerFile& file) const { return files_.at(file.path_); }

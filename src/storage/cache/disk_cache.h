@@ -12,6 +12,7 @@
 
 #include "integrity/finding_log.h"
 #include "object_store/object_store.h"
+#include "protocol/manifest_copy_messages.h"
 #include "protocol/shard_messages.h"
 #include "runtime/synchronization.h"
 #include "storage/cache/peer_source.h"
@@ -105,6 +106,7 @@ class LayerFile {
 
   TimePoint check_time_;               // Of the last scrub of the local copy, or write to it.
   bool is_from_previous_run_ = false;  // Any chunk may be present.
+  uint64_t first_hole_offset_ = 0;     // Valid with is_from_previous_run_.
   std::vector<bool> present_chunks_;
   // Of the present chunks as they were written, so that damage on this disk does not reach a peer.
   std::vector<uint32_t> chunk_crcs_;
@@ -195,7 +197,8 @@ class DiskCache {
   [[nodiscard]] size_t get_fetch_count() const { return fetch_count_; }
   [[nodiscard]] bool reads_in_place() const { return reads_in_place_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
-  [[nodiscard]] uint64_t get_local_bytes(const std::string& object_name) const;
+  [[nodiscard]] FileCacheState get_file_state(const std::string& object_name,
+                                              uint64_t byte_count) const;
   // Returns true if byte_count more bytes need no eviction.
   [[nodiscard]] bool has_space(uint64_t byte_count) const {
     return used_bytes_ + byte_count <= get_capacity();

@@ -2,11 +2,12 @@
 // after the store's position, the key's final piece, can contradict a version up to that position.
 // One pass over the log finds the final pieces, and a second gathers the deltas before them.
 //
-// A database copy also relates later pieces to such versions, so with one, all pieces are gathered.
-// If either pass exceeds its memory, both are repeated for each half of the keys.
+// A database copy also relates later pieces to such versions, so all pieces of its two directories
+// are gathered. If either pass exceeds its memory, both are repeated for each half of the keys.
 #include "storage/verification/log_verifier.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "runtime/concurrency.h"
 #include "storage/verification/evidence_scanner.h"
@@ -67,7 +68,8 @@ class PartitionVerifier {
       if (piece.lsn > last_lsn_) break;
       if (is_barrier(piece.kind)) {
         CO_ASSIGN_OR_RETURN(const Barrier barrier, parse_barrier(piece));
-        has_copy_ |= barrier.is_copy();
+        if (barrier.is_copy())
+          copy_directories_.insert({barrier.source, barrier.key.relation.directory});
         visit(piece);
       } else if (!is_dependent(piece.key) && partition_.contains(piece.key)) {
         visit(piece);
@@ -91,7 +93,7 @@ class PartitionVerifier {
   }
 
   [[nodiscard]] Lsn get_final_lsn(const PageKey& key) const {
-    if (has_copy_) return kMaxLsn;
+    if (copy_directories_.contains(key.relation.directory)) return kMaxLsn;
     const auto entry = final_lsns_.find(key);
     return entry != final_lsns_.end() ? entry->second : Lsn{};
   }
@@ -151,7 +153,7 @@ class PartitionVerifier {
   std::shared_ptr<MemoryLayer> history_ = std::make_shared<MemoryLayer>(start_);
   size_t byte_count_ = 0;
   bool has_evidence_ = false;
-  bool has_copy_ = false;
+  absl::flat_hash_set<DirectoryId> copy_directories_;  // Sources and destinations.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "storage/layered_store.h"
 #include "storage/testing/image_factory.h"
 #include "storage/testing/store_fixture.h"
 
@@ -97,6 +98,16 @@ TEST_F(LogVerifierTest, ImageOfACopiedPageIsComparedWithItsSource) {
   append_to_log(make_image(make_copied_key(1), 7));
   ASSERT_TRUE(verify_log());
   EXPECT_THAT(list_refused_blocks(), ElementsAre(0));
+}
+
+TEST_F(LogVerifierTest, CopyAddsNoChecksInOtherDirectories) {
+  const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  run_for(10s);
+  const CounterIncrease verified_versions(state.context.metrics.verified_versions);
+  append_to_log(make_copy({1663, 1}, {1663, 10}));
+  for (int count = 0; count < 3; ++count) append_to_log(make_image(make_key(0), 1));
+  ASSERT_TRUE(verify_log());
+  EXPECT_EQ(verified_versions.get_value(), 1);
 }
 
 TEST_F(LogVerifierTest, FailsWhileTheLogIsUnreadable) {
