@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <vector>
 
 namespace pagestore {
 namespace {
@@ -20,9 +21,11 @@ pthread_rwlock_t fork_lock = kInitialLock;
 std::atomic<bool> is_enabled = false;
 thread_local bool has_guard = false;
 
-// Only used under a guard. An entry outlives its socket, and the cookie shows that.
-std::mutex socket_mutex;
+// These three are only used under a guard.
+std::mutex state_mutex;
+// An entry outlives its socket, and the cookie shows that.
 std::map<int, uint64_t>* cookies_by_descriptor = nullptr;
+std::vector<void (*)()>* child_handlers = nullptr;
 
 // Returns a number that the kernel gives to no other socket, or 0 for any other descriptor.
 uint64_t get_socket_cookie(int descriptor) {
@@ -41,18 +44,17 @@ void reset_in_child() {
     }
   }
   ::close(unconnected_socket);
+  for (const auto handler : *child_handlers) handler();
 }
 
 }  // namespace
 
 void enable_fork_guards() {
-  static pthread_once_t once = PTHREAD_ONCE_INIT;
-  ::pthread_once(&once, [] {
-    cookies_by_descriptor = new std::map<int, uint64_t>;
-    ::pthread_atfork([] { ::pthread_rwlock_wrlock(&fork_lock); },
-                     [] { ::pthread_rwlock_unlock(&fork_lock); }, reset_in_child);
-    is_enabled = true;
-  });
+  cookies_by_descriptor = new std::map<int, uint64_t>;
+  child_handlers = new std::vector<void (*)()>;
+  ::pthread_atfork([] { ::pthread_rwlock_wrlock(&fork_lock); },
+                   [] { ::pthread_rwlock_unlock(&fork_lock); }, reset_in_child);
+  is_enabled = true;
 }
 
 ForkGuard::ForkGuard() : holds_lock_(is_enabled && !has_guard) {
@@ -67,9 +69,18 @@ ForkGuard::~ForkGuard() {
   ::pthread_rwlock_unlock(&fork_lock);
 }
 
+void register_child_handler(void (*handler)()) {
+  if (!has_guard) {
+    ::pthread_atfork(nullptr, nullptr, handler);
+    return;
+  }
+  const std::lock_guard lock(state_mutex);
+  child_handlers->push_back(handler);
+}
+
 void disconnect_socket_in_children(int descriptor) {
   if (!has_guard) return;
-  const std::lock_guard lock(socket_mutex);
+  const std::lock_guard lock(state_mutex);
   (*cookies_by_descriptor)[descriptor] = get_socket_cookie(descriptor);
 }
 

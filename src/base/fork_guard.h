@@ -3,12 +3,13 @@
 
 namespace pagestore {
 
-// Until the first call, the rest of this file has no effect. Nodes and commands do not call it,
-// because their children use neither.
+// Until this call, guards have no effect. The client libraries make it once, when they are loaded.
+// Nodes and commands do not, because their children use neither.
 void enable_fork_guards();
 
-// fork() waits while any thread has a guard. Hold one during each call into OpenSSL, whose global
-// locks would otherwise stay taken in the child. Guards may be nested, but not in a coroutine.
+// fork() waits while any thread has a guard. Hold one during each call into OpenSSL, and during the
+// initialization of a function-local static, whose locks would otherwise stay taken in the child.
+// Guards may be nested, but not in a coroutine.
 class ForkGuard {
  public:
   ForkGuard();
@@ -18,6 +19,9 @@ class ForkGuard {
  private:
   bool holds_lock_;
 };
+
+// Use this under a guard instead of pthread_atfork, whose handler a waiting fork() would omit.
+void register_child_handler(void (*handler)());
 
 // A forked child gets an unconnected socket under this descriptor, so the connection ends when this
 // process closes it or exits. Call it under the guard under which the socket was created.

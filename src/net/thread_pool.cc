@@ -11,6 +11,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/fork_guard.h"
 #include "net/poller.h"
 
 // Sanitized builds and test programs do not link jemalloc.
@@ -50,9 +51,8 @@ template <ThreadPool& (*GetPool)()>
 ThreadPool* ThreadPool::create_pool(const char* name, ThreadRole role, size_t max_thread_count) {
   static auto* const pool = new ThreadPool(name, role, max_thread_count);
   // Nothing is destroyed: the jobs belong to the parent, and one of its threads may hold the mutex.
-  ::pthread_atfork(nullptr, nullptr, [] {
-    new (pool) ThreadPool(pool->name_, pool->role_, pool->max_thread_count_);
-  });
+  register_child_handler(
+      [] { new (pool) ThreadPool(pool->name_, pool->role_, pool->max_thread_count_); });
   return pool;
 }
 
@@ -74,36 +74,42 @@ void ThreadPool::wait_until_idle() {
 }
 
 ThreadPool& ThreadPool::get_io_pool() {
+  const ForkGuard guard;
   static auto* const pool =
       create_pool<get_io_pool>("blocking-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_object_store_pool() {
+  const ForkGuard guard;
   static auto* const pool = create_pool<get_object_store_pool>(
       "object-store-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_resolver_pool() {
+  const ForkGuard guard;
   static auto* const pool =
       create_pool<get_resolver_pool>("resolver", ThreadRole::kBlockingIo, kMaxResolverThreadCount);
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_foreground_pool() {
+  const ForkGuard guard;
   static auto* const pool = drain_at_exit<get_foreground_pool>(create_pool<get_foreground_pool>(
       "foreground", ThreadRole::kForeground, std::max(2U, std::thread::hardware_concurrency())));
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_handshake_pool() {
+  const ForkGuard guard;
   static auto* const pool = drain_at_exit<get_handshake_pool>(create_pool<get_handshake_pool>(
       "handshake", ThreadRole::kBlockingIo, kMaxHandshakeThreadCount));
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_background_pool() {
+  const ForkGuard guard;
   static auto* const pool = create_pool<get_background_pool>(
       "background", ThreadRole::kBackground, std::max(2U, std::thread::hardware_concurrency()));
   return *pool;

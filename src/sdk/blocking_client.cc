@@ -1,7 +1,6 @@
 // Implements pagestore/client.h: each call runs the asynchronous client on a private event loop.
 #include <algorithm>
 
-#include "base/fork_guard.h"
 #include "base/log.h"
 #include "client/client.h"
 #include "client/insert_lsn_reader.h"
@@ -112,7 +111,6 @@ Result<Lsn> Writer::append_until(std::span<const uint8_t> wal_bytes, Lsn end_lsn
 
 Result<Database> Database::open(const Options& options, const std::string& name,
                                 uint64_t database_id) {
-  enable_fork_guards();
   redirect_initial_logger();
   auto state = std::make_shared<State>();
   const Status status = state->session.open(options, name, database_id);

@@ -1,7 +1,6 @@
 // Implements the clients, databases and writers of pagestore/pagestore.h on a ClientThread.
 #include <absl/strings/str_split.h>
 
-#include "base/fork_guard.h"
 #include "client/insert_lsn_reader.h"
 #include "net/cluster_binding.h"
 #include "protocol/admin_messages.h"
@@ -220,7 +219,6 @@ PagestoreStatus pagestore_recreate_client(const PagestoreClient* former,
                                           const PagestoreOptions* options, PagestoreClient** client,
                                           PagestoreContext* context) {
   return run_c_function(context, [&]() -> Status {
-    enable_fork_guards();
     redirect_initial_logger();
     ASSIGN_OR_RETURN(const auto converted_options, convert_options(*options, former));
     ASSIGN_OR_RETURN(auto thread, ClientThread::start(converted_options));

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <set>
 
+#include "base/fork_guard.h"
 #include "net/cluster_binding.h"
 
 namespace pagestore {
@@ -16,9 +17,10 @@ constexpr Duration kInterruptPollInterval = 50ms;
 // Stops the threads before exit() destroys the static objects that they use, such as OpenSSL's.
 struct ThreadRegistry {
   static ThreadRegistry& get_instance() {
+    const ForkGuard guard;
     static ThreadRegistry* const instance = [] {
       // The threads belong to the parent, and one of them may hold the mutex.
-      ::pthread_atfork(nullptr, nullptr, [] { new (&get_instance()) ThreadRegistry; });
+      register_child_handler([] { new (&get_instance()) ThreadRegistry; });
       std::atexit([] {
         const std::lock_guard lock(get_instance().mutex);
         for (ClientThread* thread : get_instance().threads) thread->stop();

@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "base/fork_guard.h"
 #include "base/quote.h"
 
 namespace pagestore {
@@ -37,6 +38,7 @@ std::string to_string(ScopeSet scopes) {
 }
 
 const Identity& get_trusted_identity() {
+  const ForkGuard guard;
   static const auto* const identity = new Identity{.subject = "node", .scopes = {Scope::kNode}};
   return *identity;
 }

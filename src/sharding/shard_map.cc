@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/fork_guard.h"
+
 namespace pagestore {
 namespace {
 
@@ -291,6 +293,7 @@ const ShardInfo* ShardMap::find_shard(ShardId id) const {
 
 const ShardInfo& ShardMap::get_shard(ShardId id) const {
   if (const ShardInfo* shard = find_shard(id)) return *shard;
+  const ForkGuard guard;
   static const auto* const retired_shard =
       new ShardInfo{.state = ShardState::kAborted, .end_lsn = {}};
   return *retired_shard;
