@@ -17,3 +17,18 @@ That controller then refuses to start until it has the new program. `tests/compa
 result of `load_nodes` through `node list`, and so needs no second program.
 
 **Cost.** One read of etcd for each backup of the cluster. A controller that does not return after a recovery needs `node remove` before the next activation.
+
+## Commands returned before their backup
+
+Found by an independent test of this fix, by a model. Fixed.
+
+**Symptom.** etcd was lost directly after `node remove` of a controller, and the recovery brought that controller back, which blocks the next activation. That was a regression.
+After a loss directly after `version activate 8`, a stopped controller was still forgotten.
+
+**Cause.** A `node` command waits for a backup only if the digest of the servers' records has changed. An activation only scheduled the first backup in the new format.
+
+**Fix.** The digest includes the active version and the number of removed controllers, and an activation waits too. The repetition of a removal succeeds within the term, because a client repeats it until the backup is stored.
+
+**Tests.** `test_recovery_keeps_the_removal_of_a_controller` in the same file, and `test_activation_returns_after_a_backup_of_the_cluster` in `tests/upgrade/test_rolling_upgrade.py`.
+
+**Cost.** Without the object store, `node remove` of a controller takes effect but fails, like that of a server.

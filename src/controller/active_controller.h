@@ -144,7 +144,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   ChangeSequencer sequencer_{context_.runtime.get_random()};
   BackupWriter backups_;
   BackupScrubber backup_scrubber_{context_, backups_};
-  ServerRegistry registry_{context_, monitor_};
+  ServerRegistry registry_{context_, monitor_, backups_};
   RoutePublisher publisher_{context_};
   RepairQueue repairs_{context_};
   BusyLeaderMonitor busy_leaders_{context_};

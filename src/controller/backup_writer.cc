@@ -59,8 +59,8 @@ size_t compute_digest(const DatabaseRecord& database, const std::vector<Shard>& 
   return std::hash<std::string>()(content);
 }
 
-size_t compute_server_digest(const Catalog& catalog) {
-  std::string content;
+size_t compute_server_digest(const Catalog& catalog, uint64_t controller_removal_count) {
+  std::string content = fmt::format("{} {} ", get_active_version(), controller_removal_count);
   for (const auto& [name, server] : catalog.get_servers()) content += encode_record(server.record);
   return std::hash<std::string>()(content);
 }
@@ -111,7 +111,7 @@ void BackupWriter::schedule_cluster_backup() {
 }
 
 Future<Status> BackupWriter::request_server_backup() {
-  if (saved_server_digest_ == compute_server_digest(context_.catalog)) {
+  if (saved_server_digest_ == compute_server_digest(context_.catalog, controller_removal_count_)) {
     return make_ready_future<Status>({});
   }
   return request_cluster_backup();
@@ -158,8 +158,9 @@ Task<Status> BackupWriter::store_cluster() {
   }
   CO_ASSIGN_OR_RETURN(auto previous, co_await check_cluster_backup(store, context_.object_store));
   if (!has_recorded_backup_name_) CO_RETURN_IF_ERROR(co_await check_store_is_current(previous));
+  const uint64_t removal_count = controller_removal_count_;  // The next read reflects these.
   CO_RETURN_IF_ERROR(co_await refresh_controllers());
-  const size_t server_digest = compute_server_digest(context_.catalog);
+  const size_t server_digest = compute_server_digest(context_.catalog, removal_count);
   if (!former_disks_ || saved_server_digest_ != server_digest) {
     former_disks_ = list_former_disks(context_.catalog);
   }

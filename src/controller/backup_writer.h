@@ -22,8 +22,11 @@ class BackupWriter {
   // Succeeds when the cluster's backup has every change that was committed before the call.
   Future<Status> request_cluster_backup() { return cluster_saving_.request_execution(); }
   // Like request_cluster_backup, but succeeds at once if the backup has the present records of the
-  // servers. A backup can take longer than one attempt of a client.
+  // servers, the active version and no removed controller. A backup can take longer than one
+  // attempt of a client.
   Future<Status> request_server_backup();
+  // Call after the commit.
+  void record_controller_removal() { ++controller_removal_count_; }
 
   // Stores the record, also that of a deleted database, with its current pointers. Returns these.
   Task<Result<std::vector<ShardPointer>>> save_database(DatabaseId database_id);
@@ -89,6 +92,7 @@ class BackupWriter {
   bool has_ended_backup_ = false;          // Since poll_activity, with any outcome.
   bool has_recorded_backup_name_ = false;  // In this term.
   std::optional<size_t> saved_server_digest_;
+  uint64_t controller_removal_count_ = 0;
   std::vector<NodeRecord> controllers_;  // As in ClusterBackup.
   uint64_t controller_revision_ = 0;     // Of kRegistrationKey, before controllers_ was read.
   absl::btree_map<DatabaseId, size_t> saved_digests_;

@@ -124,7 +124,14 @@ Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest re
     CO_ASSIGN_OR_RETURN(auto node, co_await load_record<NodeRecord>(
                                        context_.metadata_store, make_node_key(request.node_name)));
     if (node.revision != 0 && node.record.role == NodeRole::kController) {
-      co_return co_await remove_controller(context_, std::move(node));
+      CO_RETURN_IF_ERROR(co_await remove_controller(context_, std::move(node)));
+      removed_controller_names_.insert(request.node_name);
+      backups_.record_controller_removal();
+      co_return EmptyResponse{};
+    }
+    // The client repeats the request until the backup has the removal.
+    if (node.revision == 0 && removed_controller_names_.contains(request.node_name)) {
+      co_return EmptyResponse{};
     }
   }
   if (request.action != ServerAction::kAwaitReady &&

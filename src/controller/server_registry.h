@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "controller/backup_writer.h"
 #include "controller/term_context.h"
 #include "protocol/admin_messages.h"
 
@@ -16,8 +19,8 @@ namespace pagestore {
 // Maintains the server records: copies the registrations of nodes, and applies operators' actions.
 class ServerRegistry {
  public:
-  ServerRegistry(const TermContext& context, ServerMonitor& monitor)
-      : context_(context), monitor_(monitor) {}
+  ServerRegistry(const TermContext& context, ServerMonitor& monitor, BackupWriter& backups)
+      : context_(context), monitor_(monitor), backups_(backups) {}
 
   // Copies every registration that is newer than its server record, if any node has registered
   // since the last successful call.
@@ -48,8 +51,10 @@ class ServerRegistry {
 
   const TermContext& context_;
   ServerMonitor& monitor_;
+  BackupWriter& backups_;
   uint64_t registration_revision_ = 0;
   std::map<std::string, PendingStop> pending_stops_;  // By node name. Entries are never erased.
+  std::set<std::string> removed_controller_names_;
   Semaphore change_mutex_{context_.runtime, 1};
 };
 

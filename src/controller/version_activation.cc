@@ -105,6 +105,8 @@ Task<Result<EmptyResponse>> activate_version(const TermContext& context, BackupW
   // activation.
   CO_RETURN_IF_ERROR(co_await context.writer.confirm_term());
   backups.schedule_cluster_backup();
+  // A backup in the former format lacks the controllers.
+  CO_RETURN_IF_ERROR(co_await backups.request_server_backup());
   co_return EmptyResponse{};
 }
 

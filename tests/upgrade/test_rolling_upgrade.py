@@ -17,6 +17,7 @@ from tests.faults.recovering import (
     assert_pages_match,
     create_archived_database,
     create_loaded_database,
+    list_backups,
     open_client,
     recover_from_archive,
 )
@@ -230,6 +231,15 @@ def test_active_version_survives_an_outage_and_the_loss_of_etcd(start_with_progr
     assert get_versions(cluster) == (NEW_VERSION, {NEW_VERSION})
     assert_old_program_is_refused(cluster, "log-1")
     assert_pages_match(cluster, "archived", wal)
+
+
+def test_activation_returns_after_a_backup_of_the_cluster(start_with_program):
+    cluster = start_with_program(OLD_PROGRAM)
+    restart_cluster(cluster, NEW_PROGRAM)
+    cluster.run("node", "drain", "shard-1")  # Delays the next backup in the background by 1 s.
+    former_path = list_backups(cluster, "cluster")[-1]
+    cluster.run("version", "activate", NEW_VERSION)
+    assert list_backups(cluster, "cluster")[-1] > former_path
 
 
 def test_new_cluster_has_the_version_of_its_program_after_a_recovery(start_with_program):
