@@ -15,8 +15,21 @@ A node that does not answer within 2 s, or a log server with a failing disk, is 
 
 **Rejected.** An exit of the displaced process. systemd would restart it until it meets a restart of its replacement, and it would then take the name back with an old disk.
 
-**Remaining.** A refused node that keeps being restarted takes the name while its owner is down, which is the documented replacement of a disk. The owner is then the one that is refused.
-
-**Tests.** The last three of `tests/admin/test_log_server_guards.py`.
+**Tests.** The last four of `tests/admin/test_log_server_guards.py`.
 
 **Cost.** A start at a new address waits 2 s if the former machine is silent. Each health check reads one more key of etcd.
+
+## Two missed siblings
+
+Found by an independent test of this fix, by a model. Fixed.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A refused duplicate that was started again every 2 s, as by the shipped unit, took the name during a restart of its owner. The owner, which had the data, was then refused | The refusal had exit status 1 | It has status 2, after which the unit starts no node |
+| Copies of two log servers' configurations, with their `advertise-host`, displaced the originals, and appends failed. The originals still reported that they were ready | A registration with the same address was not probed, because a process that listens would only probe itself | A node whose advertised host differs from that of `listen` probes its advertised address before it listens |
+
+`test_new_server_does_not_displace_a_running_one_of_its_name` checks the status, and `test_copy_that_advertises_the_address_of_its_original_is_refused` the second case.
+
+**Limit.** A duplicate that is started while its owner is down takes the name, also by a supervisor that ignores the exit status. That is the documented replacement of a disk.
+
+**Cost.** Such a node starts 2 s later if its advertised address drops packets while nothing listens.

@@ -44,6 +44,8 @@ class Command {
   // A failure is printed on standard error and gives exit status 1. With --json it is also printed
   // as {"error": {"code", "message"}}, unless the command has printed a result.
   virtual Status run(const GlobalOptions& options) = 0;
+  // If true, this failure of run gives exit status 2, after which systemd starts no node again.
+  [[nodiscard]] virtual bool is_configuration_error(const Error& /*error*/) const { return false; }
 };
 
 struct CommandDefinition {

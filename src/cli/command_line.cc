@@ -222,8 +222,9 @@ class CommandLine {
           make_error(ErrorCode::kIoError,
                      "the command has run, but its result could not be written to standard output");
     }
-    if (!status) print_failure(options_, status.error());
-    return status ? 0 : kFailureStatus;
+    if (status) return 0;
+    print_failure(options_, status.error());
+    return command.is_configuration_error(status.error()) ? kUsageStatus : kFailureStatus;
   }
 
  private:

@@ -137,6 +137,11 @@ class ServerCommand final : public Command {
     return run_node(options_);
   }
 
+  // A duplicate that keeps being started would take the name during a restart of its owner.
+  [[nodiscard]] bool is_configuration_error(const Error& error) const override {
+    return error.code == ErrorCode::kAlreadyExists;
+  }
+
  private:
   NodeOptions options_{.role = kRole};
 };

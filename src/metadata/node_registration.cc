@@ -129,17 +129,14 @@ Task<Status> exclude_lost_disks(MetadataStore& store, NodeRecord node, Transacti
 Task<Status> check_predecessor_is_down(const NodeRegistration& registration, NodeRecord previous,
                                        std::string cluster_uuid) {
   const std::vector<Address>& addresses = previous.worker_addresses;
-  // This process has taken over the port of such a predecessor.
+  // This process has taken over such an address, and would only probe itself.
   const bool shares_address =
       std::ranges::find_first_of(addresses, registration.worker_addresses) != addresses.end();
   if (!registration.is_node_running || addresses.empty() || shares_address ||
       !co_await registration.is_node_running(previous, cluster_uuid)) {
     co_return {};
   }
-  co_return make_error(ErrorCode::kInvalidArgument,
-                       "node name '{}' belongs to a running {} at address={}; give this node "
-                       "another name, or stop that one first to replace it",
-                       previous.name, previous.role, addresses.front());
+  co_return make_duplicate_name_error(previous);
 }
 
 // Records the generation before a node has an incarnation in it, so that no recovery reuses it.
@@ -281,6 +278,13 @@ Status validate_identifier(std::string_view kind, std::string_view name) {
                       quote_text(name), kMaxIdentifierLength);
   }
   return {};
+}
+
+Failure make_duplicate_name_error(const NodeRecord& owner) {
+  return make_error(ErrorCode::kAlreadyExists,
+                    "node name '{}' belongs to a running {} at address={}; give this node another "
+                    "name, or stop that one first to replace it",
+                    owner.name, owner.role, owner.worker_addresses.front());
 }
 
 std::string get_worker_directory(const std::string& data_directory, uint32_t worker_index) {

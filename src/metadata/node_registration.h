@@ -32,11 +32,13 @@ Status validate_identifier(std::string_view kind, std::string_view name);
 // Returns the worker count recorded in data_directory, or nothing if the directory is new.
 Task<Result<std::optional<uint32_t>>> load_worker_count(Disk& disk, std::string data_directory);
 
+[[nodiscard]] Failure make_duplicate_name_error(const NodeRecord& owner);
+
 // Registers one start of a node with a new incarnation, and creates the workers' directories. The
 // first start stores the name, the role, the worker count, the cluster's UUID and a new disk UUID
-// in data_directory; a later start that contradicts them gets kInvalidArgument, as does one beside
-// a running node of its name. Retries until etcd is available, and for a new name also the object
-// store, so the caller bounds the wait by cancellation.
+// in data_directory; a later start that contradicts them gets kInvalidArgument, and one beside
+// a running node of its name kAlreadyExists. Retries until etcd is available, and for a new name
+// also the object store, so the caller bounds the wait by cancellation.
 Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
                                          NodeRegistration registration);
 

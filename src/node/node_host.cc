@@ -146,6 +146,19 @@ Task<bool> is_node_running(Runtime& runtime, NodeRecord node, std::string cluste
   co_return probe.has_value();
 }
 
+// A copied configuration can advertise the machine of its original. Once this process listens, it
+// cannot probe that address without a timeout if the address is its own.
+Status check_advertised_address(SystemRuntime& runtime, const NodeOptions& options,
+                                const ListenPlan& plan) {
+  if (plan.advertised_host == plan.host || plan.first_port == 0) return {};
+  const NodeRecord node{
+      .name = options.name,
+      .role = options.role,
+      .worker_addresses = {fmt::format("{}:{}", plan.advertised_host, plan.first_port)}};
+  if (!runtime.run_task(is_node_running(runtime, node, /*cluster_uuid=*/""))) return {};
+  return make_duplicate_name_error(node);
+}
+
 class NodeHost {
  public:
   NodeHost(NodeOptions options, SystemRuntime& runtime)
@@ -154,6 +167,7 @@ class NodeHost {
   Status run() {
     ASSIGN_OR_RETURN(const uint32_t worker_count, choose_worker_count(runtime_, options_));
     ASSIGN_OR_RETURN(const ListenPlan plan, plan_listeners(options_, worker_count));
+    RETURN_IF_ERROR(check_advertised_address(runtime_, options_, plan));
     if (options_.role != NodeRole::kController) {
       RETURN_IF_ERROR(divide_budgets(options_, worker_count));
     }

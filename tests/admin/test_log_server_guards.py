@@ -55,6 +55,7 @@ def test_new_server_does_not_displace_a_running_one_of_its_name(start_cluster, t
     wait_until(lambda: process.poll() is not None or is_displaced(), "the new server has started")
     check_promise(not is_displaced(), "the running server has lost its registration")
     assert "belongs to a running log-server" in (cluster.directory / "logs/log-2.extra").read_text()
+    assert process.wait() == 2  # See RestartPreventExitStatus in deploy/pagestore.service.in.
     cluster.start_extra_node(node, "log-4", f"--data-directory={tmp_path}")
     cluster.run("node", "wait", "log-4")
 
@@ -72,6 +73,22 @@ def test_copied_data_directory_does_not_displace_its_node(start_cluster, tmp_pat
         "the copy has started",
     )
     assert "belongs to a running" in log_path.read_text()
+
+
+def test_copy_that_advertises_the_address_of_its_original_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(*SIZE_OPTIONS)
+    wait_for_log_servers(cluster)
+    node = cluster.get_node("log-2")
+    host, port = node.address.split(":")
+    options = [f"--listen=127.0.0.2:{port}", f"--advertise-host={host}"]
+    process = cluster.start_extra_node(node, node.name, *options, f"--data-directory={tmp_path}")
+    log_path = cluster.directory / "logs/log-2.extra"
+    wait_until(
+        lambda: process.poll() is not None or "node_started" in log_path.read_text(),
+        "the copy has started",
+    )
+    assert "belongs to a running log-server" in log_path.read_text()
+    assert process.wait() == 2
 
 
 def test_paused_server_is_replaced_and_then_not_ready(start_cluster, tmp_path):
