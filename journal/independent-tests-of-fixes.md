@@ -27,6 +27,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 The corrections of the finds from the row of stale computes on have had no independent test.
 
 What repeated:
+| The guards of `mark-lost` and of names, controllers in the backup, `fork`, tokens after a rename | 5, of which 1 regression | A rolling upgrade from 0.3.0 under checked reads and appends, with rollback, activation and both recoveries; a recovery by 0.3.0 after a rollback; replacements of disks and machines; `mark-lost` during a drain; a database's token on all 15 routes of other databases, also after renames |
 
 - A fix that adds a wait broke a promise about outages or a full store. Each new wait needs a test in both.
 - A rule for a whole worker or shard was too coarse three times: the copy of a journal's end, twice, and the check of a sealed shard's evidence.
@@ -34,6 +35,8 @@ What repeated:
 
 ## Leads that nobody has tried
 
+- A `fork` while another thread of a client writes a log line, which holds spdlog's mutex. The longer timeout under a rate limit was only read, and the status page was not opened in a browser.
+- By the code, `PagestoreSeveralLogServersDown` also counts a lost server that has been replaced but not removed. `/v1/cluster` omits a controller that has not started since a recovery, which `node list` shows.
 - A log follower that restarts before the activation, and then gets no entry, has no end in etcd.
 - Inherited evidence no longer reaches a sibling that branched before it, once the parent is deleted. Sealed reads while a successor lags by over 2 s under full load.
 - Page repairs after a wraparound, with a standby's backup as the import, with quarantined catalogs, after a real `pg_upgrade`, and with thousands of databases.

@@ -167,3 +167,16 @@ By a model that wrote none of them.
 | `test_lost_log_servers_do_not_confirm_a_reused_name` | Passes `--force` to `node mark-lost` | As strict. It marks all three servers of a log on purpose, which now needs that option |
 | `test_cluster_backup_has_a_version_that_the_erasing_releases_refuse` | Expects version 8 of the cluster's backup, and removes its controllers to make one of version 1 | As strict |
 | `test_run_after_an_interrupted_one_has_its_warnings`, `test_copy_of_a_failed_run_is_removed_in_a_later_generation` | Set the hook `force.recovery.consecutive_ids`, and so run `pagestore_testing` | Same steps and assertions. They block a path that has the successor's ID, which is [otherwise random](bugs/bug-recoveries-repeat-database-ids.md). No second reader yet |
+
+A model that wrote none of them read 824b7486, 8eabea6e, 7392a308, and the changed tests of 398672b8 and bad6e4cf:
+
+| Test | Verdict |
+|---|---|
+| `PartitionTest`, `MergeBoundsTest`, `tests/security/test_limits.py`, the default number of workers | Stricter. They add cases or assertions, and the former limits stay |
+| `LoadBalancerTest` | As strict. A server's load is now the sum of its workers' medians instead of the median of their sums |
+| `test_interrupted_restore_does_not_start`, `test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key` | Stricter. The same workloads and assertions, without a skip |
+| `test_new_lsn_is_readable_after_brief_pause` | Stricter. Its wait for the migration is 25 s instead of 10 s, but ends in a failure, and before the ordinary failover. Only `tests/simulation/failover_test.cc` still depends on the measured rate |
+| `test_fetch_needs_only_the_shard_of_its_pages` | Stricter, but by the code it had a race: under a busy log, a suspicion of 0.3 s moves a shard without `shard-failover-delay`. The reader has also raised its cluster's `suspicion-timeout` |
+| `expects_events` | Stricter everywhere, because no test checked these events before. A module's mark covers all its tests, and the output of `start_extra_node` and `start_command` is not checked |
+| `test_lost_log_servers_do_not_confirm_a_reused_name` | As strict |
+| `tests/faults/test_s3_credentials.py` | As strict. Its profile spells one key in upper case, and the other two still in lower case |

@@ -25,7 +25,8 @@ def tables(start_cluster, start_server, scratch_directory):
     """Yields a cluster, a mount that is not started, and the expected rows by path."""
     cluster = start_cluster(
         *("--controllers=1", "--shard-servers=2", "--workers=1"),
-        "--controller-options=shard-failover-delay=3600",  # Each server keeps one shard.
+        # Each server keeps one shard. Under a busy log, a suspicion would start a migration.
+        "--controller-options=shard-failover-delay=3600,suspicion-timeout=3600",
     )
     server = start_server()
     paths = []
