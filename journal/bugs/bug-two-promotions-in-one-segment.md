@@ -1,4 +1,4 @@
-# Open: a lagging follower does not pass two promotions in one segment
+# A lagging follower did not pass two promotions in one segment
 
 Found by an independent test of the clients and connectors, by a model.
 
@@ -11,11 +11,15 @@ A stock standby is stuck too. `wal append` of the WAL directory passes the segme
 
 The stream starts on the first timeline, for which the server reads that segment from the file of the second. The second promotion has renamed that file to `.partial`.
 
-## Option, not built
+## Fix
 
-The follower could change to the last timeline at the start of the segment, within the record. But the server fails a whole message that crosses this boundary, so the
-first stream would also have to be aligned with the size of the messages, which PostgreSQL does not document.
+If two timelines of the source's history end within one segment, the stream stops at the start of that segment. A second stream continues on the last timeline, with the
+same chunker, because the boundary can be within a record. It starts on a thread of its own, since the pool that parses WAL must not wait for a source.
+
+The server fails a whole message that crosses the boundary. So the first stream starts at a multiple of 128 KiB, the size of a message, and the bytes before the cursor are skipped.
+The read of the last record's CRC does the same, or it would take that failure for removed WAL and skip its comparison. PostgreSQL does not document that size. With another one
+the follower would fail as before, and accept nothing wrong.
 
 ## Test and cost
 
-`tests/oracle/test_promotions_in_one_segment.py` is expected to fail.
+`tests/oracle/test_promotions_in_one_segment.py`, also with a log that ends less than one message before the segment. Such a history costs one more stream, and up to 128 KiB for each read before it.

@@ -302,6 +302,11 @@ Task<Status> WalFollower::append_stream(std::shared_ptr<WalReceiver> receiver, C
 }
 
 Task<Result<Chunks>> WalFollower::receive_chunks(std::shared_ptr<WalReceiver> receiver) {
+  if (receiver->needs_next_stream()) {
+    Status status;
+    co_await run_on_new_thread(runtime_, [&] { status = receiver->start_next_stream(); });
+    CO_RETURN_IF_ERROR(status);
+  }
   Result<Chunks> chunks = co_await read_chunks(runtime_, receiver);
   source_end_lsn_ = std::max(source_end_lsn_, receiver->get_source_end_lsn());
   report_progress(chunks.has_value());

@@ -1,5 +1,6 @@
 #include "wal_source/source_check.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/parse_number.h"
@@ -19,10 +20,12 @@ constexpr int kMaxFlushDelayFactor = 25 + 3;
 // Returns 0 if the source has removed the WAL at crc_lsn.
 Result<uint32_t> read_stored_crc(ReplicationConnection& connection, const SourceState& source,
                                  Lsn crc_lsn) {
-  RETURN_IF_ERROR(start_replication(connection, source, crc_lsn, ""));
+  ASSIGN_OR_RETURN(const StreamRange stream, start_replication(connection, source, crc_lsn, ""));
+  const size_t crc_offset = crc_lsn - stream.start_lsn;
+  const size_t expected_size = crc_offset + sizeof(uint32_t);
   const auto deadline = std::chrono::steady_clock::now() + kReadTimeout;
   Bytes bytes;
-  while (bytes.size() < sizeof(uint32_t)) {
+  while (bytes.size() < expected_size) {
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error(ErrorCode::kUnavailable, "source: no WAL of lsn={} within {} s", crc_lsn,
                         kReadTimeout.count());
@@ -33,7 +36,7 @@ Result<uint32_t> read_stored_crc(ReplicationConnection& connection, const Source
     if (message->has_value()) bytes.append((*message)->wal);
   }
   RETURN_IF_ERROR(connection.end_stream());
-  return bytes.size() < sizeof(uint32_t) ? 0 : load<uint32_t>(bytes.data());
+  return bytes.size() < expected_size ? 0 : load<uint32_t>(bytes.data() + crc_offset);
 }
 
 Result<bool> check_last_record(ReplicationConnection& connection, const SourceState& source,
@@ -109,15 +112,30 @@ Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection) {
   return make_error(ErrorCode::kInvalidWal, "the source has invalid wal_segment_size={}", text);
 }
 
-Result<Lsn> start_replication(ReplicationConnection& connection, const SourceState& source,
-                              Lsn start_lsn, const std::string& slot_name) {
+Result<StreamRange> start_replication(ReplicationConnection& connection, const SourceState& source,
+                                      Lsn start_lsn, const std::string& slot_name) {
   // The first segment of a timeline starts with a copy of its parent's, and can be the only one.
   const postgres::TimelineRange& range = postgres::find_timeline_range(
       source.history, source.get_segment_start(start_lsn) + (source.segment_size - 1));
+  StreamRange stream{start_lsn, range.end_lsn};
+  // The server reads the timeline's last segment from the next timeline's file, which a second
+  // promotion within that segment renames to ".partial". It also fails a message that only ends in
+  // that segment, so the messages must be aligned with its start.
+  const Lsn last_segment_lsn = source.get_segment_start(range.end_lsn);
+  const auto ends_in_last_segment = [&](const postgres::TimelineRange& other) {
+    return other.end_lsn > last_segment_lsn &&
+           other.end_lsn - last_segment_lsn < source.segment_size;
+  };
+  if (range.end_lsn != kMaxLsn && range.end_lsn != last_segment_lsn &&
+      std::ranges::count_if(source.history, ends_in_last_segment) > 1) {
+    stream = {start_lsn - start_lsn.value % kMaxWalMessageSize, last_segment_lsn,
+              /*ends_with_timeline=*/false};
+  }
   const std::string slot_clause = slot_name.empty() ? "" : fmt::format(R"(SLOT "{}" )", slot_name);
-  RETURN_IF_ERROR(connection.run_command(fmt::format("START_REPLICATION {}PHYSICAL {} TIMELINE {}",
-                                                     slot_clause, start_lsn, range.timeline)));
-  return range.end_lsn;
+  RETURN_IF_ERROR(
+      connection.run_command(fmt::format("START_REPLICATION {}PHYSICAL {} TIMELINE {}", slot_clause,
+                                         stream.start_lsn, range.timeline)));
+  return stream;
 }
 
 Result<bool> check_source(ReplicationConnection& connection, const SourceState& source,

@@ -31,10 +31,20 @@ Status wait_for_source_flush(ReplicationConnection& connection, SourceState& sou
 Result<uint16_t> read_major_version(const ReplicationConnection& connection);
 Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection);
 
-// Starts a stream at start_lsn, through the slot unless slot_name is empty. Returns the LSN at
-// which the source's history leaves the stream's timeline. The server can send WAL beyond it.
-Result<Lsn> start_replication(ReplicationConnection& connection, const SourceState& source,
-                              Lsn start_lsn, const std::string& slot_name);
+// Of the WAL in one message of a WAL sender.
+inline constexpr size_t kMaxWalMessageSize = 128 * kKiB;
+
+struct StreamRange {
+  Lsn start_lsn;  // Of the first message.
+  Lsn end_lsn;    // The server can send WAL, or an error, beyond it.
+  // If true, the source's history leaves the stream's timeline at end_lsn. Otherwise end_lsn starts
+  // a segment that needs another stream, and can be within a record.
+  bool ends_with_timeline = true;
+};
+
+// Starts a stream at or before start_lsn, through the slot unless slot_name is empty.
+Result<StreamRange> start_replication(ReplicationConnection& connection, const SourceState& source,
+                                      Lsn start_lsn, const std::string& slot_name);
 
 // Returns kInvalidWal if the source is another cluster, or its history does not contain the bound
 // cursor, earlier_record or the end of pending_backup. Returns true if it has the cursor's last

@@ -17,8 +17,6 @@ constexpr auto kIdleTimeout = 30s;
 constexpr auto kStandbyStallTimeout = 5s;
 constexpr size_t kMaxBatchSize = kMiB;
 constexpr size_t kMaxSlotNameLength = 63;
-// Of the WAL in one message of a WAL sender.
-constexpr size_t kMaxMessageSize = 128 * kKiB;
 
 bool is_slot_name_character(char character) {
   return (character >= 'a' && character <= 'z') || (character >= '0' && character <= '9') ||
@@ -123,14 +121,29 @@ Status WalReceiver::start_stream(const WalCursor& cursor,
                                  const std::string& slot_name) {
   stream_lsn_ =
       cursor.end_lsn == Lsn{} ? source_.get_segment_start(unbound_start_lsn_) : cursor.end_lsn;
-  ASSIGN_OR_RETURN(timeline_end_lsn_,
-                   start_replication(*connection_, source_, stream_lsn_, slot_name));
+  stream_slot_name_ = slot_name;
+  RETURN_IF_ERROR(request_stream());
   readable_lsn_ = pending_backup ? kMaxLsn : Lsn{};
   chunker_ = std::make_unique<postgres::WalChunker>(
       cursor, postgres::WalChunker::Options{.pending_backup = pending_backup});
   pending_error_.reset();
+  return {};
+}
+
+Status WalReceiver::request_stream() {
+  ASSIGN_OR_RETURN(range_,
+                   start_replication(*connection_, source_, stream_lsn_, stream_slot_name_));
+  skipped_size_ = stream_lsn_ - range_.start_lsn;
   is_input_drained_ = false;
   message_time_ = Clock::now();
+  return {};
+}
+
+Status WalReceiver::start_next_stream() {
+  CHECK(needs_next_stream());
+  RETURN_IF_ERROR(connection_->end_stream());
+  RETURN_IF_ERROR(request_stream());
+  send_status(/*requests_reply=*/false);  // A report between the two streams is lost.
   return {};
 }
 
@@ -142,7 +155,10 @@ Status WalReceiver::read_to_backup_end(const WalCursor& cursor,
   RETURN_IF_ERROR(start_stream(cursor, backup, ""));
   for (Clock::time_point progress_time = Clock::now(); chunker_->get_pending_backup();) {
     RETURN_IF_ERROR(check_wait());
-    if (pending_error_ && is_transient(pending_error_->code) && stream_lsn_ == timeline_end_lsn_) {
+    if (needs_next_stream()) {
+      RETURN_IF_ERROR(start_next_stream());
+    } else if (pending_error_ && is_transient(pending_error_->code) && range_.ends_with_timeline &&
+               stream_lsn_ == range_.end_lsn) {
       RETURN_IF_ERROR(connection_->end_stream());
       RETURN_IF_ERROR(start_stream(chunker_->get_cursor(), chunker_->get_pending_backup(), ""));
     } else if (!pending_error_ && !source_.is_standby && stream_lsn_ >= source_.flushed_lsn) {
@@ -201,7 +217,7 @@ Result<std::vector<postgres::WalChunk>> WalReceiver::read_chunks(
 // replayed the switch, its WAL sender reads the old timeline's file, which is missing or outdated.
 bool WalReceiver::may_be_switching_timeline() const {
   return source_.is_standby &&
-         stream_lsn_ + kMaxMessageSize > source_.get_segment_start(source_.flushed_lsn);
+         stream_lsn_ + kMaxWalMessageSize > source_.get_segment_start(source_.flushed_lsn);
 }
 
 bool WalReceiver::is_caught_up() const {
@@ -213,7 +229,8 @@ Status WalReceiver::receive_messages(std::chrono::milliseconds timeout) {
     ping_time_ = Clock::now();
     send_status(/*requests_reply=*/true);
   }
-  for (const Lsn limit_lsn = stream_lsn_ + kMaxBatchSize; stream_lsn_ < limit_lsn; timeout = 0ms) {
+  for (const Lsn limit_lsn = stream_lsn_ + kMaxBatchSize;
+       stream_lsn_ < limit_lsn && !needs_next_stream(); timeout = 0ms) {
     ASSIGN_OR_RETURN(const auto message, connection_->read_message(timeout));
     is_input_drained_ = !message;
     if (!message) break;
@@ -226,17 +243,20 @@ Status WalReceiver::receive_messages(std::chrono::milliseconds timeout) {
 
 Status WalReceiver::consume_message(const ReplicationConnection::Message& message) {
   if (message.requests_reply) answer_keepalive();
+  const size_t offset = std::min(message.wal.size(), skipped_size_);
+  skipped_size_ -= offset;
   const ByteSpan wal =
-      ByteSpan(message.wal).first(std::min(message.wal.size(), timeline_end_lsn_ - stream_lsn_));
+      ByteSpan(message.wal)
+          .subspan(offset, std::min(message.wal.size() - offset, range_.end_lsn - stream_lsn_));
   if (wal.empty()) return {};
-  if (message.start_lsn != stream_lsn_) {
+  if (message.start_lsn + offset != stream_lsn_) {
     return make_error(ErrorCode::kInvalidWal, "lsn={}: gap in the WAL: the source continued at {}",
-                      stream_lsn_, message.start_lsn);
+                      stream_lsn_, message.start_lsn + offset);
   }
   stream_lsn_ = stream_lsn_ + wal.size();
   source_end_lsn_ = message.source_end_lsn;
   chunker_->append_bytes(wal);
-  if (stream_lsn_ < timeline_end_lsn_) return {};
+  if (stream_lsn_ < range_.end_lsn || !range_.ends_with_timeline) return {};
   return make_error(ErrorCode::kUnavailable,
                     "source: the stream ended with a timeline switch at {}", stream_lsn_);
 }

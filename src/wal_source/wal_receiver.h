@@ -8,8 +8,8 @@
 
 namespace pagestore::wal_source {
 
-// One stream on one timeline. After kUnavailable, which includes the end of a timeline, open a new
-// receiver at the cursor of the last chunk. One thread at a time calls read_chunks.
+// Reads up to the end of one timeline. After kUnavailable, which includes the end of a timeline,
+// open a new receiver at the cursor of the last chunk. One thread at a time calls read_chunks.
 class WalReceiver {
  public:
   struct Options {
@@ -52,6 +52,13 @@ class WalReceiver {
   // disconnects unless this is called well within its wal_sender_timeout.
   Result<std::vector<postgres::WalChunk>> read_chunks(std::chrono::milliseconds timeout);
 
+  // If true, read_chunks returns nothing new until start_next_stream has succeeded.
+  [[nodiscard]] bool needs_next_stream() const {
+    return !range_.ends_with_timeline && stream_lsn_ == range_.end_lsn && !pending_error_;
+  }
+  // Continues in a new stream, also within a record. Blocks.
+  Status start_next_stream();
+
   // Ends the stream and drops the slot, if open has created it. Blocks, and logs a failure.
   void drop_new_slot();
 
@@ -75,6 +82,7 @@ class WalReceiver {
   Status start_stream(const postgres::WalCursor& cursor,
                       const std::optional<postgres::PendingBackup>& pending_backup,
                       const std::string& slot_name);
+  Status request_stream();
   Status read_to_backup_end(const postgres::WalCursor& cursor,
                             const postgres::PendingBackup& backup,
                             const ReplicationConnection::WaitCheck& check_wait);
@@ -91,7 +99,9 @@ class WalReceiver {
   Lsn unbound_start_lsn_ = source_.flushed_lsn;  // In the first segment of an empty log.
   Lsn stream_lsn_;                               // The next byte from the server.
   Lsn parsed_lsn_;                               // Every whole record below this is in a chunk.
-  Lsn timeline_end_lsn_;  // Where the source's history leaves the timeline of the stream.
+  std::string stream_slot_name_;
+  StreamRange range_;
+  size_t skipped_size_ = 0;  // Of the WAL before stream_lsn_ that the server has yet to send.
   // Nothing is reported to a server that may have a different history.
   std::atomic<bool> is_history_checked_ = false;
   // The end of a chunk that includes the end of the base backup; kMaxLsn until there is one.

@@ -4,23 +4,27 @@ import pytest
 
 from tests.oracle.sources import insert_note, promote_server, wait_for_replay
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import parse_lsn
-
-SAME_SEGMENT_CASE = pytest.param(False, marks=open_bug("bug-two-promotions-in-one-segment"))
 
 
 @pytest.mark.parametrize(
-    "switches_segment", [True, SAME_SEGMENT_CASE], ids=["control", "same_segment"]
+    "switches_segment, resumes",
+    [(True, False), (False, False), (False, True)],
+    ids=["control", "same_segment", "same_segment_from_unaligned_lsn"],
 )
-def test_follow_passes_two_promotions(sources, switches_segment):
+def test_follow_passes_two_promotions(sources, switches_segment, resumes):
     primary = sources.start_primary(sources.archive_settings)
     backup_directory = sources.take_backup(primary)
     sources.import_backup(backup_directory)
     first_standby = sources.start_standby(backup_directory, primary)
     second_standby = sources.start_standby(backup_directory, first_standby)
+    if resumes:  # The log ends less than one message before the last segment.
+        primary.run_sql("SELECT pg_switch_wal()")
+        primary.run_sql("SELECT pg_logical_emit_message(true, '', repeat('x', 1000000))")
+        sources.append_wal(primary.wal_directory)
     # The last segment starts within this record.
-    primary.run_sql("SELECT pg_logical_emit_message(true, '', repeat('x', 1200000))")
+    size = 200000 if resumes else 1200000
+    primary.run_sql(f"SELECT pg_logical_emit_message(true, '', repeat('x', {size}))")
     wait_for_replay(first_standby, insert_note(primary, "first"))
     primary.crash()
     promote_server(first_standby)
@@ -40,6 +44,5 @@ def test_follow_passes_two_promotions(sources, switches_segment):
         )
         return follower.communicate()[1] if follower.poll() else ""
 
-    errors = run_follower() and run_follower()
-    check_promise(not errors, errors)
+    assert run_follower() == ""
     assert sources.query_restore() == "first,second,third"
