@@ -4,7 +4,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/blocking_file.h"
 #include "base/log.h"
+#include "base/parse_number.h"
 #include "cli/blocking_page_reader.h"
 #include "cli/database_command.h"
 #include "cli/overlay_origin.h"
@@ -43,6 +45,21 @@ std::string make_lease_holder(const OverlayDirectory& directory) {
 
 void log_finished_copy(const mount::Overlay& overlay) {
   log_info("copy_finished", {{"data_directory", overlay.get_local_path("")}});
+}
+
+// Returns the postmaster whose working directory is mount_point, or 0 if no such process is
+// visible. A killed server leaves its postmaster.pid behind.
+pid_t find_postmaster_pid(const OverlayDirectory& directory, const std::string& mount_point) {
+  const auto file = BlockingFile::open(directory.get_data_path() / "postmaster.pid",
+                                       O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  std::array<uint8_t, 16> bytes{};
+  if (!file || !file->read_at(0, bytes)) return 0;
+  const std::string_view text = to_text(bytes);
+  const pid_t pid = parse_number<pid_t>(text.substr(0, text.find('\n'))).value_or(0);
+  std::error_code error;
+  const auto working_directory =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", pid), error);
+  return !error && working_directory / "" == std::filesystem::path(mount_point) / "" ? pid : 0;
 }
 
 // Repeats the search for repairs of an overlay whose creation has skipped refused_keys. Clears
@@ -188,7 +205,7 @@ class MountCommand : public DatabaseCommand {
 
  private:
   Status serve_local_pages(const GlobalOptions& options, const OverlayDirectory& directory,
-                           const OverlayDescription& description) const {
+                           const OverlayDescription& description) {
     const auto refuse_fetch = [](const PageKey& /*first_key*/,
                                  BlockNumber /*block_count*/) -> Result<Bytes> {
       return make_error(ErrorCode::kNotFound,
@@ -200,7 +217,7 @@ class MountCommand : public DatabaseCommand {
                      mount::MountedOverlay::start(*overlay, mount_point_, owner_));
     print_description(options, description);
     if (overlay->is_complete()) log_finished_copy(*overlay);
-    while (!is_stop_requested() && mounted_overlay->is_serving())
+    while (!should_unmount() && mounted_overlay->is_serving())
       std::this_thread::sleep_for(kPollInterval);
     mounted_overlay = nullptr;
     const fuse::FileOwnerScope scope(owner_);
@@ -276,11 +293,23 @@ class MountCommand : public DatabaseCommand {
                                      description.lsn, description.timeline));
   }
 
-  static Task<> wait_for_stop(ClientContext& context, SnapshotReader& reader,
-                              const mount::Overlay& overlay,
-                              const mount::MountedOverlay& mounted_overlay) {
+  // An unmount would crash a running server, so a stop request waits for its exit.
+  bool should_unmount() {
+    if (!is_stop_requested()) return false;
+    const pid_t pid = find_postmaster_pid(*directory_, mount_point_);
+    if (pid != 0 && !std::exchange(has_deferred_unmount_, true)) {
+      log_warning("unmount_deferred",
+                  {{"postmaster_pid", pid},
+                   {"remedy", "stop PostgreSQL, or repeat the signal to exit at once"}});
+    }
+    return pid == 0;
+  }
+
+  Task<> wait_for_stop(ClientContext& context, SnapshotReader& reader,
+                       const mount::Overlay& overlay,
+                       const mount::MountedOverlay& mounted_overlay) {
     bool needs_cluster = true;
-    while (!is_stop_requested() && mounted_overlay.is_serving()) {
+    while (!should_unmount() && mounted_overlay.is_serving()) {
       if (overlay.is_complete() && std::exchange(needs_cluster, false)) {
         co_await reader.stop_lease_renewal();
         log_finished_copy(overlay);
@@ -296,6 +325,7 @@ class MountCommand : public DatabaseCommand {
   fuse::FileOwner owner_;
   bool copies_all_pages_ = false;
   bool is_local_only_ = false;
+  bool has_deferred_unmount_ = false;
   std::optional<OverlayDirectory> directory_;
   std::optional<OverlayDescription> stored_description_;
   // The writes in an overlay are useless without the LSN, so the lease must outlast an outage.
