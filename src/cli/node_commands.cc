@@ -8,6 +8,7 @@
 #include "cli/print_text.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
+#include "metadata/records.h"
 #include "protocol/version_messages.h"
 
 namespace pagestore {
@@ -84,6 +85,12 @@ class ChangeCommand final : public ClientCommand {
     const ServerAction action = is_forced_ ? ServerAction::kForceMarkLost : kAction;
     CO_RETURN_IF_ERROR(co_await context.client.call_controller(ChangeServerRequest{name_, action}));
     CO_ASSIGN_OR_RETURN(const Json document, co_await wait_until_drained(context));
+    if (kAction == ServerAction::kDrain && document["replica_count"] != 0) {
+      print_text(stderr,
+                 "{} keeps replica_count={}, because a log needs {} log servers that are neither "
+                 "draining nor lost; add one before you remove {}\n",
+                 name_, document["replica_count"].get<uint64_t>(), kLogMemberCount, name_);
+    }
     context.options.print_result(document, format_server_table(Json::array({document})));
     co_return {};
   }
@@ -154,6 +161,13 @@ class ConfirmCommand final : public ClientCommand {
     CO_ASSIGN_OR_RETURN(const auto servers,
                         co_await call_until(context, ListServersRequest{}, deadline));
     if (std::ranges::count(servers, name_, &ServerSummary::name) == 0) {
+      CO_ASSIGN_OR_RETURN(const ClusterVersions versions,
+                          co_await call_until(context, GetVersionsRequest{}, deadline));
+      for (const auto& [controller_name, version] : versions.controllers) {
+        if (controller_name != name_) continue;
+        co_return make_error(ErrorCode::kInvalidArgument,
+                             "it is a controller, and `node wait` needs a log or shard server");
+      }
       print_text(stderr, "Waiting for a log or shard server to register as {}\n",
                  quote_text(name_));
     }
