@@ -5,6 +5,7 @@
 
 #include "base/blocking_file.h"
 #include "base/log.h"
+#include "postgres/data_directory.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -19,16 +20,20 @@ bool is_ignored(std::string_view path) {
   return std::ranges::find(kIgnoredPaths, path.substr(0, path.find('/'))) != kIgnoredPaths.end();
 }
 
+std::string get_link_path(uint32_t tablespace_oid) {
+  return fmt::format("pg_tblspc/{}", tablespace_oid);
+}
+
 // Follows links, as those of tablespaces.
 // NOLINTNEXTLINE(misc-no-recursion): the kernel's limit on links in a path bounds the depth.
 Status collect_paths(const fs::path& directory, const std::string& prefix,
-                     std::set<std::string>& paths) {
+                     const std::set<std::string>& skipped_paths, std::set<std::string>& paths) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory / prefix));
   for (const std::string& name : names) {
     const std::string path = prefix + name;
-    if (is_ignored(path)) continue;
+    if (is_ignored(path) || skipped_paths.contains(path)) continue;
     if (std::error_code error; fs::is_directory(directory / path, error)) {
-      RETURN_IF_ERROR(collect_paths(directory, path + "/", paths));
+      RETURN_IF_ERROR(collect_paths(directory, path + "/", skipped_paths, paths));
     } else {
       paths.insert(path);
     }
@@ -68,10 +73,26 @@ Status tolerate_configuration_change(const std::string& path, Status status) {
 
 }  // namespace
 
+Result<std::vector<uint32_t>> list_uncopied_tablespaces(const fs::path& directory,
+                                                        const BackupManifest& manifest) {
+  ASSIGN_OR_RETURN(std::vector<uint32_t> oids, list_oids(directory / "pg_tblspc"));
+  std::erase_if(oids, [&](uint32_t oid) {
+    const std::string prefix = get_link_path(oid) + "/";
+    const auto file = manifest.files.lower_bound(prefix);
+    std::error_code error;
+    return !fs::is_symlink(directory / get_link_path(oid), error) ||
+           (file != manifest.files.end() && file->first.starts_with(prefix));
+  });
+  return oids;
+}
+
 Status verify_backup_files(const fs::path& directory, const BackupManifest& manifest,
+                           std::span<const uint32_t> uncopied_tablespace_oids,
                            const std::function<bool(const std::string& path)>& is_read_later) {
+  std::set<std::string> skipped_paths;
+  for (const uint32_t oid : uncopied_tablespace_oids) skipped_paths.insert(get_link_path(oid));
   std::set<std::string> extra_paths;
-  RETURN_IF_ERROR(collect_paths(directory, "", extra_paths));
+  RETURN_IF_ERROR(collect_paths(directory, "", skipped_paths, extra_paths));
   for (const auto& [path, entry] : manifest.files) {
     if (is_ignored(path)) continue;
     extra_paths.erase(path);

@@ -155,17 +155,21 @@ Status BaseBackupReader::read_metadata(bool keeps_unlogged_forks) {
   ASSIGN_OR_RETURN(cursor_.major_version, check_backup_format(directory_));
   RETURN_IF_ERROR(check_tablespace_links(directory_));
   RETURN_IF_ERROR(read_start_position());
+  const auto manifest = read_backup_manifest(directory_ / "backup_manifest");
   if (std::error_code error; fs::exists(directory_ / "tablespace_map", error)) {
     tablespace_catalog_ = find_tablespace_catalog(directory_);
+  } else if (manifest) {
+    ASSIGN_OR_RETURN(uncopied_tablespace_oids_, list_uncopied_tablespaces(directory_, *manifest));
   }
-  ASSIGN_OR_RETURN(const std::vector<ForkSegment> segments,
-                   list_fork_segments(directory_, cursor_.major_version));
+  ASSIGN_OR_RETURN(
+      const std::vector<ForkSegment> segments,
+      list_fork_segments(directory_, cursor_.major_version, uncopied_tablespace_oids_));
   for (const ForkSegment& segment : segments) {
     if (keeps_unlogged_forks || !is_removed_by_recovery(segment, segments)) {
       RETURN_IF_ERROR(add_file(segment));
     }
   }
-  if (const auto manifest = read_backup_manifest(directory_ / "backup_manifest")) {
+  if (manifest) {
     RETURN_IF_ERROR(apply_manifest(*manifest));
   } else if (manifest.error().code != ErrorCode::kNotFound) {
     return Failure(manifest.error());
@@ -235,12 +239,13 @@ Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
         *page_file_paths.insert(get_segment_path(segment, cursor_.major_version)).first;
     if (manifest.files.contains(path)) file.entry = manifest.files.at(path);
   }
-  RETURN_IF_ERROR(verify_backup_files(directory_, manifest, [&](const std::string& path) {
-    // With a source, the skipped forks of an unlogged relation are holes too.
-    return page_file_paths.contains(path) ||
-           (source_ && parse_segment_path(path, cursor_.major_version) &&
-            manifest.files.at(path).size >= kPageSize);
-  }));
+  RETURN_IF_ERROR(verify_backup_files(
+      directory_, manifest, uncopied_tablespace_oids_, [&](const std::string& path) {
+        // With a source, the skipped forks of an unlogged relation are holes too.
+        return page_file_paths.contains(path) ||
+               (source_ && parse_segment_path(path, cursor_.major_version) &&
+                manifest.files.at(path).size >= kPageSize);
+      }));
   if (manifest.start_lsn != label_.start_lsn || manifest.start_timeline != label_.timeline) {
     return make_error(ErrorCode::kCorruption,
                       "the WAL range of backup_manifest starts at {} on timeline {}, but "

@@ -78,6 +78,10 @@ class BaseBackupReader {
   [[nodiscard]] const BackupLabel& get_label() const { return label_; }
   [[nodiscard]] const ControlFile& get_control_file() const { return control_file_; }
   [[nodiscard]] bool has_manifest() const { return has_manifest_; }
+  // The content of these is not part of the backup; see list_uncopied_tablespaces.
+  [[nodiscard]] std::span<const uint32_t> get_uncopied_tablespace_oids() const {
+    return uncopied_tablespace_oids_;
+  }
   // For a backup that does not state its end.
   void set_consistent_lsn(Lsn lsn) { cursor_.consistent_lsn = lsn; }
   // Returns every fork in ascending order.
@@ -138,6 +142,7 @@ class BaseBackupReader {
   BackupLabel label_;
   ControlFile control_file_;
   bool has_manifest_ = false;
+  std::vector<uint32_t> uncopied_tablespace_oids_;
   WalCursor cursor_;
   PendingBackup pending_backup_;
   std::vector<ForkLength> forks_;

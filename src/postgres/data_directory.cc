@@ -88,9 +88,11 @@ Result<std::vector<uint32_t>> list_oids(const fs::path& directory) {
   return oids;
 }
 
-Result<std::vector<DirectoryId>> list_database_directories(const fs::path& data_directory,
-                                                           uint16_t major_version) {
+Result<std::vector<DirectoryId>> list_database_directories(
+    const fs::path& data_directory, uint16_t major_version,
+    std::span<const uint32_t> skipped_tablespace_oids) {
   ASSIGN_OR_RETURN(std::vector<uint32_t> tablespace_oids, list_oids(data_directory / "pg_tblspc"));
+  for (const uint32_t oid : skipped_tablespace_oids) std::erase(tablespace_oids, oid);
   tablespace_oids.push_back(kDefaultTablespaceOid);
   std::vector<DirectoryId> directories{{kGlobalTablespaceOid, 0}};
   for (const uint32_t tablespace_oid : tablespace_oids) {
@@ -146,10 +148,11 @@ std::optional<ForkSegment> parse_segment_path(std::string_view relative_path,
   return segment;
 }
 
-Result<std::vector<ForkSegment>> list_fork_segments(const fs::path& data_directory,
-                                                    uint16_t major_version) {
-  ASSIGN_OR_RETURN(const auto directories,
-                   list_database_directories(data_directory, major_version));
+Result<std::vector<ForkSegment>> list_fork_segments(
+    const fs::path& data_directory, uint16_t major_version,
+    std::span<const uint32_t> skipped_tablespace_oids) {
+  ASSIGN_OR_RETURN(const auto directories, list_database_directories(data_directory, major_version,
+                                                                     skipped_tablespace_oids));
   std::vector<ForkSegment> segments;
   for (const DirectoryId& directory : directories) {
     const std::string prefix = get_directory_path(directory, major_version) + "/";

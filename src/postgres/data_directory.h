@@ -30,9 +30,11 @@ Result<uint16_t> read_version_file(const std::filesystem::path& data_directory);
 // Returns the names in directory that are OIDs.
 Result<std::vector<uint32_t>> list_oids(const std::filesystem::path& directory);
 
-// Returns the directory global and the database directories of all tablespaces.
+// Returns the directory global and the database directories of all other tablespaces than
+// skipped_tablespace_oids.
 Result<std::vector<DirectoryId>> list_database_directories(
-    const std::filesystem::path& data_directory, uint16_t major_version);
+    const std::filesystem::path& data_directory, uint16_t major_version,
+    std::span<const uint32_t> skipped_tablespace_oids);
 
 // One file of a fork.
 struct ForkSegment {
@@ -52,8 +54,9 @@ struct ForkSegment {
 
 // Returns the files of permanent and unlogged relations in ascending order. Follows tablespace
 // links.
-Result<std::vector<ForkSegment>> list_fork_segments(const std::filesystem::path& data_directory,
-                                                    uint16_t major_version);
+Result<std::vector<ForkSegment>> list_fork_segments(
+    const std::filesystem::path& data_directory, uint16_t major_version,
+    std::span<const uint32_t> skipped_tablespace_oids);
 
 // Writes forks into a new directory. A tablespace becomes a directory in pg_tblspc, not a link.
 // Thread-safe.

@@ -71,9 +71,13 @@ Result<std::vector<SegmentDirectory::SegmentFile>> SegmentDirectory::list_segmen
 }
 
 // Takes the size from the first file that has a header, and checks that header against cursor.
-Status SegmentDirectory::read_segment_size(std::span<const SegmentFile> files,
+// Removes the leading files of an earlier cluster, such as that before pg_upgrade, which end at or
+// below cursor.
+Status SegmentDirectory::read_segment_size(std::vector<SegmentFile>& files,
                                            const postgres::WalCursor& cursor) {
   segment_size_ = cursor.segment_size;
+  Status identity_status;
+  std::set<std::string> foreign_names;
   for (const SegmentFile& candidate : files) {
     std::array<uint8_t, sizeof(postgres::WalSegmentHeader)> bytes{};
     Result<BlockingFile> opened = BlockingFile::open(directory_ / candidate.name);
@@ -86,10 +90,20 @@ Status SegmentDirectory::read_segment_size(std::span<const SegmentFile> files,
     segment_size_ = header.segment_size;
     if (cursor.end_lsn == Lsn{}) return {};
     const std::string mismatch = postgres::find_identity_mismatch(cursor, header);
-    if (mismatch.empty()) return {};
-    return make_error(ErrorCode::kInvalidWal, "lsn={}: {} (file {})", cursor.end_lsn, mismatch,
-                      file.get_path().string());
+    if (mismatch.empty()) {
+      std::erase_if(files,
+                    [&](const SegmentFile& other) { return foreign_names.contains(other.name); });
+      return {};
+    }
+    identity_status = make_error(ErrorCode::kInvalidWal, "lsn={}: {} (file {})", cursor.end_lsn,
+                                 mismatch, file.get_path().string());
+    if (header.system_identifier == cursor.system_identifier ||
+        candidate.fields.get_start_lsn(segment_size_) + segment_size_ > cursor.end_lsn) {
+      break;
+    }
+    foreign_names.insert(candidate.name);
   }
+  RETURN_IF_ERROR(identity_status);
   if (segment_size_ != 0) return {};
   return make_error(ErrorCode::kInvalidWal, "no file in {} has a WAL segment header",
                     directory_.string());

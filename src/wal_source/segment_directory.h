@@ -16,7 +16,7 @@ class SegmentDirectory {
  public:
   // Selects the files on the history of timeline, by default the newest that has a segment or a
   // history file, and ignores all other files. Returns kInvalidWal if they are from another cluster
-  // than a bound cursor.
+  // than a bound cursor, unless those precede both the cursor and a segment of its cluster.
   static Result<SegmentDirectory> open(const std::filesystem::path& directory,
                                        const postgres::WalCursor& cursor,
                                        std::optional<uint32_t> timeline);
@@ -74,7 +74,7 @@ class SegmentDirectory {
   SegmentDirectory() = default;
   static Result<std::vector<SegmentFile>> list_segment_files(const std::filesystem::path& path,
                                                              std::span<const std::string> names);
-  Status read_segment_size(std::span<const SegmentFile> files, const postgres::WalCursor& cursor);
+  Status read_segment_size(std::vector<SegmentFile>& files, const postgres::WalCursor& cursor);
   [[nodiscard]] Result<std::string> read_history_file(uint32_t timeline) const;
   Status select_history(uint32_t timeline, const postgres::WalCursor& cursor);
   Status find_last_page();

@@ -352,6 +352,22 @@ TEST_F(SegmentReaderTest, RefusesAnotherClusterAndADivergedHistory) {
   EXPECT_THAT(read_all(cursor).error, HasSubstr("another cluster"));
 }
 
+TEST_F(SegmentReaderTest, IgnoresSegmentsOfAnEarlierClusterOnlyBeforeTheCursor) {
+  const auto replace_system_identifier = [&](size_t index) {
+    write_file(get_path(index), to_bytes("foreign!"),
+               offsetof(postgres::WalSegmentHeader, system_identifier));
+  };
+  const WalCursor cursor = find_cursor(3 * kSegmentSize / 2);
+  replace_system_identifier(0);
+  expect_whole_stream(cursor);
+  EXPECT_THAT(read_all(find_cursor(kSegmentSize / 2)).error, HasSubstr("another cluster"));
+  replace_system_identifier(2);
+  EXPECT_THAT(read_all(cursor).error, HasSubstr("another cluster"));
+  fs::remove(get_path(1));
+  fs::remove(get_path(2));
+  EXPECT_THAT(read_all(cursor).error, HasSubstr("another cluster"));
+}
+
 TEST_F(SegmentReaderTest, RefusesCompressedSegmentsAndAnEmptyDirectory) {
   fs::rename(get_path(2), get_path(2) + ".gz");
   EXPECT_THAT(read_all({}).error, HasSubstr("compressed"));

@@ -35,15 +35,35 @@ Result<fs::path> resolve_entry_path(const TarReader& archive, const TarReader::E
                     entry.path, archive.get_name());
 }
 
-TarBackupSource::ArchiveOpener make_file_opener(std::deque<fs::path> paths) {
-  return [paths = std::move(paths)]() mutable -> Result<std::unique_ptr<TarReader>> {
-    if (paths.empty()) return nullptr;
-    const fs::path path = std::move(paths.front());
-    paths.pop_front();
-    ASSIGN_OR_RETURN(const BlockingFile file,
-                     postgres::open_backup_archive(path.parent_path(), path.filename()));
-    return TarReader::open_file(file);
-  };
+TarBackupSource::ArchiveOpener make_file_opener(std::deque<fs::path> paths,
+                                                std::shared_ptr<Status> padding_status) {
+  return
+      [paths = std::move(paths),
+       padding_status = std::move(padding_status)]() mutable -> Result<std::unique_ptr<TarReader>> {
+        if (paths.empty()) return nullptr;
+        const fs::path path = std::move(paths.front());
+        paths.pop_front();
+        ASSIGN_OR_RETURN(const BlockingFile file,
+                         postgres::open_backup_archive(path.parent_path(), path.filename()));
+        return TarReader::open_file(file, padding_status);
+      };
+}
+
+// Only the presence of every file of a manifest proves that long padding has replaced no member.
+// The later verification is no substitute, because it tolerates a missing configuration file.
+Status check_long_padding(const fs::path& directory, const Error& padding_error) {
+  const auto manifest = postgres::read_backup_manifest(directory / "backup_manifest");
+  if (!manifest) {
+    return wrap_error(padding_error,
+                      "{}; a blocking factor above 20 needs a valid backup_manifest: {}",
+                      padding_error.message, manifest.error().message);
+  }
+  for (const auto& [path, entry] : manifest->files) {
+    if (std::error_code error; fs::exists(directory / path, error)) continue;
+    return wrap_error(padding_error, "{}; {} is in backup_manifest, but in no archive",
+                      padding_error.message, path);
+  }
+  return {};
 }
 
 }  // namespace
@@ -143,7 +163,10 @@ Result<postgres::BaseBackupReader> open_backup_directory(const fs::path& directo
     std::error_code ignored_error;
     if (oid) fs::create_directories(*scratch / "pg_tblspc" / std::to_string(*oid), ignored_error);
   }
-  for (TarBackupSource extractor(make_file_opener(paths), scratch, /*extracts_files=*/true);;) {
+  const auto padding_status = std::make_shared<Status>();
+  for (TarBackupSource extractor(make_file_opener(paths, padding_status), scratch,
+                                 /*extracts_files=*/true);
+       ;) {
     RETURN_IF_ERROR(check_cancelled());
     ASSIGN_OR_RETURN(const auto segment, extractor.open_next_file());
     if (!segment) break;
@@ -155,10 +178,11 @@ Result<postgres::BaseBackupReader> open_backup_directory(const fs::path& directo
     return make_error(ErrorCode::kIoError, "cannot copy {}: {}",
                       (directory / kManifestName).string(), error.message());
   }
+  if (!*padding_status) RETURN_IF_ERROR(check_long_padding(*scratch, padding_status->error()));
   // The reader reports the cause if PG_VERSION is missing or unsupported.
   const uint16_t major_version = postgres::read_version_file(*scratch).value_or(0);
   return postgres::BaseBackupReader::open(
-      *scratch, std::make_shared<TarBackupSource>(make_file_opener(paths), scratch,
+      *scratch, std::make_shared<TarBackupSource>(make_file_opener(paths, padding_status), scratch,
                                                   /*extracts_files=*/false, major_version));
 }
 

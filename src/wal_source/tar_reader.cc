@@ -31,8 +31,10 @@ TarReader::TarReader(std::string name) : name_(std::move(name)), handle_(archive
 
 TarReader::~TarReader() { archive_read_free(handle_); }
 
-Result<std::unique_ptr<TarReader>> TarReader::open_file(const BlockingFile& file) {
+Result<std::unique_ptr<TarReader>> TarReader::open_file(const BlockingFile& file,
+                                                        std::shared_ptr<Status> padding_status) {
   std::unique_ptr<TarReader> reader(new TarReader(file.get_path().filename()));
+  reader->padding_status_ = std::move(padding_status);
   // Zeros in place of a header would otherwise end the archive without an error.
   archive_read_set_options(reader->handle_, "tar:read_concatenated_archives");
   archive_read_support_filter_gzip(reader->handle_);
@@ -80,10 +82,14 @@ Status TarReader::check_skipped_bytes(bool is_end) const {
              : byte_count <= (is_ustar ? kBlockBytes : kMaxExtendedHeaderBytes)) {
     return {};
   }
-  return make_error(ErrorCode::kCorruption,
-                    "the archive {} is truncated or overwritten with zeros: the {} at offset={} "
-                    "has byte_count={}",
-                    name_, is_end ? "end marker" : "header", start_offset, byte_count);
+  Status status =
+      make_error(ErrorCode::kCorruption,
+                 "the archive {} is truncated or overwritten with zeros: the {} at offset={} "
+                 "has byte_count={}",
+                 name_, is_end ? "end marker" : "header", start_offset, byte_count);
+  if (!is_end || byte_count < kEndMarkerBytes) return status;
+  *padding_status_ = std::move(status);
+  return {};
 }
 
 Result<std::optional<TarReader::Entry>> TarReader::read_entry() {

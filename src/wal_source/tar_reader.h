@@ -22,8 +22,10 @@ class TarReader {
     uint64_t size = 0;
   };
 
-  // The file may be compressed with gzip, LZ4 or Zstandard.
-  static Result<std::unique_ptr<TarReader>> open_file(const BlockingFile& file);
+  // The file may be compressed with gzip, LZ4 or Zstandard. Padding above tar's default is
+  // indistinguishable from zeroed members, so read_entry stores an error for it in padding_status.
+  static Result<std::unique_ptr<TarReader>> open_file(const BlockingFile& file,
+                                                      std::shared_ptr<Status> padding_status);
   static Result<std::unique_ptr<TarReader>> open_stream(std::string name, ByteSource source);
   ~TarReader();
 
@@ -44,6 +46,7 @@ class TarReader {
   archive* const handle_;
   ByteSource source_;
   Result<Buffer> source_bytes_;
+  std::shared_ptr<Status> padding_status_;  // Null for a stream.
 };
 
 }  // namespace pagestore::wal_source

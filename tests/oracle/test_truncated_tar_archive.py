@@ -47,3 +47,33 @@ def test_archive_without_some_members_is_refused(sources):
     server.run_sql("INSERT INTO item VALUES (0)")
     sources.append_wal(server.wal_directory)
     assert sources.query_restore("SELECT count(*) FROM item JOIN item_copy USING (id)") == "1000"
+
+
+def test_large_blocking_factor_needs_every_file_of_the_manifest(sources):
+    server = sources.start_primary()
+    backup_directory = sources.take_backup(server, "--format=tar")
+    archive_path, extracted_directory = backup_directory / "base.tar", sources.create_directory()
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(extracted_directory)
+    last_name = "postgresql.auto.conf"  # The verification of the manifest ignores this file.
+    names = [path.name for path in extracted_directory.iterdir() if path.name != last_name]
+    tar_command = ["tar", "--blocking-factor=2048", "-cf", archive_path, "-C", extracted_directory]
+    subprocess.run([*tar_command, *names, last_name], check=True)
+    content = archive_path.read_bytes() + bytes(2048 * 512)  # The padding can be short by chance.
+    with tarfile.open(archive_path) as archive:
+        last_offset = archive.getmember(last_name).offset
+
+    def read_import_refusal():
+        import_options = get_import_options(backup_directory)
+        return sources.read_refusal("database create", "--shards=2", *import_options)
+
+    archive_path.write_bytes(content[:last_offset].ljust(len(content), b"\0"))
+    assert f"{last_name} is in backup_manifest, but in no archive" in read_import_refusal()
+    archive_path.write_bytes(content)
+    manifest_path = (backup_directory / "backup_manifest").rename(sources.make_path())
+    assert "a blocking factor above 20 needs a valid backup_manifest" in read_import_refusal()
+    manifest_path.rename(backup_directory / "backup_manifest")
+    sources.import_backup(backup_directory)
+    server.run_sql("INSERT INTO event VALUES ('first')")
+    sources.append_wal(server.wal_directory)
+    assert sources.query_restore() == "first"

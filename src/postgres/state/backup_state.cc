@@ -72,7 +72,7 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
   reader.add_control_file(relations);
   RETURN_IF_ERROR(reader.add_slru_files());
   RETURN_IF_ERROR(reader.add_prepared_transactions());
-  RETURN_IF_ERROR(reader.add_database_directories(relations.has_tablespace_map()));
+  RETURN_IF_ERROR(reader.add_database_directories(relations));
   RETURN_IF_ERROR(reader.add_configuration_files(relations.get_source_paths()));
   if (std::error_code error; fs::exists(reader.directory_ / kOriginFilePath, error)) {
     reader.sources_.push_back({std::string(kOriginFilePath),
@@ -146,12 +146,12 @@ Status BackupStateReader::add_prepared_transactions() {
   return {};
 }
 
-Status BackupStateReader::add_database_directories(bool has_tablespace_map) {
+Status BackupStateReader::add_database_directories(const BaseBackupReader& relations) {
   ASSIGN_OR_RETURN(const auto tablespace_oids, list_oids(directory_ / "pg_tblspc"));
   for (const uint32_t oid : tablespace_oids) {
     // The validation requires the WAL to create or drop such a tablespace.
     if (std::error_code error;
-        has_tablespace_map &&
+        relations.has_tablespace_map() &&
         !fs::exists(directory_ / get_tablespace_path(oid, major_version_), error)) {
       continue;
     }
@@ -160,7 +160,9 @@ Status BackupStateReader::add_database_directories(bool has_tablespace_map) {
                         convert_whole_file,
                         true});
   }
-  ASSIGN_OR_RETURN(const auto directories, list_database_directories(directory_, major_version_));
+  ASSIGN_OR_RETURN(const auto directories,
+                   list_database_directories(directory_, major_version_,
+                                             relations.get_uncopied_tablespace_oids()));
   for (const DirectoryId& directory : directories) {
     std::string path =
         fmt::format("{}/{}", get_directory_path(directory, major_version_), kRelationMapFileName);

@@ -34,7 +34,7 @@ class BackupStateReader {
   void add_control_file(const BaseBackupReader& relations);
   Status add_slru_files();
   Status add_prepared_transactions();
-  Status add_database_directories(bool has_tablespace_map);
+  Status add_database_directories(const BaseBackupReader& relations);
   Status add_configuration_files(const BaseBackupReader::SourcePaths& source_paths);
   Result<Bytes> read_source(const Source& source) const;
   Status load_source(const Source& source);
