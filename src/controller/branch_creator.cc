@@ -12,6 +12,7 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kConcurrentUploadCount = 32;
+constexpr Duration kDefaultLsnLifetime = 60s;  // A client repeats its request much sooner.
 
 }  // namespace
 
@@ -47,12 +48,30 @@ Task<Result<DatabaseRoute>> BranchCreator::create_branch(CreateBranchRequest req
 }
 
 Task<> BranchCreator::run_attempt(CreateBranchRequest request, Outcome outcome) {
-  *outcome = co_await plan_and_install(request);
+  std::erase_if(default_lsns_, [this](const auto& entry) {
+    return entry.second.expiry_time <= context_.runtime.get_time();
+  });
+  std::optional<Lsn> default_lsn;
+  if (const auto entry = default_lsns_.extract(request.request_token)) {
+    default_lsn = entry.mapped().lsn;
+  }
+  const bool has_earlier_lsn = default_lsn.has_value();
+  Status status = co_await plan_and_install(request, default_lsn);
+  if (!status && has_earlier_lsn && status.error().code == ErrorCode::kLsnTooOld) {
+    default_lsn.reset();
+    status = co_await plan_and_install(request, default_lsn);
+  }
+  if (!status && default_lsn && is_transient(status.error().code)) {
+    default_lsns_[request.request_token] = {*default_lsn,
+                                            context_.runtime.get_time() + kDefaultLsnLifetime};
+  }
+  *outcome = status;
   running_attempts_.erase(request.request_token);
   outcome_signal_.notify_all();
 }
 
-Task<Status> BranchCreator::plan_and_install(CreateBranchRequest request) {
+Task<Status> BranchCreator::plan_and_install(CreateBranchRequest request,
+                                             std::optional<Lsn>& default_lsn) {
   CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
   CO_RETURN_IF_ERROR(context_.catalog.check_name_is_free(request.name));
   const DatabaseRecord* const parent = context_.catalog.find_database(request.parent_id);
@@ -61,7 +80,8 @@ Task<Status> BranchCreator::plan_and_install(CreateBranchRequest request) {
   const absl::Cleanup remove_limit = [&] {
     families_.set_retention_limit(request.parent_id, kMaxLsn);
   };
-  CO_ASSIGN_OR_RETURN(BranchPlan plan, co_await plan_branch(context_, families_, request));
+  CO_ASSIGN_OR_RETURN(BranchPlan plan,
+                      co_await plan_branch(context_, families_, request, default_lsn));
   co_await context_.hold_at_hook("hold.branch.planned");
   co_return co_await install_branch(std::move(plan));
 }

@@ -20,9 +20,16 @@ class BranchCreator {
  private:
   using Outcome = std::shared_ptr<std::optional<Status>>;
 
+  // The branch point that a failed attempt chose for a request without an LSN. If each attempt
+  // chose the newest LSN, none would succeed while a shard lags by more than an attempt waits.
+  struct DefaultLsn {
+    Lsn lsn;
+    TimePoint expiry_time;
+  };
+
   [[nodiscard]] const DatabaseRecord* find_created_branch(const CreateBranchRequest& request) const;
   Task<> run_attempt(CreateBranchRequest request, Outcome outcome);
-  Task<Status> plan_and_install(CreateBranchRequest request);
+  Task<Status> plan_and_install(CreateBranchRequest request, std::optional<Lsn>& default_lsn);
   // Completes the reserved record plan.record.id.
   Task<Status> fill_reservation(BranchPlan plan);
 
@@ -30,6 +37,7 @@ class BranchCreator {
   BranchFamilies& families_;
   DatabaseLifecycle& lifecycle_;
   std::map<uint64_t, Outcome> running_attempts_;  // By request token.
+  std::map<uint64_t, DefaultLsn> default_lsns_;   // By request token.
   Signal outcome_signal_{context_.runtime};
   TaskGroup tasks_;
 };

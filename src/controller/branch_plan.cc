@@ -116,11 +116,13 @@ Task<Status> load_branch_manifest(const TermContext& context, const DatabaseReco
 }  // namespace
 
 Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies& families,
-                                     CreateBranchRequest request) {
+                                     CreateBranchRequest request, std::optional<Lsn>& default_lsn) {
   const DatabaseId parent_id = request.parent_id;
   CO_ASSIGN_OR_RETURN(DatabaseRecord parent, copy_database(context, parent_id));
   CO_RETURN_IF_ERROR(request.lsn ? check_branch_lsn(parent, *request.lsn)
                                  : check_readable(*parent.validation, parent.name));
+  const bool uses_default_lsn = !request.lsn;
+  if (uses_default_lsn) request.lsn = default_lsn;
   families.set_retention_limit(parent_id, request.lsn.value_or(parent.retention.target_lsn));
   CO_ASSIGN_OR_RETURN(auto log, co_await prepare_log(context, {parent_id, request.lsn}));
   if (!log.point) {
@@ -128,6 +130,7 @@ Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies&
                         co_await find_inherited_point(context, parent, request.lsn.value()));
   }
   const Lsn lsn = log.point->cursor.end_lsn;
+  if (uses_default_lsn) default_lsn = lsn;
   co_await context.hold_at_hook("hold.branch.prepared");
 
   // An active shard has all retained versions of its range, also those from before its split or

@@ -15,7 +15,9 @@ struct BranchPlan {
 
 // The caller holds the lock of the parent's family until the plan is installed, and afterwards
 // removes the parent's retention limit.
+// default_lsn replaces an absent request.lsn. If both are absent, it is set to the end of the
+// parent's log, also if the plan fails later.
 Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies& families,
-                                     CreateBranchRequest request);
+                                     CreateBranchRequest request, std::optional<Lsn>& default_lsn);
 
 }  // namespace pagestore
