@@ -5,6 +5,9 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+
 #include "base/fork_guard.h"
 #include "net/authenticator.h"
 
@@ -15,6 +18,7 @@ namespace {
 // A connection fails after this long without an acknowledgement from the peer's kernel.
 constexpr int kUserTimeoutMs = 10'000;
 constexpr int kKeepaliveIntervalSeconds = 3;
+constexpr Duration kConnectAttemptDelay = 250ms;
 constexpr uint32_t kMaxStallMs = 1000;
 // The kernel of a paused client answers keepalive probes, so kUserTimeoutMs does not apply.
 constexpr Duration kPartialFrameTimeout = 10s;
@@ -67,6 +71,17 @@ void configure_socket(int descriptor) {
   disable_pacing(descriptor);
 }
 
+struct TcpConnection::ConnectAttempts {
+  std::string host;
+  std::deque<Endpoint> untried_endpoints;
+  boost::asio::steady_timer timer;
+  std::list<boost::asio::ip::tcp::socket> sockets;
+};
+
+TcpConnection::TcpConnection(TcpNetwork& network) : network_(network), socket_(network.context_) {}
+
+TcpConnection::~TcpConnection() = default;
+
 std::shared_ptr<Connection> TcpConnection::create_handle() {
   return {this, [self = shared_from_this()](Connection* connection) mutable {
             connection->close();
@@ -77,33 +92,55 @@ std::shared_ptr<Connection> TcpConnection::create_handle() {
 void TcpConnection::connect(std::string host, std::deque<Endpoint> endpoints) {
   if (is_closed_) return;
   is_outgoing_ = true;
-  const Endpoint endpoint = endpoints.front();
-  endpoints.pop_front();
+  attempts_ = std::make_unique<ConnectAttempts>(std::move(host), std::move(endpoints),
+                                                boost::asio::steady_timer(network_.context_));
+  start_connect_attempt();
+}
+
+void TcpConnection::start_connect_attempt() {
+  const Endpoint endpoint = attempts_->untried_endpoints.front();
+  attempts_->untried_endpoints.pop_front();
   if (network_.authenticator_ == nullptr && !endpoint.address().is_loopback()) {
     return fail({ErrorCode::kUnauthenticated,
                  "a connection beyond loopback needs a CA certificate and a token: give "
                  "--credentials DIR or PAGESTORE_CREDENTIALS"});
   }
+  boost::asio::ip::tcp::socket& socket = attempts_->sockets.emplace_back(network_.context_);
   boost::system::error_code error;
-  std::ignore = socket_.close(error);
-  if (const ForkGuard guard; !socket_.open(endpoint.protocol(), error)) {
-    configure_socket(socket_.native_handle());
-    disconnect_socket_in_children(socket_.native_handle());
+  if (const ForkGuard guard; !socket.open(endpoint.protocol(), error)) {
+    configure_socket(socket.native_handle());
+    disconnect_socket_in_children(socket.native_handle());
   }
-  socket_.async_connect(
-      endpoint, [self = shared_from_this(), host = std::move(host),
-                 endpoints = std::move(endpoints)](boost::system::error_code error) mutable {
-        if (self->is_closed_) return;
-        // TCP connects a socket to itself if it draws the unused target port as its own.
-        if (!error && self->socket_.local_endpoint(error) == self->socket_.remote_endpoint(error)) {
-          error = boost::asio::error::connection_refused;
-        }
-        Authenticator* authenticator = self->network_.authenticator_.get();
-        if (!error && authenticator == nullptr) return self->establish(nullptr);
-        if (!error) return authenticator->start_client(self, std::move(host));
-        if (!endpoints.empty()) return self->connect(std::move(host), std::move(endpoints));
-        self->fail(make_socket_error(error));
-      });
+  socket.async_connect(endpoint,
+                       [self = shared_from_this(), &socket](boost::system::error_code error) {
+                         if (self->attempts_) self->finish_connect_attempt(socket, error);
+                       });
+  if (attempts_->untried_endpoints.empty()) return;
+  attempts_->timer.expires_after(kConnectAttemptDelay);
+  attempts_->timer.async_wait([self = shared_from_this()](boost::system::error_code error) {
+    if (error || !self->attempts_ || self->attempts_->untried_endpoints.empty()) return;
+    self->start_connect_attempt();
+  });
+}
+
+void TcpConnection::finish_connect_attempt(boost::asio::ip::tcp::socket& socket,
+                                           boost::system::error_code error) {
+  // TCP connects a socket to itself if it draws the unused target port as its own.
+  if (!error && socket.local_endpoint(error) == socket.remote_endpoint(error)) {
+    error = boost::asio::error::connection_refused;
+  }
+  if (error) {
+    attempts_->sockets.remove_if(
+        [address = &socket](const auto& other) { return &other == address; });
+    if (!attempts_->untried_endpoints.empty()) return start_connect_attempt();
+    if (attempts_->sockets.empty()) fail(make_socket_error(error));
+    return;
+  }
+  socket_ = std::move(socket);
+  std::string host = std::move(attempts_->host);
+  attempts_.reset();
+  if (network_.authenticator_ == nullptr) return establish(nullptr);
+  network_.authenticator_->start_client(shared_from_this(), std::move(host));
 }
 
 void TcpConnection::adopt_socket(boost::asio::ip::tcp::socket socket) {
@@ -124,6 +161,7 @@ void TcpConnection::establish(std::unique_ptr<TlsSession> tls) {
 }
 
 void TcpConnection::fail(Error error) {
+  attempts_.reset();
   if (!failure_) failure_ = std::move(error);
   schedule_delivery();
 }
@@ -158,6 +196,7 @@ void TcpConnection::start(Handlers handlers) {
 
 void TcpConnection::close() {
   if (std::exchange(is_closed_, true)) return;
+  attempts_.reset();
   if (!parallel_writer_) close_socket();
   quota_.reset();
   const std::shared_ptr<Handlers> handlers = std::exchange(handlers_, nullptr);

@@ -27,11 +27,13 @@ class TcpConnection final : public Connection,
  public:
   using Endpoint = boost::asio::ip::tcp::endpoint;
 
-  explicit TcpConnection(TcpNetwork& network) : network_(network), socket_(network.context_) {}
+  explicit TcpConnection(TcpNetwork& network);
+  ~TcpConnection() override;
 
   // Returns a reference whose last copy closes the connection.
   [[nodiscard]] std::shared_ptr<Connection> create_handle();
-  // Tries the endpoints of host in order.
+  // Tries the endpoints of host in order, and uses the first that accepts. An attempt starts when
+  // an earlier one fails, or 250 ms after the previous one, which continues.
   void connect(std::string host, std::deque<Endpoint> endpoints);
   void adopt_socket(boost::asio::ip::tcp::socket socket);
   [[nodiscard]] boost::asio::ip::tcp::socket& get_socket() { return socket_; }
@@ -78,6 +80,11 @@ class TcpConnection final : public Connection,
   }
 
  private:
+  struct ConnectAttempts;
+
+  void start_connect_attempt();
+  void finish_connect_attempt(boost::asio::ip::tcp::socket& socket,
+                              boost::system::error_code error);
   [[nodiscard]] bool allows_large_receive_buffers() const {
     return quota_ == nullptr || quota_->allows_large_receive_buffers();
   }
@@ -97,6 +104,7 @@ class TcpConnection final : public Connection,
 
   TcpNetwork& network_;
   boost::asio::ip::tcp::socket socket_;
+  std::unique_ptr<ConnectAttempts> attempts_;  // Until the result of connect is known.
   std::shared_ptr<Handlers> handlers_;
   TimePoint read_start_time_;
   std::unique_ptr<TlsSession> tls_;

@@ -46,6 +46,43 @@ def test_blocked_lookup_delays_neither_other_names_nor_the_exit(start_small_clus
     assert count_path.read_text() == "."
 
 
+# Gives localhost the addresses 127.0.0.2 and 127.0.0.1, in this order.
+TWO_ADDRESS_RESOLVER_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <string.h>
+int getaddrinfo(const char* host, const char* service, const struct addrinfo* hints,
+                struct addrinfo** result) {
+  typeof(&getaddrinfo) resolve = dlsym(RTLD_NEXT, "getaddrinfo");
+  if (host == NULL || strcmp(host, "localhost") != 0) return resolve(host, service, hints, result);
+  int error = resolve("127.0.0.2", service, hints, result);
+  return error != 0 ? error : resolve("127.0.0.1", service, hints, &(*result)->ai_next);
+}
+"""
+
+
+def test_second_address_of_a_name_is_used_while_the_first_is_silent(
+    network, start_small_cluster, tmp_path
+):
+    library = tmp_path / "resolver.so"
+    compiler = ["gcc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(compiler, input=TWO_ADDRESS_RESOLVER_SOURCE, text=True, check=True)
+    cluster = start_small_cluster()
+    network.drop_packets("ip daddr 127.0.0.2")
+    ports = [node.address.rpartition(":")[2] for node in cluster.list_nodes("controller")]
+    options = [
+        f"--controller={','.join(f'localhost:{port}' for port in ports)}",
+        f"--credentials={cluster.directory}/credentials",
+    ]
+    subprocess.run(
+        [cluster.program, *options, "node", "list"],
+        env=cluster.environment | {"LD_PRELOAD": str(library)},
+        check=True,
+        timeout=60,
+    )
+
+
 def list_connected_ports(server_port):
     command = ["ss", "-Htn", "state", "established", "dport", "=", server_port]
     lines = subprocess.check_output(command, text=True).splitlines()
