@@ -83,7 +83,7 @@ Ending the wait for any waiting read was not built: the reads of a hot stripe st
 
 The replaced `test_journal_is_recycled_after_an_entry_above_its_reserve` is as strict. With uploads left blocked, log-2 wrote 0 bytes in 12 s, so only recycling satisfies its condition.
 
-A planned stop waits 6 s at most for a secondary, which is less than that secondary's wait of 10 s. If a flush takes longer than 6 s, the secondary is promoted before it has replayed anything.
+A planned stop waits 6 s at most for a secondary, which is less than that secondary's wait of 10 s. If a flush takes longer than 6 s, the secondary is promoted before it has replayed anything. That has [since been fixed](bugs/bug-stop-promotes-waiting-secondary.md).
 
 With real processes and a flush that never ends, a primary's planned stop took 9.1 s while its secondary could not replay, and 2.5 s while that was paused or killed. One run each. The process exits after 25 s in any case; the unit allows 30 s.
 

@@ -197,6 +197,46 @@ TEST_F(RestartTest, StopOfPrimaryWaitsForRestartOfSecondary) {
   EXPECT_TRUE(get_replica_status(0).is_caught_up);
 }
 
+TEST_F(RestartTest, StopOfPrimaryOutlastsWaitOfSecondaryForSlowFlush) {
+  options_.stream.max_queued_bytes = kMiB;
+  options_.stream.catch_up_step_bytes = 8 * kKiB;
+  const std::vector<std::string> names = create_warm_replica_with_long_tail();
+  kill_node(names[1]);
+  get_server(names[1]).start();
+  // The replay of the tail takes about 5 s.
+  simulator_.get_network().get_faults().host_bytes_per_second = 400e3;
+  simulator_.run_for(500ms);
+  const TimePoint stop_time = simulator_.get_time();
+  simulator_.run_task(get_server(names[0]).prepare_for_stop(18s));
+  simulator_.run_task(request_hand_over(names[0]));
+  EXPECT_LT(simulator_.get_time() - stop_time, 25s);
+  kill_node(names[0]);
+  ASSERT_EQ(list_replica_names(1).front(), names[1]);
+  const TimePoint read_time = simulator_.get_time();
+  verify_pages();
+  EXPECT_LT((simulator_.get_time() - read_time) / 1ms, 2000);
+}
+
+TEST_F(RestartTest, WaitOfStoppingPrimaryForSecondaryIsBounded) {
+  const std::vector<std::string> names = create_warm_replica();
+  const auto measure_preparation_ms = [&] {
+    const TimePoint start_time = simulator_.get_time();
+    simulator_.run_task(get_server(names[0]).prepare_for_stop(18s));
+    return (simulator_.get_time() - start_time) / 1ms;
+  };
+  EXPECT_LT(measure_preparation_ms(), 100) << "the secondary has caught up";
+
+  hold_.emplace("hold.storage.flush");
+  append_bytes(64 * kKiB);
+  kill_node(names[1]);
+  const ScopedTestHook replay_hold("hold.shard.replay.1");
+  get_server(names[1]).start();
+  EXPECT_LT(measure_preparation_ms(), 15'100) << "the secondary never catches up";
+
+  for (const std::string& name : {std::string("c1"), std::string("c2"), names[1]}) kill_node(name);
+  EXPECT_LT(measure_preparation_ms(), 5500) << "the secondary is down, and is not replaced";
+}
+
 TEST_F(RestartTest, PlannedStopFlushesNoTailThatClosedShardMayHave) {
   start_cluster(3, 1);
   const std::vector<IdleDatabase> databases = create_idle_databases(40, 20, kKiB);

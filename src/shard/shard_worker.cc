@@ -98,7 +98,10 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   Task<> flush_long_tails(TimePoint deadline) override {
-    return flush_before_stop(context_.runtime, replicas_, spool_, deadline);
+    TaskGroup tasks;
+    tasks.spawn(wait_for_secondaries(context_.runtime, context_.endpoint, replicas_, deadline));
+    co_await flush_before_stop(context_.runtime, replicas_, spool_, deadline);
+    while (tasks.get_task_count() > 0) co_await sleep_for(context_.runtime, 5ms);
   }
 
   Task<> report_last_reads(TimePoint deadline) override {

@@ -23,7 +23,8 @@ class ShardWorker {
                                                            ShardWorkerOptions options);
   virtual ~ShardWorker() = default;
 
-  // Flushes the shards that would replay the most log after a restart, until deadline.
+  // Flushes the shards that would replay the most log after a restart, and waits for secondaries
+  // that are catching up, until deadline.
   virtual Task<> flush_long_tails(TimePoint deadline) = 0;
   // Stops answering reads at the controller's next ping, whose response has the last read counts.
   // Returns after that response, or at deadline.

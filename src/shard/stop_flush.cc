@@ -1,6 +1,9 @@
 #include "shard/stop_flush.h"
 
+#include <ranges>
+
 #include "base/log.h"
+#include "protocol/shard_messages.h"
 #include "router/log_watches.h"
 #include "runtime/concurrency.h"
 
@@ -17,6 +20,10 @@ constexpr size_t kMaxConcurrentFlushCount = 64;
 // If no flush succeeds for this long, etcd, the object store or the disk has probably failed.
 constexpr Duration kProgressTimeout = 5s;
 constexpr Duration kMaxSecondPassDuration = 3s;
+// With the controller's wait of 6 s for secondaries, the stop then still ends within its 25 s.
+constexpr Duration kSecondaryDeadlineMargin = 3s;
+constexpr Duration kSecondaryPollInterval = 100ms;
+constexpr Duration kSecondaryStatusTimeout = 1s;
 constexpr TailLimits kShortTailLimits;
 
 struct Tail {
@@ -92,7 +99,49 @@ Task<bool> flush_tails(Scheduler& scheduler, std::vector<Tail> tails, TimePoint 
   co_return !is_stalled();
 }
 
+// Returns nothing unless the replica of key is an open primary.
+std::vector<Address> list_secondary_addresses(const ShardReplicaTable& replicas,
+                                              ShardReplicaTable::ReplicaKey key) {
+  std::vector<Address> addresses;
+  const ShardReplica* replica = replicas.find_open_replica(key.first, key.second);
+  if (replica == nullptr || !replica->is_primary()) return addresses;
+  if (const auto* placement = replica->get_database().get_route().find_placement(key.second)) {
+    for (const auto& secondary : placement->replicas | std::views::drop(1)) {
+      addresses.push_back(secondary.address);
+    }
+  }
+  return addresses;
+}
+
+Task<> wait_for_secondary(Scheduler& scheduler, RpcEndpoint& endpoint,
+                          const ShardReplicaTable& replicas, ShardReplicaTable::ReplicaKey key) {
+  for (TimePoint reply_time = scheduler.get_time();
+       scheduler.get_time() < reply_time + kProgressTimeout;
+       co_await sleep_for(scheduler, kSecondaryPollInterval)) {
+    const std::vector<Address> addresses = list_secondary_addresses(replicas, key);
+    if (addresses.empty()) co_return;
+    for (const Address& address : addresses) {
+      const auto status = co_await endpoint.call(
+          address, GetShardStatusRequest{key.first, key.second}, kSecondaryStatusTimeout);
+      if (!status) continue;
+      if (status->is_caught_up) co_return;
+      reply_time = scheduler.get_time();
+    }
+  }
+}
+
 }  // namespace
+
+Task<> wait_for_secondaries(Scheduler& scheduler, RpcEndpoint& endpoint,
+                            const ShardReplicaTable& replicas, TimePoint deadline) {
+  TaskGroup tasks;
+  for (const auto& key : replicas.get_open_replicas() | std::views::keys) {
+    tasks.spawn(wait_for_secondary(scheduler, endpoint, replicas, key));
+  }
+  while (tasks.get_task_count() > 0 && scheduler.get_time() < deadline - kSecondaryDeadlineMargin) {
+    co_await sleep_for(scheduler, 5ms);
+  }
+}
 
 Task<> flush_before_stop(Scheduler& scheduler, const ShardReplicaTable& replicas, TailSpool& spool,
                          TimePoint deadline) {

@@ -11,4 +11,10 @@ namespace pagestore {
 Task<> flush_before_stop(Scheduler& scheduler, const ShardReplicaTable& replicas, TailSpool& spool,
                          TimePoint deadline);
 
+// Returns when each open primary with secondaries has one that has caught up, or has had no status
+// from any for 5 s; at the latest 3 s before deadline. A new secondary can wait for its primary's
+// flush for longer than the controller delays its promotion.
+Task<> wait_for_secondaries(Scheduler& scheduler, RpcEndpoint& endpoint,
+                            const ShardReplicaTable& replicas, TimePoint deadline);
+
 }  // namespace pagestore
