@@ -70,6 +70,19 @@ That removes most of the replay in the second item below. `fleet-restart.toml` h
 
 [Later changes](../rolling-restarts.md) shorten the stop, and give the replays for which reads wait precedence.
 
+## Overlapping replays in the simulator
+
+Three shard servers had 240 unflushed databases and no spool, with links of 1 MB/s in place of the log servers' capacity. They were killed and restarted in turn, under 10 reads a second.
+
+| Interval between the restarts | Failed reads | Longest read |
+|---|---|---|
+| 30 s | 0 of 1,200 | 14 s |
+| 1 s | 286 of 330 | Failed after 30 s |
+
+So the overlap matters. The replays for which reads wait have no limit. By reading, their subscriptions then time out behind each other's frames, which are discarded and sent again; that was not traced.
+No fix was built. A stop that waits for another server's replay needs a new field in the ping, can wait for 25 s at most, and does not help after crashes. A limit on those replays is the other candidate.
+`RestartTest.ReadsSucceedDuringOverlappingReplaysOfThreeServers` is the expected failure; 92 of its 130 reads fail.
+
 ## Open
 
 - After the second or third restart of a log server, over 1% of the commits took 20 to 58 s while the log had most of its rate.

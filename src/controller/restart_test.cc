@@ -1,4 +1,6 @@
 // The work that the restart of a shard server causes. Times are virtual.
+#include <gtest/gtest-spi.h>
+
 #include "base/metrics.h"
 #include "controller/testing/cluster_fixture.h"
 #include "tests/hooks/hooks.h"
@@ -313,6 +315,31 @@ TEST_F(RestartTest, ReadDoesNotWaitForReplayOfOtherDatabases) {
     read_page(idle);
     EXPECT_LT(simulator_.get_time() - read_time, 100ms) << "the tail is replayed without a read";
   }
+}
+
+// An open bug: journal/bugs/bug-dense-restart-fails-reads.md.
+TEST_F(RestartTest, ReadsSucceedDuringOverlappingReplaysOfThreeServers) {
+  const ScopedTestHook hook("defect.shard.skip_tail_spool");
+  shard_worker_count_ = 1;
+  start_cluster();
+  const std::vector<IdleDatabase> databases = create_idle_databases(240, 40, 2 * kKiB);
+  simulator_.run_for(2s);
+  simulator_.get_network().get_faults().host_bytes_per_second = 1e6;
+  const std::vector<std::string> names{"s1", "s2", "s3"};
+  std::vector<Future<Result<PageData>>> reads;
+  for (size_t index = 0; index < 130; ++index) {
+    if (index % 10 == 0 && index / 10 < names.size()) {
+      kill_node(names[index / 10]);
+      get_server(names[index / 10]).start();
+    }
+    const IdleDatabase& idle = databases[index * 77 % databases.size()];
+    reads.push_back(
+        start_task(node_.get_runtime(), tasks_, idle.database->get_page(idle.key, idle.end_lsn)));
+    simulator_.run_for(100ms);
+  }
+  size_t failed_count = 0;
+  for (auto& read : reads) failed_count += simulator_.run_task(std::move(read)) ? 0 : 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
 }
 
 TEST_F(RestartTest, StalledReplaysDelayThoseOfOtherDatabasesByTheirTimeout) {
