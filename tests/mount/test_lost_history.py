@@ -46,6 +46,7 @@ def test_local_pages_are_readable_after_expiry_of_lease(
 
 
 @open_bug("bug-unmounted-overlay-loses-pages")
+@pytest.mark.expects_events("lease_failed")
 def test_overlay_mounts_after_expiry_of_lease(start_server, create_database, scratch_directory):
     source = Source(start_server, create_database, keeps_history=False)
     with Mount(source.database, source.target_option, scratch_directory) as mount:

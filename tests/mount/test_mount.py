@@ -302,6 +302,7 @@ def test_copied_overlay_starts_without_mount_and_cluster(source, mount, cluster)
         check_integrity(standalone)
 
 
+@pytest.mark.expects_events("lease_failed")
 def test_lease_is_renewed_until_unmount(start_server, create_database, scratch_directory):
     source = Source(start_server, create_database, keeps_history=False)
     with Mount(source.database, source.target_option, scratch_directory) as mount:
