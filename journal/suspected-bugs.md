@@ -71,12 +71,10 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | Barriers of drops, truncations and database copies go to shards that own no page of them, where the brief says "exactly the shards". An independent reader judged that a breach; P6 got an exception. | by reading | journal/gaps-and-contradictions.md (gap 2), docs/architecture.md |
 | After `--from-archive`, a scrub of the cluster fails until each `NAME-lost-ID` is deleted. | by reading | journal/recovery-from-archive.md, docs/operations.md |
 | A rollback of etcd that loses only publications is not detected, and a running primary then cannot publish until it restarts. | by reading | journal/metadata-recovery.md (What remains) |
-| Other valid input is refused: a plain backup with a manifest that spans `CREATE TABLESPACE ... LOCATION` (seen), an archive that still has an earlier cluster's segments, and a repacked tar archive with a blocking factor above 20. | seen once | journal/independent-tests.md, journal/database-validation.md |
 | The periodic scrub reads 8 MiB/s, so a worker's daily pass over 2 TB takes three days. The background audit samples 16 pages in 5.5 s and no state pages; the brief asks that rot and replay bugs be caught across 10^10 pages. | by reading | src/integrity/behavior.md (Scrub, Audit) |
 | A source's replication slot stays, and retains WAL until its disk is full, after a killed import, a deleted database or a follower's removal. A warning or a manual step stands in place of a fix. | by reading | docs/postgresql.md, journal/tenants.md (Follower) |
-| SIGTERM unmounts a mount under a running PostgreSQL, with only a warning. | by reading | src/cli/mount_command.cc, docs/postgresql.md (Mount) |
 | `PagestoreReadsFailing` misses timeouts of whole requests. | by reading | journal/independent-tests.md, deploy/alerts.yml |
 | One stopped log keeps its three servers unready until it resumes or is deleted, so the documented rolling restart cannot proceed on `/health/ready`. | by reading | journal/bugs/bug-stopped-log-is-not-reported.md |
 | Usage is understated: layers that a branch shares count for no database after their writer's deletion, and a change of the controller loses up to 10 minutes of reads. | by reading | docs/operations.md (Usage and limits) |
-| `shard migrate` is refused while a split's right child still moves, and `--to` accepts a target that is only a warm replica. Without the object store, `node drain`, `undrain`, `mark-lost` and `remove` take effect but report an error. | by reading | journal/partitions.md, journal/independent-tests.md, src/controller/behavior.md |
+| Without the object store, `node drain`, `undrain`, `mark-lost` and `remove` take effect but report an error. | by reading | src/controller/behavior.md |
 | On a mount, a path through a symbolic link fails with `ESTALE` while other processes replace that link. One failed writeback anywhere on the overlay's file system keeps the root from opening until the next mount. | by reading | src/mount/behavior.md, journal/one-fuse-layer.md, journal/bugs/bug-listing-consumes-writeback-error.md |
