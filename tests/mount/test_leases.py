@@ -98,6 +98,7 @@ def test_mount_is_refused_at_the_limit_of_leases(source, mount):
     assert len(list_mount_holders(source.database)) == 1
 
 
+@pytest.mark.expects_events("lease_failed")
 def test_mount_is_refused_without_controller(source, mount, cluster):
     cluster.kill_node(*(node.name for node in cluster.list_nodes("controller")))
     with pytest.raises(RuntimeError, match="exit status 1"):

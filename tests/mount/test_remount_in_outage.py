@@ -10,6 +10,8 @@ from tests.support.postgres import PostgresServer
 
 __all__ = ["mount", "source"]
 
+pytestmark = pytest.mark.expects_events("lease_failed")
+
 
 def kill_controllers(cluster):
     cluster.kill_node(*(node.name for node in cluster.list_nodes("controller")))
