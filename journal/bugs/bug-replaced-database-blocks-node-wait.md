@@ -13,7 +13,7 @@ The controller and the log workers counted the replaced log like one that [has s
 
 ## Fix
 
-Both omit a database with the suffix `-lost-ID`, which takes no commits. A drain of its log servers still waits for its deletion, because a stopped log cannot move its surviving replica.
+Both omit a database with the suffix `-lost-ID`, which takes no commits. A drain of its log servers [still waits for its deletion](bug-replaced-database-blocks-drain.md), because a stopped log cannot move its surviving replica.
 
 ## Test
 

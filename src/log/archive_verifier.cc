@@ -151,6 +151,7 @@ Task<Result<uint64_t>> ArchiveVerifier::read_back_next_objects(ReplicaPtr replic
   Archive& archive = environment_.archive;
   const DatabaseId database_id = replica->get_database_id();
   std::vector<ObjectRange>& objects = progress.objects;
+  const uint64_t archived_index = replica->get_archived_index();
   if (find_covering_object(objects, first_index) == nullptr) {
     CO_ASSIGN_OR_RETURN(objects, co_await archive.list_unconfirmed(database_id, first_index));
   }
@@ -173,7 +174,7 @@ Task<Result<uint64_t>> ArchiveVerifier::read_back_next_objects(ReplicaPtr replic
                                   archive.get_directory_end(first_index));
     if (!objects.empty()) end_index = std::min(end_index, objects.front().first_index - 1);
     co_return co_await restore_entries(replica, progress, {"", first_index, end_index}, first_index,
-                                       "no archive object holds them");
+                                       archived_index, "no archive object holds them");
   }
   const std::vector<Status> statuses =
       co_await wait_for_all(environment_.runtime, std::move(reads));
@@ -182,7 +183,7 @@ Task<Result<uint64_t>> ArchiveVerifier::read_back_next_objects(ReplicaPtr replic
       if (!is_damage(status.error())) co_return Failure(status.error());
       const uint64_t needed_index = index == 0 ? first_index : batch[index - 1].last_index + 1;
       co_return co_await restore_entries(replica, progress, batch[index], needed_index,
-                                         status.error().message);
+                                         archived_index, status.error().message);
     }
     record_read_back(progress, batch[index]);
   }
@@ -203,6 +204,7 @@ Task<Status> ArchiveVerifier::read_back_object(const Replica& replica, ObjectRan
 // object overlaps it, and a scrub can still restore the rest from a peer.
 Task<Result<uint64_t>> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogProgress& progress,
                                                         ObjectRange damaged, uint64_t needed_index,
+                                                        uint64_t archived_index,
                                                         std::string cause) {
   const DatabaseId database_id = replica->get_database_id();
   // A worker that has missed the deletion of the database must not store its entries again.
@@ -222,8 +224,8 @@ Task<Result<uint64_t>> ArchiveVerifier::restore_entries(ReplicaPtr replica, LogP
                          needed_index);
   }
   const uint64_t first_index = std::max(damaged.first_index, replica->get_base_index() + 1);
-  // Before a deletion, the controller also asks for entries that have not been archived yet.
-  const bool is_finding = !damaged.name.empty() || first_index <= replica->get_archived_index();
+  // The controller also asks for unarchived entries, which another upload can have stored since.
+  const bool is_finding = !damaged.name.empty() || first_index <= archived_index;
   if (damaged.name.empty()) {
     last_index =
         replica->find_batch_end(first_index, last_index, environment_.options.archive_object_bytes);

@@ -59,9 +59,10 @@ class ArchiveVerifier {
   Task<Status> read_back_object(const Replica& replica, Archive::ObjectRange range);
   // Stores and reads back a prefix of the entries of `damaged` that the journal has. Returns the
   // index up to which no entry needs that any more. Fails if the journal has trimmed needed_index.
+  // archived_index is the replica's from before the listing of the objects.
   Task<Result<uint64_t>> restore_entries(ReplicaPtr replica, LogProgress& progress,
                                          Archive::ObjectRange damaged, uint64_t needed_index,
-                                         std::string cause);
+                                         uint64_t archived_index, std::string cause);
 
   static constexpr size_t kMaxConcurrentReads = 4;
 

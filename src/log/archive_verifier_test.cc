@@ -6,6 +6,7 @@
 #include "log/traffic_counters.h"
 #include "metadata/records.h"
 #include "protocol/archive_messages.h"
+#include "protocol/scrub_messages.h"
 
 namespace pagestore::log_testing {
 namespace {
@@ -133,6 +134,21 @@ TEST_F(ArchiveVerifierTest, ObjectsAreReadAgainIfAFollowerHasAskedLongBeforeTheT
   flip_bits_of_all_objects();
   recycle_journals();
   for (const size_t index : {0, 1, 2}) expect_complete_archive(index);
+}
+
+TEST_F(ArchiveVerifierTest, EntriesThatAreArchivedDuringARequestAreNoFinding) {
+  log.append(1);
+  const uint64_t last_index = log.get_status().value().commit_position.index;
+  const size_t object_count = store.objects.size();
+  // The request finds no object for the last entry, and then confirms the route.
+  ServiceFaults& faults = log.simulator.get_metadata_store_state().faults;
+  faults.min_latency = faults.max_latency = 5s;
+  ASSERT_FALSE(log.call(ReadBackArchiveRequest{kDatabaseId, last_index, last_index}, 1s));
+  log.append(100);
+  log.simulator.run_for(1s);
+  ASSERT_GT(store.objects.size(), object_count);
+  log.simulator.run_for(10s);
+  EXPECT_EQ(log.call(ScrubRequest{kDatabaseId}).value().findings.size(), 0);
 }
 
 TEST_F(ArchiveVerifierTest, FollowerReadsBackWhileTheLeaderIsDown) {

@@ -116,6 +116,12 @@ Task<Status> ArchiveCopier::list_source_objects() {
   co_return {};
 }
 
+Lsn ArchiveCopier::find_last_lsn() const {
+  Lsn lsn;
+  for (const Archive::ObjectRange& range : ranges_) lsn = std::max(lsn, range.last_lsn);
+  return lsn;
+}
+
 uint64_t ArchiveCopier::find_last_index(uint64_t max_index) const {
   uint64_t index = 0;
   for (const Archive::ObjectRange& range : ranges_) {

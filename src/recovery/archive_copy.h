@@ -36,6 +36,8 @@ class ArchiveCopier {
   Task<Result<bool>> has_wal_after(Lsn lsn);
   // Precedes the following calls.
   Task<Status> list_source_objects();
+  // Returns the highest LSN in the names of the objects.
+  [[nodiscard]] Lsn find_last_lsn() const;
   // Returns kCorruption if the archive has an entry of another epoch at the index of the last of
   // positions that it reaches.
   Task<Status> check_history(std::vector<LogPosition> positions);

@@ -354,9 +354,10 @@ Task<Status> save_replacement(ObjectStore& object_store, const DatabaseRecord& f
   co_return co_await store_recovered_backup(object_store, former, /*has_backup=*/true);
 }
 
-// former_id is one of the databases that plan has replaced.
+// former_plan is of one of the databases that plan has replaced.
 Task<Status> compare_replaced_archive(Scheduler& scheduler, ObjectStore& object_store,
-                                      DatabaseId former_id, DatabasePlan& plan) {
+                                      const DatabasePlan& former_plan, DatabasePlan& plan) {
+  const DatabaseId former_id = former_plan.record.id;
   const auto ancestors = plan.record.branch->value_or(BranchRecord{}).ancestors;
   const auto former = std::ranges::find(ancestors, former_id, &BranchRecord::Ancestor::database_id);
   const Lsn copied_lsn = former != ancestors.end() ? former->lsn : Lsn{};
@@ -366,8 +367,23 @@ Task<Status> compare_replaced_archive(Scheduler& scheduler, ObjectStore& object_
     // No successor needs that archive, so the recovery continues.
     plan.add_warning(fmt::format("the archive of the replaced database_id={} is unreadable: {}",
                                  former_id, has_later_wal.error()));
+    co_return {};
   }
-  if (!has_later_wal.value_or(false)) co_return {};
+  if (!*has_later_wal) {
+    Lsn last_lsn = copier.find_last_lsn();
+    for (const PointerRecord& entry : former_plan.pointers) {
+      last_lsn = std::max(last_lsn, entry.pointer.position.lsn);
+    }
+    // An existing successor has no archive_lsn in the report, so an empty warning would suggest
+    // that the operator's repair of the archive has succeeded.
+    if (last_lsn > copied_lsn && !plan.archive_outcome.lsn) {
+      plan.add_warning(fmt::format(
+          "it still lacks the commits of the replaced database_id={} from lsn={} to lsn={}, "
+          "because no intact archived entry starts them",
+          former_id, copied_lsn, last_lsn));
+    }
+    co_return {};
+  }
   const std::vector<DatabaseId> ids = (*plan.record.archive_end)->list_replaced_ids();
   std::vector<DatabaseId> successor_ids(std::next(std::ranges::find(ids, former_id)), ids.end());
   successor_ids.push_back(plan.record.id);
@@ -383,10 +399,10 @@ Task<Status> compare_replaced_archive(Scheduler& scheduler, ObjectStore& object_
 Task<Status> add_uncopied_archive_warnings(Scheduler& scheduler, ObjectStore& object_store,
                                            const std::set<DatabaseId>& replaced_ids,
                                            std::vector<DatabasePlan>& plans) {
-  std::set<DatabaseId> kept_ids;
+  std::map<DatabaseId, const DatabasePlan*> kept_plans;
   for (const DatabasePlan& plan : plans) {
     if (!plan.record.is_deleted && replaced_ids.contains(plan.record.id)) {
-      kept_ids.insert(plan.record.id);
+      kept_plans.emplace(plan.record.id, &plan);
     }
   }
   std::vector<std::pair<DatabaseId, DatabasePlan*>> replacements;
@@ -395,13 +411,13 @@ Task<Status> add_uncopied_archive_warnings(Scheduler& scheduler, ObjectStore& ob
     if (record.is_deleted || !*record.archive_end || is_replaced_name(record.name, record.id))
       continue;
     for (const DatabaseId former_id : (*record.archive_end)->list_replaced_ids()) {
-      if (kept_ids.contains(former_id)) replacements.emplace_back(former_id, &plan);
+      if (kept_plans.contains(former_id)) replacements.emplace_back(former_id, &plan);
     }
   }
   co_return co_await run_concurrently(
       scheduler, replacements.size(), kConcurrentDatabaseCount, [&](size_t index) {
-        return compare_replaced_archive(scheduler, object_store, replacements[index].first,
-                                        *replacements[index].second);
+        const auto [former_id, plan] = replacements[index];
+        return compare_replaced_archive(scheduler, object_store, *kept_plans.at(former_id), *plan);
       });
 }
 

@@ -1,6 +1,8 @@
 """The database that `--from-archive` creates, and the operator's steps afterwards."""
 
+import contextlib
 import shutil
+import subprocess
 
 from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.recovering import (
@@ -12,6 +14,7 @@ from tests.faults.recovering import (
 )
 from tests.faults.test_recovery_outcomes import archive_logs
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import format_lsn, parse_lsn
 
 
@@ -64,6 +67,23 @@ def test_completed_archive_of_a_replaced_database_is_reported(start_cluster, tmp
     assert_pages_match(cluster, "db", wal)
 
 
+def test_repeated_run_reports_an_archive_that_is_still_incomplete(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    wal = create_loaded_database(cluster, "db")
+    first_lsn = format_lsn(wal.end_lsn)
+    archive_logs(cluster, "db")
+    append_pages(cluster, "db", wal)
+    archive_logs(cluster, "db")
+    cluster.kill_all_nodes()
+    for path in cluster.directory.glob(f"objects/databases/1/log/*/0*-{wal.end_lsn:016x}"):
+        path.write_bytes(path.read_bytes()[:10])
+    assert recover_from_archive(cluster)["db"]["archive_lsn"] == first_lsn
+
+    report = cluster.run_json("metadata", "recover", "--force", "--from-archive")
+    (warning,) = (row["warning"] for row in report["databases"] if row["name"] == "db")
+    assert f"database_id=1 from lsn={first_lsn} to lsn={format_lsn(wal.end_lsn)}" in warning
+
+
 def test_recoveries_from_two_copies_of_a_store_give_different_ids(start_cluster, tmp_path):
     cluster = start_cluster(*SMALL_CLUSTER)
     create_loaded_database(cluster, "db")
@@ -109,3 +129,20 @@ def test_log_servers_are_ready_beside_a_replaced_database(start_cluster):
             lambda name=node.name: cluster.read_metrics(name)["pagestore_ready"],
             f"{node.name} is ready",
         )
+
+
+@open_bug("bug-replaced-database-blocks-drain")
+def test_drain_returns_beside_a_replaced_database(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--log-servers=4")
+    create_loaded_database(cluster, "db")
+    member_name = cluster.show_database("db")["log"]["members"][0]
+    archive_logs(cluster, "db")
+    recover_from_archive(cluster)
+
+    drain = cluster.start_command("node", "drain", member_name)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        drain.wait(timeout=10)
+    has_returned = drain.returncode is not None
+    cluster.run("database", "delete", "db-lost-1", "--force")
+    assert drain.wait(timeout=120) == 0
+    check_promise(has_returned, "the drain waits for the deletion of db-lost-1")
