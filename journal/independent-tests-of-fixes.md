@@ -23,6 +23,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | Merged shards, lagging voters and replaced databases in a recovery | 4, of which 1 regression | 3 random runs with older copies, interrupted merges and 78 successors; several merges, rejoins and pruned parents in 9 databases, with 0 and 2 lost disks; a former member's disk beside a voter that had left; an append without etcd after a rename |
 | Leftover files at a compute's start, the check of `hba_file`, a move-in without its configuration | 3, of which 2 regressions; one lost commits on standbys | No live file among 53,617 drops in 109 kills and 109 branches under DDL with subtransactions and prepared transactions, on imports of 15 and 18 and across a wraparound; 12 branches around the commits of catalog rewrites, and 5 within a database's move; a `pg_createcluster` layout with 5 forms of the mount point; 5 kinds of `hba_file` rules on 16 to 18 |
 | Provisional uploads, deletions on a full store, the S3 rate limit, failbacks, erasure beside short-lived branches | 2, of which 1 regression | 3 losses of all provisional layers before their publication, also with a restart and a split; 5 deletions of a stalled parent with real WAL, splits and `FILE_COPY`, with no false or missed quarantine; limits of 8 and 15 requests/s; 79 branches that replaced their parents, through 7 kills of the controller |
+| Archiving before retention, the steps after `--from-archive`, file copies with a reused OID | 2, of which 1 regression; a drain's wait stays open | 6 recoveries with windows of 0 to 3 s, after killed, paused and erased leaders, outages of the store, splits, and branches of successors; 16 valid reuses of an OID and 24 moves on PostgreSQL 15 to 18 |
 
 The corrections of the finds from the row of stale computes on have had no independent test.
 
@@ -63,3 +64,5 @@ What repeated:
 - `VACUUM FULL` of catalogs, probably of `pg_class`, beside open DDL in subtransactions loses rows of `pg_class`, also on stock PostgreSQL 15: 2 of 3 runs there, 4 of 6 on computes, and 0 of 2 on computes without rewrites of `pg_class`, `pg_attribute`, `pg_index` and `pg_depend`.
 - The drops at a compute's start after a real `pg_upgrade`, or with a standby's backup as the import. The check of commit times with unequal clocks was only read.
 - Failbacks beside nodes of 0.3.0, the relay's member counts, and a deletion on a full store with a live writer were only read. A failback took about 15 s to start. A provisional upload under a rolled-back etcd. A recovery during short-lived branches.
+- Archiving before retention on a full store, on S3, and beside nodes of 0.3.0 was only read. By the code, retention accepts an archive whose concurrent uploads have left a gap at its LSN, and waits for the next commit if an idle log has lost its last object and trimmed those entries.
+- A second `--from-archive` that loses the successor's disks too does not repeat the warning of a gap in the archive of `NAME-lost-ID`.

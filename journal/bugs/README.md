@@ -162,6 +162,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After a recovery, returning disks dropped a log that had moved](bug-recovery-uses-former-log-members.md)
 - [After a recovery, the release of one lease ended another](bug-release-after-recovery-ends-other-lease.md)
 - [`metadata recover` of 0.2.0 erases an upgraded cluster's etcd, fails, and advises `--abandon`](bug-released-recovery-erases-etcd.md)
+- [A drain waits for the deletion of a `NAME-lost-ID`](bug-replaced-database-blocks-drain.md)
 - [No log server was ready while a `NAME-lost-ID` existed](bug-replaced-database-blocks-node-wait.md)
 - [A replica stopped for good at the source's past recovery target](bug-replica-obeys-imported-recovery-target.md)
 - [A client reached another database after a revert of its cluster](bug-reverted-cluster-repeats-ids.md)
@@ -549,6 +550,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 ## The log
 
 - [One flipped bit in an archive object ended an idle database](bug-archive-is-only-copy-of-tail.md)
+- [An upload for retention reported an intact archive as damaged](bug-archiving-for-retention-reports-damage.md)
 - [A mount took bits whose sync had failed as durable](bug-cached-bits-taken-as-durable.md)
 - [A catch-up left a source that was still sending a large entry](bug-catch-up-abandons-large-entry.md)
 - [A catch-up with large entries hardly advanced on a slow link](bug-catch-up-on-slow-link.md)
