@@ -167,6 +167,7 @@ By a model that wrote none of them.
 | `test_lost_log_servers_do_not_confirm_a_reused_name` | Passes `--force` to `node mark-lost` | As strict. It marks all three servers of a log on purpose, which now needs that option |
 | `test_cluster_backup_has_a_version_that_the_erasing_releases_refuse` | Expects version 8 of the cluster's backup, and removes its controllers to make one of version 1 | As strict |
 | `test_run_after_an_interrupted_one_has_its_warnings`, `test_copy_of_a_failed_run_is_removed_in_a_later_generation` | Set the hook `force.recovery.consecutive_ids`, and so run `pagestore_testing` | Same steps and assertions. They block a path that has the successor's ID, which is [otherwise random](bugs/bug-recoveries-repeat-database-ids.md). As strict: the hook changes only the first ID |
+| `test_completed_archive_of_a_replaced_database_is_reported` | Waits for the leader of the successor's log before it kills the nodes | Same assertions. It failed in 1 of 70 runs, whose output was not kept. An immediate kill made the second run replace the successor in 2 of 7 recoveries, which changes the warning. No second reader yet |
 
 A model that wrote none of them read 824b7486, 8eabea6e, 7392a308, and the changed tests of 398672b8 and bad6e4cf:
 

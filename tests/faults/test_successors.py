@@ -24,6 +24,13 @@ def store_backup_with_layers(cluster):
     cluster.run("database", "set-retention", "db", "--retention=7200")
 
 
+def recover_successor(cluster):
+    """Returns the row of "db" once its log has a leader. Until then, a later run replaces it."""
+    successor = recover_from_archive(cluster)["db"]
+    cluster.show_database("db")
+    return successor
+
+
 def test_short_retention_window_leaves_a_recoverable_lsn(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER, FAST_RETENTION_OPTION)
     wal = create_loaded_database(cluster, "db", "--retention=0")
@@ -52,7 +59,7 @@ def test_completed_archive_of_a_replaced_database_is_reported(start_cluster, tmp
     shutil.copytree(log_directory, tmp_path / "log")
     for path in set(log_directory.glob(f"*/0{'?' * 49}")) - first_paths:
         path.unlink()
-    successor = recover_from_archive(cluster)["db"]
+    successor = recover_successor(cluster)
     assert parse_lsn(successor["archive_lsn"]) < wal.end_lsn
     cluster.kill_all_nodes()
     shutil.copytree(tmp_path / "log", log_directory, dirs_exist_ok=True)
@@ -77,7 +84,7 @@ def test_repeated_run_reports_an_archive_that_is_still_incomplete(start_cluster)
     cluster.kill_all_nodes()
     for path in cluster.directory.glob(f"objects/databases/1/log/*/0*-{wal.end_lsn:016x}"):
         path.write_bytes(path.read_bytes()[:10])
-    assert recover_from_archive(cluster)["db"]["archive_lsn"] == first_lsn
+    assert recover_successor(cluster)["archive_lsn"] == first_lsn
 
     report = cluster.run_json("metadata", "recover", "--force", "--from-archive")
     (warning,) = (row["warning"] for row in report["databases"] if row["name"] == "db")
