@@ -70,6 +70,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A restored server created its socket in the source's data directory](bug-restored-socket-in-source-directory.md)
 - [Two histories can still share a timeline](bug-root-database-shares-timeline.md)
 - [A sequence repeated committed values after a clean restart](bug-sequence-repeats-values-after-restart.md)
+- [SIGTERM unmounted a mount under a running PostgreSQL](bug-signal-unmounts-under-server.md)
 - [Each read of a slot ends the server once the slots' snapshots exceed 1 MiB](bug-slot-snapshots-end-server.md)
 - [PostgreSQL could not create its socket in a mount](bug-socket-in-mount.md)
 - [A saved logical slot omitted rows after another server had been the writer](bug-stale-slot-skips-changes.md)
@@ -296,11 +297,12 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A timeline that forked during the base backup was accepted](bug-timeline-fork-within-backup.md)
 - [A restore lacks commit timestamps after a promotion that starts their tracking](bug-timestamps-after-promotion.md)
 - [An import refused a healthy backup that an index build spanned](bug-torn-page-of-index-build.md)
-- [Open: a lagging follower does not pass two promotions in one segment](bug-two-promotions-in-one-segment.md)
+- [A lagging follower did not pass two promotions in one segment](bug-two-promotions-in-one-segment.md)
 - [`wal follow` took unflushed WAL for a diverged history](bug-unflushed-wal-taken-as-diverged.md)
 - [An overlay loses its unfetched pages after its lease has expired](bug-unmounted-overlay-loses-pages.md)
 - [`wal append --until-lsn` with the primary's LSN takes abandoned records of a lagging standby](bug-until-lsn-of-primary-takes-abandoned-records.md)
 - [`wal append --until-lsn` took abandoned records from a lagging standby](bug-until-lsn-takes-abandoned-records.md)
+- [Three kinds of valid backups and archives were refused](bug-valid-backups-and-archives-refused.md)
 - [`verify` reports corruption while the retention LSN is within the base backup](bug-verify-starts-within-backup.md)
 - [A restarted `wal follow` appends undone WAL to the branch that has its database's name](bug-wal-follow-moves-to-renamed-branch.md)
 - [Zeros in a later header ended a tablespace's archive](bug-zeroed-header-ends-tablespace-archive.md)
@@ -684,6 +686,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [The manual's search for a dropped table did not work on a compute](bug-manual-finds-no-drop-on-compute.md)
 - [A stale node gave clients a deleted database under its reused name](bug-name-resolves-to-deleted-database.md)
 - [A new local cluster took the ports of a killed one](bug-new-cluster-takes-killed-clusters-ports.md)
+- [`node wait` waited for a controller, and `node drain` did not report remaining replicas](bug-node-commands-omit-cause.md)
 - [`node wait` ignored a timeout below 30 s](bug-node-wait-exceeds-timeout.md)
 - [The package's removal leaves computes enabled](bug-package-removal-keeps-computes-enabled.md)
 - [A password in `--source` is briefly in the process list](bug-password-in-process-list.md)
