@@ -192,6 +192,29 @@ TEST_F(FailoverTest, LogServerWithNewDiskRejoinsAsNewMember) {
   verify_without_member(list_member_names().front());
 }
 
+TEST_F(FailoverTest, DrainContinuesAfterReplacementOfLostDisk) {
+  start_cluster();
+  create_database(1);
+  const auto read_server = [&] { return read_record<ServerRecord>(make_server_key("l1")).record; };
+  // Without a fourth log server, l1 keeps its replica.
+  EXPECT_SUCCESS(call_controller(ChangeServerRequest{"l1", ServerAction::kDrain}));
+  kill_node("l1");
+  simulator_.run_for(1s);
+  EXPECT_SUCCESS(call_controller(ChangeServerRequest{"l1", ServerAction::kMarkLost}));
+  get_server("l1").get_node().get_disk().wipe();
+  get_server("l1").start();
+  wait_until([&] { return !read_server().is_lost; });
+  ASSERT_TRUE(read_server().is_draining);
+  simulator_.run_for(10s);
+  verify_pages();
+
+  add_server("l4", NodeRole::kLogServer, options_);
+  wait_until([&] { return std::ranges::count(list_member_names(), "l1") == 0; });
+  wait_until_members_settled();
+  EXPECT_FALSE(std::ranges::any_of(read_database().log.members, &LogMemberRecord::is_disk_lost));
+  verify_pages();
+}
+
 TEST_F(FailoverTest, BusyShardHasWarmReplicaUntilItHasBeenIdle) {
   options_.controller.warm_replica_reads_per_second = 20;
   options_.controller.warm_replica_idle_timeout = 20s;

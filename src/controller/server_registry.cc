@@ -104,15 +104,18 @@ Task<Status> ServerRegistry::adopt_registrations() {
         (server != nullptr && server->record.node.incarnation >= node.incarnation)) {
       continue;
     }
-    edits.push_back(context_.writer.update_server(node.name, [node](auto& record) -> Status {
-      const bool was_removed = is_removed(record);
-      // Logs were elected without a disk that was declared lost, so that disk never returns.
-      record.is_lost &=
-          node.role == NodeRole::kLogServer && node.disk_uuid == record.node.disk_uuid;
-      if (was_removed) record.is_draining = record.is_lost;
-      record.node = node;
-      return {};
-    }));
+    // A draining server that was only marked as lost can have replicas; a removed one has none.
+    const bool has_replicas = server != nullptr && server->get_total_usage().replica_count != 0;
+    edits.push_back(
+        context_.writer.update_server(node.name, [node, has_replicas](auto& record) -> Status {
+          const bool was_removed = is_removed(record) && !has_replicas;
+          // Logs were elected without a disk that was declared lost, so that disk never returns.
+          record.is_lost &=
+              node.role == NodeRole::kLogServer && node.disk_uuid == record.node.disk_uuid;
+          if (was_removed) record.is_draining = record.is_lost;
+          record.node = node;
+          return {};
+        }));
   }
   for (Future<Status>& edit : edits) CO_RETURN_IF_ERROR(co_await edit);
   registration_revision_ = marker->revision;
