@@ -539,6 +539,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A mistyped S3 location became a local directory](bug-s3-location-becomes-directory.md)
 - [An S3 status of 403 was a final error, and stopped a restart](bug-s3-refusal-is-final.md)
 - [A shard server that could read from S3, but not upload, kept its shards](bug-shard-server-cannot-upload.md)
+- [A silent first address of a host name hid its other addresses](bug-silent-address-hides-other-addresses.md)
 - [The slow name lookups of a dead server blocked all other new connections](bug-slow-lookup-blocks-other-connections.md)
 - [A store that was slow for everybody made shards alternate between servers](bug-slow-store-moves-shards.md)
 - [SIGTERM takes 25 s while etcd is silent](bug-stop-waits-for-silent-etcd.md)
@@ -612,6 +613,9 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A shard server stays primary if its large packets are lost only on the path to clients](bug-large-packets-lost-only-to-clients.md)
 - [A log leader whose replies became late gradually was not replaced](bug-late-server-is-not-suspected.md)
 - [Load did not return to a server that was degraded or cut off](bug-load-stays-off-recovered-server.md)
+- [A branch without an LSN timed out while a shard lagged](bug-branch-retry-chooses-newest-lsn.md)
+- [A planned stop promoted a secondary that had replayed nothing](bug-stop-promotes-waiting-secondary.md)
+- [A new disk after `node mark-lost` ended a drain](bug-new-disk-ends-drain.md)
 - [Load did not return to a restarted server](bug-load-stays-off-restarted-server.md)
 - [A disk that was marked lost displaced its replacement](bug-lost-disk-displaces-replacement.md)
 - [A merge forgot a database copy, and the copy of a failed page was served](bug-merge-forgets-database-copy.md)
