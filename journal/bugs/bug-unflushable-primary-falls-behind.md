@@ -20,6 +20,9 @@ shard server, and without the object store until the journal is full.
 The two tests below run the same fault for the same 12 s without a read, so no rule for the writer passes both. Stopping the writer only while reads wait would not help either: the
 shard cannot ingest the LSNs that were acknowledged before the first read. The only remedy is to serve a page from the log without ingesting it, which needs a scan of the whole lag for each read.
 
+A second reader, a model, confirmed that no rule for the writer keeps both promises through a fault of any length; only a timeout tuned to the tests' 12 s would pass both. That does not prove a fix impossible.
+The tests stall only the disk, so a flush from memory straight to the object store would keep both there. Reads from the log are the only remedy if both are unavailable. Neither has been tried.
+
 ## Tests
 
 `BackpressureTest.OnlyServerThatCannotFlushServesAcknowledgedLsn` expects the failure. `ShardThatCannotFlushStopsThrottling` asserts the opposite promise.

@@ -434,6 +434,7 @@ class DefaultShardWorker : public ShardWorker {
       if (key.first != end_key.first) {
         end_key = {key.first, replica->get_database().get_map().get_next_shard_id()};
       } else if (key >= end_key) {
+        is_complete = false;  // Its cached files stay unchecked, and can be needed for a repair.
         continue;
       }
       const Status tail_status =

@@ -93,5 +93,40 @@ TEST_F(ScrubDuringSplitsTest, RepeatsThePassIfAShardIsRetiredBeforeItsTurn) {
   EXPECT_EQ(finish_scrub().finished_pass_count, 2);
 }
 
+TEST_F(ScrubDuringSplitsTest, KeepsTheLocalCopiesOfOmittedShardsForTheirRepair) {
+  database =
+      simulator
+          .run_task(client->create_database(
+              {.name = "a", .shard_count = 2, .stripe_size_pages = 1, .retention_seconds = 0}))
+          .value();
+  const auto writer = simulator.run_task(database->open_writer()).value();
+  postgres::WalWriter wal_writer;
+  lsn = wal_writer.get_cursor().end_lsn;
+  const auto append_pages = [&](BlockNumber first_block, BlockNumber end_block) {
+    for (BlockNumber block = first_block; block < end_block; ++block) {
+      append_record(wal_writer,
+                    postgres::test_support::make_insert(block, 1, std::string(1000, 'x')));
+    }
+    lsn = simulator.run_task(writer->append(WalChunk{lsn, wal_writer.take_chunk()})).value();
+  };
+  append_pages(0, 100);
+  simulator.run_for(10min);
+
+  // The children close while the pass is at shard 1, so nothing references their cached files.
+  start_scrub(256s);
+  split_shard(ShardId{2});
+  append_pages(100, 101);
+  while (refresh_route().map.find_shard(ShardId{2}) != nullptr) simulator.run_for(1s);
+  ASSERT_FALSE(results);
+  for (auto& [name, content] : simulator.get_object_store_state().objects) {
+    if (name.starts_with("databases/1/shards/2-") && name.ends_with(".layer")) {
+      content = Buffer::copy_from(Bytes(content.size()));
+    }
+  }
+  const ScrubReport report = finish_scrub();
+  ASSERT_FALSE(report.findings.empty());
+  for (const Finding& finding : report.findings) EXPECT_EQ(finding.repair_source, "local_copy");
+}
+
 }  // namespace
 }  // namespace pagestore::simulation
