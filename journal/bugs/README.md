@@ -412,6 +412,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`scrub` did not end while databases were being created](bug-scrub-never-ends-during-creations.md)
 - [`scrub` passed although it could not replace an outdated backup](bug-scrub-passes-with-outdated-backup.md)
 - [`scrub` repeats its pass after each split](bug-scrub-repeats-after-each-split.md)
+- [A scrub deleted the last copy of a layer that a split's children had inherited](bug-scrub-evicts-copies-of-new-shards.md)
 - [A scrub report omits the error of the last pass](bug-scrub-report-omits-last-pass.md)
 - [A scrub reported a collected manifest as damage](bug-scrub-reports-collected-manifest.md)
 - [Each scrub of one database restarted the periodic pass](bug-scrub-restarts-periodic-pass.md)
