@@ -29,6 +29,7 @@ The corrections of the finds from the row of stale computes on have had no indep
 
 What repeated:
 | The guards of `mark-lost` and of names, controllers in the backup, `fork`, tokens after a rename | 5, of which 1 regression | A rolling upgrade from 0.3.0 under checked reads and appends, with rollback, activation and both recoveries; a recovery by 0.3.0 after a rollback; replacements of disks and machines; `mark-lost` during a drain; a database's token on all 15 routes of other databases, also after renames |
+| Hedged reads, FSM permits, the lag limit, scrubs during splits, `verify`, the links of findings | 1 regression: [a scrub deleted a last copy](bugs/bug-scrub-evicts-copies-of-new-shards.md) | 30,000 reads of long chains on a slow store, within 1.2 times the memory budget; 1,600 beside contradicting images; 55 scrubs of a damaged layer during splits, merges and moves; 33 findings across an upgrade from 0.3.0, a rollback, the activation and new leaders; 3 runs of appends with a small shard disk in a store outage; `verify` of a quarantined FSM size |
 
 - A fix that adds a wait broke a promise about outages or a full store. Each new wait needs a test in both.
 - A rule for a whole worker or shard was too coarse three times: the copy of a journal's end, twice, and the check of a sealed shard's evidence.
@@ -66,3 +67,6 @@ What repeated:
 - Failbacks beside nodes of 0.3.0, the relay's member counts, and a deletion on a full store with a live writer were only read. A failback took about 15 s to start. A provisional upload under a rolled-back etcd. A recovery during short-lived branches.
 - Archiving before retention on a full store, on S3, and beside nodes of 0.3.0 was only read. By the code, retention accepts an archive whose concurrent uploads have left a gap at its LSN, and waits for the next commit if an idle log has lost its last object and trimmed those entries.
 - A second `--from-archive` that loses the successor's disks too does not repeat the warning of a gap in the archive of `NAME-lost-ID`.
+- A drain that passes a lost barrier file probably also leaves behind the only copy of another missing layer. A compaction that outlasts a split may hide its damaged inputs from that scrub, while the children still use them.
+- By the code, reads with cache misses can keep a shard that ingests nothing reporting pressure beyond 10 s, and so stop a slow writer. A long catch-up may stall such a writer during each flush.
+- `mount --copy` with thousands of lost pages retries and logs each in every pass. 32 concurrent reads of archived findings on a slow store.

@@ -163,7 +163,7 @@ By a model that wrote none of them.
 | `defect.metadata.publish_without_fencing` | Unchanged. The random simulation misses it, but three cases of `MetadataTest` fail with it |
 | `test_page_creates_and_shows_a_branch` | Expects the parent's name instead of its ID |
 | Overloads of `simulate_cluster` | Had the default first attempt and step of a chain | **Restored,** with [the fix](bugs/bug-slow-reads-after-overload-with-branch.md#fix) of what that had hidden |
-| `ReadsOfLockedUncachedPageWaitWithoutReadingBlocks` | Runs while memory is short | Same assertions. With spare capacity it required the unbounded wait that was [the bug](bugs/bug-slow-reads-after-overload-with-branch.md#fix); a new test requires no read for 190 ms there, and then the page |
+| `ReadsOfLockedUncachedPageWaitWithoutReadingBlocks` | Runs while memory is short | Same assertions. With spare capacity it required the unbounded wait that was [the bug](bugs/bug-slow-reads-after-overload-with-branch.md#fix); a new test requires no read for 190 ms there, and then the page. By a second reader it is narrower, as the fix intends, and as strict while memory is short |
 | `test_lost_log_servers_do_not_confirm_a_reused_name` | Passes `--force` to `node mark-lost` | As strict. It marks all three servers of a log on purpose, which now needs that option |
 | `test_cluster_backup_has_a_version_that_the_erasing_releases_refuse` | Expects version 8 of the cluster's backup, and removes its controllers to make one of version 1 | As strict |
 | `test_run_after_an_interrupted_one_has_its_warnings`, `test_copy_of_a_failed_run_is_removed_in_a_later_generation` | Set the hook `force.recovery.consecutive_ids`, and so run `pagestore_testing` | Same steps and assertions. They block a path that has the successor's ID, which is [otherwise random](bugs/bug-recoveries-repeat-database-ids.md). As strict: the hook changes only the first ID |
