@@ -130,6 +130,7 @@ def test_index_build_beyond_the_quota_fails_alone(create_database, start_compute
     assert compute.read_metric("replacements_total") == 0
 
 
+@pytest.mark.expects_events("cache_write_failed")
 def test_full_cache_disk_loses_no_commit(disks, cluster, create_database, scratch_directory):
     create_database()
     with Compute(cluster, "db", scratch_directory / "compute") as compute:

@@ -10,6 +10,11 @@ WARNING_NAMES = {
     "mismatched_page_replaced",
     "page_not_checked",
 }
+# An outage or a timeout causes these, so whether they appear depends on timing.
+TRANSIENT_PATTERN = re.compile(
+    r"\b(catalog_load_failed|object_store_unconfirmed)\b"
+    r"|\blease_failed\b.*\berror\W+(not leader|overloaded|timeout|unavailable)"
+)
 PATTERNS = (
     re.compile(r'"level":"(warning|error)",.*?"event":"(\w+)"'),
     re.compile(r"^\S+Z (warning|error) \[\d+\] (\w+)"),
@@ -21,6 +26,8 @@ recorded_events: dict[str, str] = {}
 
 def record_events(log_text: str) -> None:
     for line in log_text.splitlines():
+        if TRANSIENT_PATTERN.search(line):
+            continue
         for match in filter(None, (pattern.search(line) for pattern in PATTERNS)):
             if match[1] == "error" or match[2] in WARNING_NAMES:
                 recorded_events.setdefault(match[2], line)
