@@ -120,7 +120,12 @@ def test_pg_waldump_reads_every_record_of_the_wal(tmp_path, write_workload):
     assert "is not empty" in repetition.stderr
 
 
-def test_report_covers_every_read_class_a_split_and_a_fault(cluster, write_workload):
+def test_report_covers_every_read_class_a_split_and_a_fault(start_cluster, write_workload):
+    cluster = start_cluster(
+        *("--controllers=2", "--shard-servers=3", "--workers=2", "--memory-mib=1024"),
+        # By default, the controller can replace the paused leader in less than 100 ms.
+        "--controller-options=suspicion-timeout=10",
+    )
     workload = write_workload(WORKLOAD + IDLE_GROUP_AND_EVENTS)
     report = cluster.run_json("bench", "--workload", workload)
 

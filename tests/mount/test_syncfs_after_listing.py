@@ -18,6 +18,7 @@ CONTENT = b"n" * (8 << 20)
 
 
 @needs_loop_devices
+@pytest.mark.expects_events("overlay_sync_failed")
 @pytest.mark.parametrize("lists_root", [False, True])
 def test_sync_reports_a_failed_writeback(mount, scratch_directory, lists_root):
     pool_directory, disk_directory = scratch_directory / "pool", scratch_directory / "disk"
