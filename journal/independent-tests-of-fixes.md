@@ -47,7 +47,6 @@ What repeated:
 - A paused recovery that resumes after a second one writes objects without a marker. A log with three rolled-back disks makes `--from-archive` refuse the whole cluster.
 - `database branch` of a recovered database below its branch point asks the lost log's leader, and fails.
 - The read-back with a passing `EIO`, on S3, after a rollback, and while a descendant moves.
-- On an overloaded machine, `test_report_covers_every_read_class_a_split_and_a_fault` twice saw no commit above 100 ms during the leader's pause, once with release 0.3.0. The pause may have begun at the end of the run.
 - A real import of 0.2.1 with its certificates in the data directory, which by the code now gets `ssl = off`. The packages under systemd with the shipped credentials path. `include_dir` in the `pg_hba.conf` of version 16 or later, with links.
 - The search for a branch point's timed record reads up to 64 archived entries in turn. It may exceed its 20 s on a slow store, and a damaged earlier object probably fails the branch.
 - Catch-ups from the archive on a slow store, of which a small budget runs about two at a time. Retention that holds an image permit while another shard is down.

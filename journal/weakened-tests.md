@@ -181,3 +181,4 @@ A model that wrote none of them read 824b7486, 8eabea6e, 7392a308, and the chang
 | `expects_events` | Stricter everywhere, because no test checked these events before. A module's mark covers all its tests, and the output of `start_extra_node` and `start_command` is not checked |
 | `test_lost_log_servers_do_not_confirm_a_reused_name` | As strict |
 | `tests/faults/test_s3_credentials.py` | As strict. Its profile spells one key in upper case, and the other two still in lower case |
+| `test_report_covers_every_read_class_a_split_and_a_fault` | Failed now and then, because its longest commit took under 100 ms during a leader's pause of 300 ms. The first guess was a pause at the end of the run. The log of a failure shows `busy_leader_stalled`: the controller had replaced the leader, and the commit took 76 ms. Its cluster now has a `suspicion-timeout` of 10 s, which prevents that. The workload and the assertions are the same |
