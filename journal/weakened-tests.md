@@ -148,7 +148,7 @@ By a model that wrote none of them.
 | `test_lsn_of_the_primary_takes_no_abandoned_record_...` | Pauses the background writers while the records of both timelines are written |
 | `tests/security/test_bulk_permit.py` | Replaced by `BulkPermitTest` in the simulator, where the server's 10 s and 20 s cannot pass by load |
 | `test_queued_reads.py` | Must stay below 2 times the budget instead of 6. Of its two checks that could not fail the suite, [the simulator has one, and the other did not reproduce](bugs/bug-queued-reads-exhaust-memory.md#deterministic-tests) |
-| `test_shard_server_fits_the_memory_budget` | Skipped after a timeout of its preload. It now starts another cluster then, checks the memory of each, and passes only after a complete workload |
+| `test_shard_server_fits_the_memory_budget` | Skipped after a timeout of its preload. A first replacement started another cluster then, which hid the timeout, as its second reader found. The timeout now fails the test. It passed on two cores |
 
 ## Restorations
 
@@ -161,6 +161,7 @@ By a model that wrote none of them.
 | `test_fetch_needs_only_the_shard_of_its_pages` | Skipped after a failover during its setup. Its cluster now delays failovers, which the file's tests do not need |
 | `tests/security/test_limits.py` | Also bounds each node's peak resident memory, because the cap on the address space misses a heap that is already mapped |
 | `defect.metadata.publish_without_fencing` | Unchanged. The random simulation misses it, but three cases of `MetadataTest` fail with it |
+| `test_report_covers_every_read_class_a_split_and_a_fault` | Failed now and then, because its longest commit took under 100 ms during a leader's pause of 300 ms. The first guess was a pause at the end of the run. The log of a failure shows `busy_leader_stalled`: the controller had replaced the leader, and the commit took 76 ms. Its cluster now has a `suspicion-timeout` of 10 s, which prevents that. The workload and the assertions are the same |
 | `test_page_creates_and_shows_a_branch` | Expects the parent's name instead of its ID |
 | Overloads of `simulate_cluster` | Had the default first attempt and step of a chain | **Restored,** with [the fix](bugs/bug-slow-reads-after-overload-with-branch.md#fix) of what that had hidden |
 | `ReadsOfLockedUncachedPageWaitWithoutReadingBlocks` | Runs while memory is short | Same assertions. With spare capacity it required the unbounded wait that was [the bug](bugs/bug-slow-reads-after-overload-with-branch.md#fix); a new test requires no read for 190 ms there, and then the page. By a second reader it is narrower, as the fix intends, and as strict while memory is short |
@@ -181,4 +182,15 @@ A model that wrote none of them read 824b7486, 8eabea6e, 7392a308, and the chang
 | `expects_events` | Stricter everywhere, because no test checked these events before. A module's mark covers all its tests, and the output of `start_extra_node` and `start_command` is not checked |
 | `test_lost_log_servers_do_not_confirm_a_reused_name` | As strict |
 | `tests/faults/test_s3_credentials.py` | As strict. Its profile spells one key in upper case, and the other two still in lower case |
-| `test_report_covers_every_read_class_a_split_and_a_fault` | Failed now and then, because its longest commit took under 100 ms during a leader's pause of 300 ms. The first guess was a pause at the end of the run. The log of a failure shows `busy_leader_stalled`: the controller had replaced the leader, and the commit took 76 ms. Its cluster now has a `suspicion-timeout` of 10 s, which prevents that. The workload and the assertions are the same |
+
+Another model read a5675929, e6ca5c5e and 23c8d00d, and ran nothing:
+
+| Test | Verdict |
+|---|---|
+| `test_report_covers_every_read_class_a_split_and_a_fault` | The same assertions, and the former test was wrong. It no longer covers the benchmark across a replacement of the leader |
+| `test_replacement_of_a_crashed_server_...` | Stricter. A spurious election during the hold could fail it, so its `suspicion-timeout` is now 10 s |
+| `test_lsn_of_the_primary_takes_no_abandoned_record_...`, `BulkPermitTest` | Stricter. The second no longer uses real processes |
+| `test_queued_reads.py` | A stricter enforced limit. **The promise of 1.2 times the budget is not checked there,** and its one violation, which did not repeat, is among the suspected bugs |
+| `bounded_work_test.cc` | Stricter than before. A leaf's read may take 10 keys instead of the original 6, for its check of evidence |
+| `test_successors.py`, `test_partial_outage.py` | As strict. The cause of the first one's single failure is inferred |
+| `TRANSIENT_PATTERN` in `tests/support/events.py` | It ignored two events with any error, and now does so only with a transient one. `not found` was added afterwards: whether a mount logs it before a replaced cluster ends that mount is a race |

@@ -205,6 +205,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Import, append and follow
 
+- [An export that began during the validation of a refused import wrote no file](bug-export-during-validation-writes-nothing.md)
 - [A log that ended with a segment switch accepted the WAL of a diverged source](bug-diverged-wal-accepted-after-switch.md)
 - [The log followed a timeline that a second recovery had abandoned](bug-abandoned-timeline-is-followed.md)
 - [`wal append` of a diverged source exited with 0](bug-append-accepts-uncompared-source.md)

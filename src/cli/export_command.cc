@@ -42,13 +42,22 @@ class ExportCommand : public DatabaseCommand {
     CO_ASSIGN_OR_RETURN(const Lsn read_lsn, end.resolve_read_lsn(lsn_));
     SnapshotReader reader(context, database, read_lsn);
     Status validation_status;
-    if (const DatabaseRoute& route = database.get_route();
-        route.validation.state == ValidationState::kRefused) {
-      // The source may be gone, so the stored files are written before the failure.
+    // The source may be gone, so the stored files are written before the failure.
+    const auto defer_refusal = [&] {
+      const DatabaseRoute& route = database.get_route();
+      if (route.validation.state != ValidationState::kRefused) return false;
       validation_status = check_readable(route.validation, route.name);
       database.skip_range_check();
+      return true;
+    };
+    const bool is_pending = database.get_route().validation.state == ValidationState::kPending;
+    defer_refusal();
+    Result<std::vector<ForkListing>> listing = co_await reader.list_forks();
+    if (!listing && is_pending) {
+      co_await database.get_route_cache().confirm_route(kNoDeadline);
+      if (defer_refusal()) listing = co_await reader.list_forks();
     }
-    CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks());
+    CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, std::move(listing));
     CO_ASSIGN_OR_RETURN(const uint16_t major_version,
                         co_await read_path_version(reader, database, forks));
 

@@ -252,6 +252,7 @@ def test_page_of_a_paused_controller_is_stale_and_links_to_the_standby(cluster, 
     wait_for_health(browser, "Healthy")
 
 
+@pytest.mark.expects_events("object_store_refused", "object_store_unconfirmed")
 def test_health_covers_the_object_store_etcd_and_the_standby(cluster, api, browser):
     open_page(browser, api)
     wait_for_health(browser, "Healthy")
@@ -489,6 +490,7 @@ def test_page_stays_on_https_through_a_standby_and_a_failover(cluster, api, brow
     assert browser.current_url.startswith(f"https://{standby.address}/")
 
 
+@pytest.mark.expects_events("object_store_refused", "object_store_unconfirmed")
 def test_branch_without_the_object_store_is_not_reported_as_refused(
     cluster, api, browser, load_database
 ):

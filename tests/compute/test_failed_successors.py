@@ -57,7 +57,12 @@ def test_replacement_of_a_crashed_server_does_not_fence_a_successor_before_its_f
     start_cluster, create_client, scratch_directory, has_log_failover
 ):
     """A writer that does not append represents a successor with a slow link to the log."""
-    cluster = start_cluster("--shard-servers=1", "--workers=1", has_hooks=True)
+    cluster = start_cluster(
+        "--shard-servers=1",
+        "--workers=1",
+        "--controller-options=suspicion-timeout=10",
+        has_hooks=True,
+    )
     cluster.run("database", "create", "db", "--shards=1", "--initdb")
     database = create_client(cluster).open_database("db")
     with Compute(cluster, "db", scratch_directory / "compute") as compute:

@@ -1,13 +1,11 @@
 """The memory of servers with the least budget, under more appends than they can take."""
 
 import contextlib
-import re
 import time
 
 from tests.faults.test_memory_outside_budget import MEMORY_OPTIONS, check_peak_memory
 from tests.security import wire
 from tests.security.conftest import SecuredCluster
-from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
 from tests.support.wal_generator import WalGenerator
 
@@ -27,20 +25,13 @@ reads = { cache_miss = 1000, fsm_page = 20 }
 
 
 def test_shard_server_fits_the_memory_budget(start_cluster, tmp_path):
-    def check_workload():
-        """Checks the memory of a new cluster. Returns false if the preload has timed out."""
-        cluster = start_cluster(*SIZE_OPTIONS, *MEMORY_OPTIONS)
-        # Reads and appends may time out.
-        result = cluster.run("bench", "--workload", tmp_path / "workload.toml", check=False)
-        is_preloaded = b"preloaded" in result.stderr
-        assert is_preloaded or re.search(rb"timeout|overloaded", result.stderr), result.stderr
-        assert cluster.sum_metric("pagestore_storage_written_bytes_total") > 0
-        check_peak_memory(cluster, "shard-server")
-        cluster.stop()
-        return is_preloaded
-
+    cluster = start_cluster(*SIZE_OPTIONS, *MEMORY_OPTIONS)
     (tmp_path / "workload.toml").write_text(WORKLOAD)
-    wait_until(check_workload, "the workload has run after a complete preload", 600)
+    # Reads and appends may time out.
+    result = cluster.run("bench", "--workload", tmp_path / "workload.toml", check=False)
+    assert b"preloaded" in result.stderr, result.stderr
+    assert cluster.sum_metric("pagestore_storage_written_bytes_total") > 0
+    check_peak_memory(cluster, "shard-server")
 
 
 def test_small_waiting_appends_fit_the_memory_budget(start_cluster, create_client):

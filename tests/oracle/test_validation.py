@@ -8,6 +8,7 @@ from pagestore import PagestoreError, Relation, cut_wal_chunks
 
 from tests.oracle.sources import DATABASE_NAME, insert_note
 from tests.oracle.test_incomplete_backups import CREATE_TABLESPACE
+from tests.oracle.test_reads_of_missing_tablespace import import_standby_backup
 from tests.oracle.test_tablespace_without_version_directory import take_manual_backup
 from tests.support.cluster import wait_until
 from tests.support.postgres import parse_lsn
@@ -163,3 +164,21 @@ def test_retention_waits_for_the_validation(sources, create_client):
     assert get_retention_lsn(DATABASE_NAME) < consistent_lsn
     cluster.deactivate_hook("hold.validation")
     wait_until(lambda: get_retention_lsn(DATABASE_NAME) == lsn, "retention follows the validation")
+
+
+def test_export_during_the_validation_writes_the_stored_files(sources):
+    primary, cluster = sources.start_primary(), sources.cluster
+    primary.run_sql(CREATE_TABLESPACE)
+    directory = sources.make_path()
+    with cluster.hold_at_hook("hold.validation"):
+        import_standby_backup(sources, primary)
+        lsn = insert_note(primary, "first")
+        sources.wait_for_log(sources.start_follower(primary), lsn)
+        options = [f"--lsn={lsn}", f"--output-directory={directory}"]
+        export = cluster.start_command("export", DATABASE_NAME, *options)
+        wait_until(
+            lambda: cluster.run_json("database", "retention", DATABASE_NAME)["leases"],
+            "the export has opened the database",
+        )
+    assert "has failed its validation" in "".join(export.communicate())
+    assert (directory / "base/5/1259").stat().st_size > 0
