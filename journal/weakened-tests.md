@@ -162,6 +162,7 @@ By a model that wrote none of them.
 | `tests/security/test_limits.py` | Also bounds each node's peak resident memory, because the cap on the address space misses a heap that is already mapped |
 | `defect.metadata.publish_without_fencing` | Unchanged. The random simulation misses it, but three cases of `MetadataTest` fail with it |
 | `test_report_covers_every_read_class_a_split_and_a_fault` | Failed now and then, because its longest commit took under 100 ms during a leader's pause of 300 ms. The first guess was a pause at the end of the run. The log of a failure shows `busy_leader_stalled`: the controller had replaced the leader, and the commit took 76 ms. Its cluster now has a `suspicion-timeout` of 10 s, which prevents that. The workload and the assertions are the same |
+| `test_unreachable_cluster_gives_io_error_until_it_returns` | Stops its mount after PostgreSQL instead of before, because [the mount now waits](bugs/bug-signal-unmounts-under-server.md). Its assertions are the same |
 | `test_page_creates_and_shows_a_branch` | Expects the parent's name instead of its ID |
 | Overloads of `simulate_cluster` | Had the default first attempt and step of a chain | **Restored,** with [the fix](bugs/bug-slow-reads-after-overload-with-branch.md#fix) of what that had hidden |
 | `ReadsOfLockedUncachedPageWaitWithoutReadingBlocks` | Runs while memory is short | Same assertions. With spare capacity it required the unbounded wait that was [the bug](bugs/bug-slow-reads-after-overload-with-branch.md#fix); a new test requires no read for 190 ms there, and then the page. By a second reader it is narrower, as the fix intends, and as strict while memory is short |

@@ -252,7 +252,7 @@ def test_unreachable_cluster_gives_io_error_until_it_returns(source, mount, clus
         cluster.start()
         source.database.verify(source.lsn)
         assert clone.run_sql(query) == "20000"
-        mount.stop()
+    mount.stop()
 
 
 def test_reads_continue_across_failover(source, mount, cluster):
