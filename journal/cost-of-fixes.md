@@ -132,3 +132,26 @@ build/pagestore bench --workload bench/workloads/NAME.toml --seed 61873 --json
 pgbench -i -IdtGvp --scale=67 CONNINFO
 pgbench --no-vacuum --protocol=prepared --client=CLIENTS --jobs=4 --time=SECONDS CONNINFO
 ```
+
+## Faults and overload after the fixes of hangs
+
+Commit 4688ec2c alternated with release 0.3.0 on an idle VM of 32 cores with one disk, three times each. The workloads are unchanged. No read was wrong, and no writer failed. Times are in ms.
+The comparison includes every fix since that release, so it does not show which one has a cost.
+
+| Workload | Measure | 4688ec2c | Release 0.3.0 |
+|---|---|---|---|
+| `failover.toml` | Failed reads | 0; 0; 0 | 0; 0; 0 |
+| | Log, MB/s | 119; 120; 120 | 120; 120; 120 |
+| | Read p99 | 524; 3.1; 4.4 | 1.0; 2.0; 2.1 |
+| | Longest read | 1,504; 50; 84 | 46; 51; 39 |
+| | Commit p50 | 119; 12; 6.6 | 3.3; 5.4; 7.0 |
+| | Commit p99 | 4,653; 270; 598 | 33; 195; 150 |
+| | Steal, cores | 0.06; 0.02; 0.08 | 0.01; 0.01; 0.06 |
+| `larger_than_memory.toml` | Failed reads | 0; **23,559**; 0 | 0; 0; 0 |
+| | Log, MB/s of 120 | 40; 28; 42 | 30; 42; 50 |
+| | Read p99 | 9,175; 10,093; 7,340 | 17,039; 4,588; 2,949 |
+| | Commit p50 | 9,437; 26,739; 13,894 | 23,855; 17,826; 19,137 |
+| | Steal, cores | 0.02; 0.04; 0.01 | 0.01; 0.27; 0.01 |
+
+The commit p99 of `failover.toml` is worse in all three pairs. The second durable write and [the bound on a shard's lag](bugs/bug-slow-publications-prolong-lag.md) are the suspects; neither was traced.
+The errors of the failed reads were not kept. Earlier commits had such runs too, so one run in three neither shows nor excludes a regression. The disk's write latency was not recorded, and `fleet-restart.toml` was not run.
