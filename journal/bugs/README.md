@@ -598,6 +598,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Shards, placement and failover
 
+- [Two simulated clusters do not settle in time after their faults](bug-two-seeds-recover-slowly.md)
 - [The tail spool kept its files on a full disk](bug-tail-spool-keeps-disk-space.md)
 - [Automatic splits stop at 1,024 entries of a map](bug-automatic-splits-stop-at-map-limit.md)
 - [Brief common outages made a standby take the term](bug-brief-outages-cause-takeover.md)
