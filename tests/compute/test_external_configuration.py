@@ -1,0 +1,106 @@
+"""A source kept postgresql.conf outside its data directory, so every compute gets config_file."""
+
+import pytest
+
+from tests.support import postgres
+from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+
+
+def mark_external_case(journal_name):
+    """In the control, the import has postgresql.conf, and no compute gets config_file."""
+    return pytest.mark.parametrize(
+        "is_external", [False, pytest.param(True, marks=open_bug(journal_name))]
+    )
+
+
+@pytest.fixture
+def move_source_in(cluster, start_server, scratch_directory, is_external):
+    """Returns a function that imports a source as "db" and returns its computes' settings."""
+
+    def move(source_settings):
+        source = start_server(source_settings, ["--wal-segsize=1"])
+        settings = {}
+        if is_external:
+            source.stop()
+            path = settings["config_file"] = scratch_directory / "postgresql.conf"
+            (source.data_directory / "postgresql.conf").rename(path)
+            source.start(f"--config_file={path}")
+        cluster.run("database", "create", "db", "--shards=2", f"--source={source.conninfo}")
+        source.stop()
+        cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
+        return settings
+
+    return move
+
+
+def has_replayed_flushed_wal(replica, primary):
+    [(lsn,)] = primary.run_sql("SELECT pg_current_wal_flush_lsn()")
+    return replica.run_sql(f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'") == [(True,)]
+
+
+@mark_external_case("bug-config-file-keeps-role-of-source")
+def test_replica_keeps_the_archive_of_the_source(move_source_in, start_compute, scratch_directory):
+    archive = scratch_directory / "archive"
+    archive.mkdir()
+    postgres.grant_to_server_user(archive)
+    settings = move_source_in(
+        {
+            "archive_mode": "on",
+            "archive_command": f"cp %p {archive}/%f",
+            "archive_cleanup_command": f"{postgres.BIN_DIRECTORY}/pg_archivecleanup {archive} %r",
+        }
+    )
+    archived_paths = set(archive.iterdir())
+    assert archived_paths
+    primary = start_compute(**settings)
+    replica = start_compute("--read-only", **settings)
+    primary.run_sql("CREATE TABLE orders ()", "CHECKPOINT")
+    wait_until(lambda: has_replayed_flushed_wal(replica, primary), "the replica has the checkpoint")
+    replica.run_sql("CHECKPOINT")  # Returns after archive_cleanup_command.
+    deleted_paths = archived_paths - set(archive.iterdir())
+    check_promise(not deleted_paths, f"the replica has deleted {deleted_paths}")
+
+
+@mark_external_case("bug-config-file-keeps-role-of-source")
+def test_replica_ignores_the_recovery_target_of_the_source(move_source_in, start_compute):
+    settings = move_source_in({"recovery_target_time": "2020-01-01 00:00+00"})
+    primary = start_compute(**settings)
+    replica = start_compute("--read-only", **settings)
+    primary.run_sql("CREATE TABLE orders ()")
+    query = "SELECT to_regclass('orders') IS NOT NULL, pg_is_wal_replay_paused()"
+    wait_until(lambda: any(replica.run_sql(query)[0]), "the replica has the table, or pauses")
+    check_promise(replica.run_sql(query) == [(True, False)], "the replica has paused its replay")
+
+
+@mark_external_case("bug-config-file-keeps-role-of-source")
+def test_reset_of_all_settings_requires_no_standby_of_the_source(move_source_in, start_compute):
+    settings = move_source_in({"synchronous_standby_names": "absent"})
+    start_compute(**settings).run_sql("ALTER SYSTEM RESET ALL")
+    [(names,)] = start_compute(**settings).run_sql("SHOW synchronous_standby_names")
+    check_promise(names == "", f"each commit waits for synchronous_standby_names={names}")
+
+
+@mark_external_case("bug-config-file-drops-logged-settings")
+def test_replica_starts_after_the_primary_has_raised_a_limit(move_source_in, start_compute):
+    settings = move_source_in({})
+    start_compute(**settings).run_sql("ALTER SYSTEM SET max_connections = 150")
+    start_compute(**settings)
+    try:
+        replica = start_compute("--read-only", **settings)
+    except RuntimeError as error:
+        check_promise("insufficient parameter settings" not in str(error), str(error))
+        raise
+    assert replica.run_sql("SHOW max_connections") == [("150",)]
+
+
+@mark_external_case("bug-config-file-drops-logged-settings")
+def test_successor_keeps_the_commit_timestamps(move_source_in, start_compute):
+    settings = move_source_in({})
+    primary = start_compute(**settings, track_commit_timestamp="on")
+    primary.run_sql("CREATE TABLE orders AS SELECT 1 AS id")
+    query = "SELECT pg_xact_commit_timestamp(xmin) FROM orders"
+    expected_rows = primary.run_sql(query)
+    start_compute(**settings)
+    rows = start_compute(**settings, track_commit_timestamp="on").run_sql(query)
+    check_promise(rows == expected_rows, f"the commit timestamp is {rows}, not {expected_rows}")
