@@ -104,3 +104,21 @@ def test_successor_keeps_the_commit_timestamps(move_source_in, start_compute):
     start_compute(**settings)
     rows = start_compute(**settings, track_commit_timestamp="on").run_sql(query)
     check_promise(rows == expected_rows, f"the commit timestamp is {rows}, not {expected_rows}")
+
+
+@mark_external_case("bug-config-file-drops-logged-settings")
+def test_successor_starts_with_more_slots_than_origins(move_source_in, start_compute):
+    settings = move_source_in({"wal_level": "logical", "max_replication_slots": 50})
+    primary = start_compute(**settings)
+    primary.run_sql(
+        "SELECT pg_replication_origin_create('origin_' || n), "
+        "pg_replication_origin_advance('origin_' || n, '0/1') FROM generate_series(1, 11) n",
+        "SELECT pg_create_logical_replication_slot('slot_' || n, 'pgoutput') "
+        "FROM generate_series(1, 12) n",
+    )
+    try:
+        successor = start_compute(**settings)
+    except RuntimeError as error:
+        check_promise("max_replication_slots=11 is too low" not in str(error), str(error))
+        raise
+    assert successor.run_sql("SHOW max_replication_slots") == [("50",)]
