@@ -9,6 +9,8 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A replica returned the rows of a dropped database from a file copy with its OID](bug-replica-keeps-rows-of-reused-oid.md)
 - [With the source's `config_file`, a replica deletes the source's WAL archive](bug-config-file-keeps-role-of-source.md)
 - [With `config_file`, a compute drops the settings that the WAL records](bug-config-file-drops-logged-settings.md)
+- [A source with `config_file` on its command line moves in with an inactive `postgresql.conf`](bug-import-stores-inactive-configuration.md)
+- [After `ALTER SYSTEM RESET ALL`, a compute needs the source's certificate](bug-reset-all-enables-ssl.md)
 - [Moving a Debian server in dropped its configuration](bug-move-in-drops-debian-configuration.md)
 - [A compute on a branch consumed its parent's subscription](bug-branch-consumes-parent-subscription.md)
 - [A branch kept its parent's timeline, so a WAL archive mixed two histories](bug-branch-keeps-parent-timeline.md)

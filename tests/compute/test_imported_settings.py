@@ -1,0 +1,53 @@
+"""A compute has the settings of its source, as far as they are usable."""
+
+import pytest
+
+from tests.support.open_bugs import check_promise, open_bug
+
+
+def move_source_in(cluster, source):
+    cluster.run("database", "create", "db", "--shards=2", f"--source={source.conninfo}")
+    source.stop()
+    cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
+
+
+@pytest.mark.parametrize(
+    "has_inactive_file",
+    [False, pytest.param(True, marks=open_bug("bug-import-stores-inactive-configuration"))],
+)
+def test_first_compute_does_not_run_with_an_inactive_configuration(
+    cluster, start_server, start_compute, scratch_directory, has_inactive_file
+):
+    source = start_server({"timezone": "UTC"})
+    source.stop()
+    default_path = source.data_directory / "postgresql.conf"
+    active_path = scratch_directory / "postgresql.conf"
+    active_path.write_text(default_path.read_text() + "timezone = 'Asia/Tokyo'\n")
+    if not has_inactive_file:
+        default_path.unlink()
+    source.start(f"--config_file={active_path}")
+    move_source_in(cluster, source)
+    try:
+        compute = start_compute()
+    except RuntimeError as error:
+        assert "-c config_file=FILE" in str(error)  # noqa: PT017
+        return
+    [(timezone,)] = compute.run_sql("SHOW timezone")
+    check_promise(timezone == "Asia/Tokyo", f"the compute has timezone={timezone}")
+
+
+@pytest.mark.parametrize(
+    "action",
+    ["RESET work_mem", pytest.param("RESET ALL", marks=open_bug("bug-reset-all-enables-ssl"))],
+)
+def test_ssl_stays_off_without_its_certificate(cluster, start_server, start_compute, action):
+    source = start_server()
+    source.add_settings({"ssl": "on"})  # Without a reload, the source needs no certificate.
+    move_source_in(cluster, source)
+    start_compute().run_sql(f"ALTER SYSTEM {action}")
+    try:
+        successor = start_compute()
+    except RuntimeError as error:
+        check_promise("could not load server certificate" not in str(error), str(error))
+        raise
+    assert successor.run_sql("SHOW ssl") == [("off",)]
