@@ -92,6 +92,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 ## Recovery of metadata
 
 - [After a revert, archive objects of the abandoned history passed as present ones](bug-abandoned-archive-objects-are-trusted.md)
+- [A recovery gives an abandoned database the name of one in use](bug-abandoned-database-takes-name.md)
 - [The documented cleanup after `--abandon` destroyed the branches of that database](bug-abandoned-parent-takes-branch-data.md)
 - [`--from-archive` gave no warning if the store lacked the end of an archive](bug-archive-ends-below-layers.md)
 - [`--from-archive` changed `pd_lsn` of pages of release 0.1.0](bug-archive-recovery-changes-old-pages.md)
@@ -132,6 +133,8 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [An abandoned or omitted branch loses the layers that it shares](bug-omitted-branch-loses-shared-layers.md)
 - [An outdated marker in a copy of the store made a recovery erase a database](bug-outdated-copy-marker-erases-successor.md)
 - [After `--from-archive`, a branch served a page that its parent had quarantined](bug-recovered-branch-misses-finding.md)
+- [A recovered branch takes the WAL that it has undone](bug-recovered-branch-takes-undone-wal.md)
+- [The first compute of a recovered database skips the checks of a move-in](bug-recovered-database-skips-move-in-checks.md)
 - [With nodes of 0.3.0, a recovered database is not a copy](bug-recovered-database-is-no-copy-before-upgrade.md)
 - [Recoveries from two copies of one store gave their databases the same IDs](bug-recoveries-repeat-database-ids.md)
 - [`metadata recover` accepted a copy of the store that left a gap in a log](bug-recovery-accepts-log-gap.md)
@@ -169,6 +172,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`metadata recover` of 0.2.0 erases an upgraded cluster's etcd, fails, and advises `--abandon`](bug-released-recovery-erases-etcd.md)
 - [A drain waits for the deletion of a `NAME-lost-ID`](bug-replaced-database-blocks-drain.md)
 - [No log server was ready while a `NAME-lost-ID` existed](bug-replaced-database-blocks-node-wait.md)
+- [`--from-archive` gives two databases the name `NAME-lost-ID`](bug-replaced-name-is-in-use.md)
 - [A replica stopped for good at the source's past recovery target](bug-replica-obeys-imported-recovery-target.md)
 - [A client reached another database after a revert of its cluster](bug-reverted-cluster-repeats-ids.md)
 - [A recovery chose a stale backup after etcd was copied key by key](bug-stale-backup-after-etcd-key-copy.md)
@@ -449,6 +453,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A slot that PostgreSQL 18 has invalidated as idle stops retention](bug-idle-invalidated-slot-stops-retention.md)
 - [A log server that was cut off uploads a deleted database's log, which is never erased](bug-late-upload-survives-deletion.md)
 - [A running command lost its lease in an outage of the controllers](bug-lease-expires-in-controller-outage.md)
+- [`database lease` succeeds for an LSN that is not readable](bug-lease-of-unreadable-lsn-succeeds.md)
 - [A full quota of leases prevents the start of a read replica](bug-lease-quota-prevents-replica-start.md)
 - [Leases above an hour timed out on a slow object store](bug-leases-time-out-on-slow-store.md)
 - [Overlapping leases stopped retention for ever](bug-overlapping-leases-stop-retention.md)

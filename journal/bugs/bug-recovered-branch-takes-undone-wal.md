@@ -1,0 +1,18 @@
+# A recovered branch takes the WAL that it has undone
+
+Open. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
+
+## How it shows
+
+A database is replaced by its earlier branch, and the cluster is recovered with `--from-archive` before that branch has WAL of its own.
+`wal append` then needs no `--database-id`, exits with 0, and appends the undone commits. Without the recovery it [is refused](bug-wal-follow-moves-to-renamed-branch.md).
+By reading, `wal follow` and the `follower` service do the same.
+
+## Cause
+
+`check_branch_origin` accepts every recovered database, because that should get the WAL that it has lost. It does not ask whether the lost database was itself a branch at its branch point.
+The successor's record also lacks the former names.
+
+## Test
+
+`test_renamed_branch_needs_its_id_for_the_first_append` in `tests/compute/test_recovered_source_guards.py`, an expected failure with a control. No fix was attempted.
