@@ -11,6 +11,7 @@ import collections
 import itertools
 import json
 import re
+import statistics
 import sys
 import time
 from collections.abc import Callable
@@ -36,6 +37,7 @@ SLOW_CALL_SECONDS, MAX_CALL_SECONDS = 5.5, 31
 # Calls must succeed again from this time after the end of a fault.
 RECOVERY_SECONDS = 10
 RETENTION_DELAY_SECONDS = 15
+RECOVERY_LEASE_SECONDS = 3600  # `metadata recover` leases the retention LSN of each database.
 # The faults through which appends and reads continue, at most with a failover.
 TOLERATED_FAULT_PATTERN = re.compile(
     r"(kill|terminate|pause|isolate|wipe|rollback|power_loss|drain):(leader|log|shard|active)$|\w+_controller|kill_etcd"
@@ -88,6 +90,8 @@ class Checker:
     def __init__(self, oracle: Oracle, faults: list[JsonObject]) -> None:
         self.oracle, self.faults = oracle, faults
         self.counts = collections.Counter[str]()
+        # By the Unix second in which the calls ended.
+        self.appended_bytes, self.read_counts = (collections.Counter[int]() for _ in range(2))
         self.violations: dict[str, list[str]] = collections.defaultdict(list)
         self.errors: dict[tuple[str, str, str], list[JsonObject]] = collections.defaultdict(list)
         self.fault_rows: list[dict[tuple[str, str], float]] = [
@@ -125,6 +129,8 @@ class Checker:
                 if event["result"]["hash"] != self.oracle.fork_list_hashes[index]:
                     self.add_violation("wrong fork list", event)
                 continue
+            if event.get("position", "sweep") != "sweep":
+                self.read_counts[int(event["end"])] += event.get("call_count", 1)
             self.counts["answers"] += len(event["keys"])
             self.counts[f"answers at {event.get('position', 'probe')}"] += len(event["keys"])
             self.counts["answers with a hint"] += len(event["keys"]) * bool(event.get("hint"))
@@ -166,7 +172,9 @@ class Checker:
                 self.counts["acknowledged appends"] += (
                     len(result) if event["library"] == "cpp" else 1
                 )
-                self.counts["acknowledged bytes"] += event["lsns"][len(result)] - event["lsns"][0]
+                byte_count = event["lsns"][len(result)] - event["lsns"][0]
+                self.counts["acknowledged bytes"] += byte_count
+                self.appended_bytes[int(event["end"])] += byte_count
                 if not all(
                     lsn <= value <= event["lsns"][-1]
                     for lsn, value in zip(event["lsns"][1:], result, strict=False)
@@ -194,6 +202,8 @@ class Checker:
         )
         for event in (e for e in events if e.get("error") == "LSN_TOO_OLD" and "lsn" in e):
             self.counts["refusals below the retention LSN"] += 1
+            if event["operation"] == "branch" and event["lsn"] < self.first_lsn:
+                continue  # A branch of a branch needs the ancestor's log there.
             if event["lsn"] >= sent.get_value(event["end"] - window_seconds):
                 self.add_violation("LSN within the window refused", event)
             if any(
@@ -220,6 +230,11 @@ class Checker:
             if e["operation"] == "lease"
         ]
         obstacles += [(fault["start"], fault["end"]) for fault in self.faults]
+        obstacles += [
+            (fault["start"], fault["end"] + RECOVERY_LEASE_SECONDS)
+            for fault in self.faults
+            if fault["name"].startswith("etcd_loss") and events[0]["start"] < fault["end"]
+        ]
         for event in {int(e["start"]): e for e in events if e["operation"] == "probe"}.values():
             due_time = event["start"] - RETENTION_DELAY_SECONDS
             expired_lsn = acknowledged.get_value(due_time - window_seconds * 17 / 16)
@@ -261,6 +276,25 @@ class Checker:
                     self.violations["memory above 1.2 times the budget"].append(
                         f"{format_time(sample['time'])} {host} {usage}"
                     )
+
+    def check_load(self, record_directory: Path) -> None:
+        """Prints the mean load of each phase and of the run, which must reach min_load."""
+        phases = load_json_lines(record_directory / "phases.jsonl")
+        whole_run = {"name": "run", "start": phases[0]["start"], "end": phases[-1]["end"]}
+        for phase in [*phases[: len(phases) * (len(phases) > 1)], whole_run]:
+            seconds = range(int(phase["start"]), int(phase["end"]) + 1)
+            load = {
+                "log_mb_per_s": statistics.fmean(self.appended_bytes[s] for s in seconds) / 1e6,
+                "reads_per_s": statistics.fmean(self.read_counts[s] for s in seconds),
+            }
+            print(
+                f"load of {phase['name']}: {load['log_mb_per_s']:.1f} MB/s of acknowledged log and "
+                f"{load['reads_per_s']:.0f} answered reads/s for {len(seconds)} s"
+            )
+        config = json.loads((record_directory.parent / "config.json").read_text())
+        for name, min_value in config.get("min_load", {}).items():
+            if load[name] < min_value:
+                self.violations["load below min_load"].append(f"{name}={load[name]:.1f}")
 
     def check_ownership(self, events: list[JsonObject]) -> None:
         shards: dict[int, list[int]] = {}
@@ -342,7 +376,11 @@ class Checker:
             is_future = operation == "read" and event["lsn"] > acknowledged.get_value(
                 event["start"] + 0.01
             )
-            if operation == "hung_worker":
+            # A split, merge or migration has no time limit, and faults can restart it.
+            if operation == "hung_worker" and not (
+                event["result"].startswith("operator")
+                and any(f["start"] < event["start"] < f["end"] + 40 for f in self.faults)
+            ):
                 self.add_violation("call still running 40 s after the end of the load", event)
             if (
                 error == "LSN_TOO_OLD"
@@ -478,7 +516,8 @@ def plant_violations(events: list[JsonObject], faults: list[JsonObject]) -> list
         event.pop("result" if "error" in changes else "error", None)
         events.append({"message": "", **event})
 
-    originals, start_time = list(events), events[0]["start"]
+    originals = list(events)
+    start_time = min(event["start"] for event in [events[0], *faults])  # No real fault precedes it.
     lease = next(event for event in events if event["operation"] == "lease" and "result" in event)
     plant_event(
         "read", lambda e: not e["hint"], result=lambda e: [value ^ 1 for value in e["result"]]
@@ -611,6 +650,8 @@ def main() -> None:
         checker.violations["recorder process failed"].append("")
     if (record_directory / "final_state.json").exists():
         checker.check_final_state(record_directory)
+    if databases and (record_directory / "phases.jsonl").exists():
+        checker.check_load(record_directory)
     if databases and not checker.counts["answers at probe"]:
         checker.violations["no direct probe was answered"].append("ownership is unchecked")
     checker.print_report()

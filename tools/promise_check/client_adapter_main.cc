@@ -9,6 +9,7 @@
 
 #include "client/client.h"
 #include "net/system_runtime.h"
+#include "runtime/synchronization.h"
 #include "security/local_registry.h"
 #include "tools/promise_check/page_hash.h"
 
@@ -43,7 +44,22 @@ Task<Result<Values>> append_chunks(std::istringstream& input) {
   co_return values;
 }
 
-Task<Result<Values>> handle_request(std::string line) {
+// Reads each page with a call of its own, all at once.
+Task<Result<Values>> read_single_pages(Scheduler& scheduler, std::vector<PageKey> keys, Lsn lsn) {
+  std::vector<Task<Result<PageData>>> tasks;
+  tasks.reserve(keys.size());
+  for (const PageKey& key : keys) tasks.push_back(database->get_page(key, lsn));
+  const auto pages = co_await wait_for_all(scheduler, std::move(tasks));
+  Values values;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (!pages[index]) co_return Failure(pages[index].error());
+    values.push_back(
+        hash_masked_page(pages[index]->bytes.data(), static_cast<uint32_t>(keys[index].fork)));
+  }
+  co_return values;
+}
+
+Task<Result<Values>> handle_request(Scheduler& scheduler, std::string line) {
   std::istringstream input(line);
   std::string command;
   input >> command;
@@ -70,6 +86,7 @@ Task<Result<Values>> handle_request(std::string line) {
     keys.push_back({{{oid ? 1663u : 1664u, oid}, relation}, static_cast<Fork>(fork), block});
     fork_ids.push_back(keys.back().get_fork_id());
   }
+  if (command == "single_pages") co_return co_await read_single_pages(scheduler, keys, lsn);
   if (command == "pages") {
     CO_ASSIGN_OR_RETURN(const auto pages, co_await database->get_pages(keys, lsn, hint));
     for (size_t index = 0; index < pages.size(); ++index) {
@@ -128,6 +145,6 @@ int main(int argument_count, char** arguments) {
   database = std::move(*opened);
   send_reply(Values{});
   for (std::string line; std::getline(std::cin, line);)
-    send_reply(runtime->run_task(handle_request(line)));
+    send_reply(runtime->run_task(handle_request(*runtime, line)));
   _exit(0);
 }

@@ -216,6 +216,15 @@ class Service:
             return []
         return [f"--workers={random.randint(1, max_count)}"]
 
+    def build_clock_prefix(self) -> list[str]:
+        if not self.config.get("clock_offset_seconds"):
+            return []
+        clock_file = self.state_prefix.with_name(f"{self.host}.clock")
+        with open(clock_file, "ab") as file:
+            file.truncate(8)
+        library = f"{self.config['bin_directory']}/clock_offset.so"
+        return ["env", f"LD_PRELOAD={library}", f"PROMISE_CHECK_CLOCK_FILE={clock_file}"]
+
     def build_command(self) -> list[str]:
         addresses, bin_directory = self.config["addresses"], self.config["bin_directory"]
         address, kind = (
@@ -259,6 +268,7 @@ class Service:
             ]
         role = kind if kind == "controller" else f"{kind}-server"
         return [
+            *self.build_clock_prefix(),
             self.overrides.get("program")
             or self.config.get("initial_program")
             or f"{bin_directory}/pagestore",

@@ -62,7 +62,9 @@ class AdapterProcess:
         return self.exchange_request(line.encode() + content)
 
     def read_keys(self, keys: list[Key], lsn: int, hint: int = 0) -> list[int]:
-        command = "sizes" if keys[0][3] == SIZE_BLOCK else "pages"
+        return self.request_keys("sizes" if keys[0][3] == SIZE_BLOCK else "pages", keys, lsn, hint)
+
+    def request_keys(self, command: str, keys: list[Key], lsn: int, hint: int = 0) -> list[int]:
         numbers = " ".join(str(number) for key in keys for number in key)
         return self.exchange_request(f"{command} {lsn} {hint} {numbers}\n".encode())
 

@@ -55,6 +55,7 @@ READ_INTERVAL_SECONDS = {
 }
 WRITER_LIFETIME_APPENDS = 300
 RING_SIZE = 8
+CONCURRENT_READ_COUNT = 64
 
 config = json.loads(Path(sys.argv[1]).read_text())
 workload_directory, output_directory = Path(sys.argv[2]), Path(sys.argv[3])
@@ -376,6 +377,25 @@ class Worker:
                 **({"is_wrong_hint": True} if is_wrong_hint else {}),
             )
 
+    def run_single_page_reader(self) -> None:
+        """Offers reads_per_s calls of one page each, and makes up for a delay of up to 1 s."""
+        assert isinstance(self.client, CppClient)
+        due_time = time.monotonic()
+        while self.wait_for_turn(due_time - time.monotonic()):
+            due_time = max(due_time, time.monotonic() - 1)
+            due_time += CONCURRENT_READ_COUNT / self.settings["reads_per_s"]
+            index = self.shared.acknowledged_index.value
+            keys = [self.choose_key(index, "page") for _ in range(CONCURRENT_READ_COUNT)]
+            self.record_call(
+                "read",
+                partial(self.client.request_keys, "single_pages", keys, end_lsns[index]),
+                keys=keys,
+                lsn=end_lsns[index],
+                hint=0,
+                position="latest",
+                call_count=len(keys),
+            )
+
     def run_new_clients(self) -> None:
         """Opens a new C++ client every 0.5 s, as a starting compute does, and reads one page."""
 
@@ -471,6 +491,12 @@ class Worker:
         process = multiprocessing.Process(target=lambda: sys.exit(not run_database(settings)))
         process.start()
         return process
+
+    def delete_database(self) -> None:
+        """Repeats a failed deletion once, as an operator does after a loss of etcd."""
+        arguments = ["database", "delete", self.database_name, "--force"]
+        if self.record_call("delete", partial(run_command, *arguments)) is None:
+            self.record_call("delete", partial(run_command, *arguments))
 
     def run_leases(self) -> None:
         lease_count = 0
@@ -688,6 +714,7 @@ def run_database(settings: JsonObject) -> bool:
         is None
     ):
         shared.is_stopped.value = True
+        admin.delete_database()
         return True
     processes[:0] = [
         start_worker(settings, "writer", settings["writer_library"], shared, "run_writer"),
@@ -704,6 +731,8 @@ def run_database(settings: JsonObject) -> bool:
         start_worker(settings, read_class, "python", shared, "run_reader", read_class)
         for read_class in ("page", "size", "future")
     ]
+    if settings.get("reads_per_s"):
+        processes.append(start_worker(settings, "single", "cpp", shared, "run_single_page_reader"))
     if settings.get("opens_new_clients"):
         processes.append(start_worker(settings, "new", "cpp", shared, "run_new_clients"))
     (output_directory / f"ready-{name}").touch()
@@ -718,11 +747,13 @@ def run_database(settings: JsonObject) -> bool:
             branch_process = branch
             break
     shared.is_stopped.value = True
-    for process in processes:
+    for process in list(processes):
         process.join(40)
         if process.is_alive():
             admin.record_call("hung_worker", partial(str, process.name))
             process.kill()
+            process.join()
+            processes.remove(process)  # The checker judges its hung_worker event.
     processes += [
         start_worker(settings, "sweep", "cpp", shared, "read_all_pages"),
         start_worker(settings, "sweep", "python", shared, "record_final_map"),
@@ -731,7 +762,7 @@ def run_database(settings: JsonObject) -> bool:
         process.join()
     (output_directory / f"ready-{name}").unlink()
     if not (output_directory / "stop").exists():
-        admin.record_call("delete", lambda: run_command("database", "delete", name, "--force"))
+        admin.delete_database()
     if branch_process:
         branch_process.join()
         processes.append(branch_process)

@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -86,9 +87,9 @@ def record_final_state(cluster: "LocalCluster") -> None:
         cluster.build_cli_command("database", "list"), capture_output=True, text=True
     )
     names = [database["name"] for database in json.loads(listing.stdout)["databases"]]
-    commands = [run_cli("scrub", "--rate-mib", "500")] + [
-        run_cli("audit", name, "--window-kib", "4096") for name in names
-    ]
+    commands = [run_cli("scrub", "--rate-mib", "500")]
+    with ThreadPoolExecutor(4) as executor:
+        commands += executor.map(lambda name: run_cli("audit", name, "--window-kib", "4096"), names)
     commands += [run_cli("database", "delete", name, "--force") for name in names]
     deadline = time.monotonic() + cluster.config.get("erasure_wait_seconds", 0)
     while list_objects() and time.monotonic() < deadline:

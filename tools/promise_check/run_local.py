@@ -8,6 +8,7 @@ in WORK_DIRECTORY/PROFILE-SEED.
 import argparse
 import base64
 import fcntl
+import hashlib
 import json
 import os
 import random
@@ -22,6 +23,7 @@ import time
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -93,7 +95,8 @@ class LocalCluster:
                 "log-server": profile["log_options"],
                 "shard-server": profile["shard_options"],
             },
-            "shard_worker_count": min(
+            "shard_worker_count": profile.get("shard_worker_count")
+            or min(
                 len(os.sched_getaffinity(0)) // 2,
                 max(
                     int(
@@ -112,7 +115,8 @@ class LocalCluster:
     def create_hosts(self) -> None:
         (self.run_directory / "logs").mkdir(parents=True)
         self.disk_directory.mkdir()
-        run_command("mount", "-t", "tmpfs", "-o", "size=8g", "tmpfs", self.disk_directory)
+        size_option = f"size={self.config.get('tmpfs_gib', 8)}g"
+        run_command("mount", "-t", "tmpfs", "-o", size_option, "tmpfs", self.disk_directory)
         self.config_file.write_text(json.dumps(self.config))
         issue_credentials(
             Path(self.config["bin_directory"], "pagestore"),
@@ -366,12 +370,24 @@ class LocalCluster:
     def build_cli_command(self, *arguments: object) -> list[str]:
         return node.build_cli_command(self.config, *arguments)
 
+    def request_object(self, method: str, name: str, content: bytes = b"") -> bytes | None:
+        """Sends one request to the cluster's MinIO. Returns None if it fails."""
+        keys = [node.BUCKET_ENVIRONMENT[f"MINIO_ROOT_{key}"] for key in ("USER", "PASSWORD")]
+        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--max-time", "20"]
+        command += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", ":".join(keys)]
+        command += ["--header", f"x-amz-content-sha256: {hashlib.sha256(content).hexdigest()}"]
+        command += ["--request", method, *["--data-binary", "@-"] * bool(content)]
+        url = f"{node.get_store_options(self.config)[3]}/{name}"
+        result = subprocess.run([*command, url], input=content, capture_output=True)
+        return None if result.returncode else result.stdout
+
+    def list_databases(self) -> list[JsonObject]:
+        """Returns nothing if the command fails."""
+        result = subprocess.run(self.build_cli_command("database", "list"), capture_output=True)
+        return list(json.loads(result.stdout or "{}").get("databases") or [])
+
     def find_log_leader(self) -> str:
-        listing = json.loads(
-            subprocess.run(self.build_cli_command("database", "list"), capture_output=True).stdout
-            or "{}"
-        )
-        database_name = random.choice(listing.get("databases") or [{"name": "none"}])["name"]
+        database_name = random.choice(self.list_databases() or [{"name": "none"}])["name"]
         result = subprocess.run(
             self.build_cli_command("database", "show", database_name), capture_output=True
         )
@@ -482,10 +498,13 @@ def prepare_work_directory(work_directory: Path) -> None:
         "minio": Path(shutil.which("minio") or REPOSITORY_DIRECTORY / ".tools/bin/minio"),
     }
     for name, path in programs.items():
-        (bin_directory / name).unlink(missing_ok=True)
-        (bin_directory / name).symlink_to(path.resolve(strict=True))
+        link = bin_directory / f"{name}.{os.getpid()}"  # Other runs can be using the former link.
+        link.symlink_to(path.resolve(strict=True))
+        link.replace(bin_directory / name)
     if not (bin_directory / "page_reader.so").exists():
         run_command(SOURCE_DIRECTORY / "build-page-reader.sh", bin_directory)
+    if not (library := bin_directory / "clock_offset.so").exists():
+        run_command("gcc", "-shared", "-fPIC", SOURCE_DIRECTORY / "clock_offset.c", "-o", library)
     if not (work_directory / "workload/oracle.pickle").exists():
         run_command(*build_module_command("record_workload", work_directory, 60))
 
@@ -509,27 +528,37 @@ def main() -> None:
         finally:
             cluster.run_actions(HOSTS, "kill")
         return
+    if PROFILES[options.profile].get("initial_program", "") is None:
+        sys.exit(f"profile={options.profile} needs PROMISE_CHECK_PREVIOUS_PROGRAM")
     if run_directory.exists():
         sys.exit(f"run_directory={run_directory} already exists")
     os.environ["PYTHONPATH"] = f"{REPOSITORY_DIRECTORY}:{REPOSITORY_DIRECTORY}/clients/python"
     os.environ["PROMISE_CHECK_LOG_SERVER_COUNT"] = str(3 + options.seed % 2)
     prepare_work_directory(work_directory)
     try:
-        run_command(
-            *["unshare", "--mount", "--net", "--pid", "--kill-child", "--mount-proc"],
-            *build_module_command("run_local", *sys.argv[1:]),
+        schedule_status = subprocess.run(
+            ["unshare", "--mount", "--net", "--pid", "--kill-child", "--mount-proc"]
+            + build_module_command("run_local", *sys.argv[1:]),
             env={**os.environ, "PROMISE_CHECK_ISOLATED": "1"},
-        )
+        ).returncode
     finally:
         for directory in [run_directory / "disks", *run_directory.glob("promise-snapshot-*")]:
             shutil.rmtree(directory, ignore_errors=True)
     if "PROMISE_CHECK_RECORDS_ONLY" in os.environ:
-        return
+        sys.exit(schedule_status)
     commands = [
         build_module_command("check_record", work_directory, run_directory / "record"),
         build_module_command("check_divergent", run_directory / "record"),
     ]
-    sys.exit(any([subprocess.run(command).returncode for command in commands]))
+    if PROFILES[options.profile].get("checks_planted_events"):
+        commands += [[*command, "--plant"] for command in commands]
+    with ThreadPoolExecutor() as executor:
+        run_checker = partial(subprocess.run, stdout=subprocess.PIPE, text=True)
+        results = list(executor.map(run_checker, commands))
+    sys.stdout.writelines(result.stdout for result in results)
+    if schedule_status:
+        sys.exit(f"the schedule is incomplete: exit status {schedule_status}")
+    sys.exit(any(result.returncode for result in results))
 
 
 if __name__ == "__main__":

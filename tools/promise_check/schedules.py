@@ -5,6 +5,7 @@ model.
 """
 
 import contextlib
+import glob
 import json
 import os
 import random
@@ -34,6 +35,7 @@ SHARD_HOSTS = ["shard-1", "shard-2", "shard-3"]
 HOSTS = ["store", *CONTROL_HOSTS, *LOG_HOSTS, *SHARD_HOSTS]
 SERVER_HOSTS = HOSTS[1:]
 EVERY_HOST = ["client", *HOSTS]
+LOAD_FACTOR = float(os.environ.get("PROMISE_CHECK_LOAD_FACTOR", 1))
 
 
 class ResourceBusyError(Exception):
@@ -45,9 +47,10 @@ class FaultInjector:
 
     def __init__(self, cluster: "LocalCluster") -> None:
         self.cluster, self.random = cluster, random.Random(cluster.config["seed"])
-        self.lock = threading.Lock()
+        self.lock, self.phase = threading.Lock(), cluster.config
         self.busy_resources: set[str] = set()
         self.snapshot_hosts: set[str] = set()
+        self.is_activated = False
 
     def resolve_hosts(self, target: str) -> list[str]:
         if target == "leader":
@@ -102,16 +105,18 @@ class FaultInjector:
             and hosts[0] in LOG_HOSTS
         )
         with self.lock_resources(
-            [name] if kind in ("slow_link", "flaky") else hosts + ["log disks"] * damages_log_disk
+            [name]
+            if kind in ("slow_link", "flaky", "step_clock")
+            else hosts + ["log disks"] * damages_log_disk
         ):
             self.cluster.wait_for_operation()
-            duration_seconds = self.random.choice(self.cluster.config["fault_seconds"])
+            duration_seconds = self.random.choice(self.phase["fault_seconds"])
             event = {"name": name, "target": ",".join(hosts), "start": time.time()}
             event["detail"] = getattr(self, f"inject_{kind}")(hosts, duration_seconds)
             event["end"] = time.time()
             with open(self.cluster.run_directory / "record/faults.jsonl", "a") as file:
                 file.write(json.dumps(event) + "\n")
-            if damages_log_disk:
+            if damages_log_disk and self.phase.get("waits_for_repair", True):
                 for host in hosts:
                     self.wait_for_repair(host, kind in ("corrupt", "damage"))
 
@@ -383,11 +388,38 @@ class FaultInjector:
         for path in self.random.sample(paths, min(len(paths), 2)):
             path.unlink(missing_ok=True)
 
+    def inject_corrupt_retained(self, _hosts: list[str], _duration_seconds: float) -> str:
+        """Flips a bit in S3 objects of the databases named kept*, which retain their whole logs."""
+        bucket_directory = self.cluster.disk_directory / "store/store/pages"
+        names = [
+            name
+            for database in self.cluster.list_databases()
+            if database["name"].startswith("kept")
+            for name in glob.glob(f"databases/{database['id']}/shards/*", root_dir=bucket_directory)
+        ]
+        damaged_count = 0
+        for name in self.random.sample(names, min(len(names), 16)):
+            if content := bytearray(self.cluster.request_object("GET", name) or b""):
+                content[self.random.randrange(len(content))] ^= 1 << self.random.randrange(8)
+                damaged_count += self.cluster.request_object("PUT", name, content) is not None
+        if not damaged_count:
+            raise RuntimeError(f"none of {len(names)} objects could be damaged")
+        return f"damaged_count={damaged_count}"
+
     def inject_unmount(self, _hosts: list[str], duration_seconds: float) -> None:
         directory = self.cluster.config["store_directory"]
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", directory], check=True)
         time.sleep(duration_seconds)
         subprocess.run(["umount", "--lazy", directory], check=True)
+
+    def inject_step_clock(self, hosts: list[str], duration_seconds: float) -> str:
+        """The wall clock of the host's node is wrong for a while."""
+        offset_seconds = self.random.choice(self.phase["clock_offset_seconds"])
+        with open(self.cluster.run_directory / f"logs/{hosts[0]}.clock", "r+b") as file:
+            os.pwrite(file.fileno(), offset_seconds.to_bytes(8, "little", signed=True), 0)
+            time.sleep(6 + 2 * duration_seconds)
+            os.pwrite(file.fileno(), bytes(8), 0)
+        return f"offset_seconds={offset_seconds}"
 
     def inject_stall(self, hosts: list[str], duration_seconds: float) -> None:
         self.cluster.stall_disk(hosts[0], duration_seconds)
@@ -523,6 +555,7 @@ class FaultInjector:
                 self.restart_with_program(name, next_program)
         while not self.run_cli("version", "activate", "8"):
             time.sleep(1)
+        self.is_activated = True
         print("activated version=8", flush=True)
 
     def inject_etcd_loss(self, _hosts: list[str], duration_seconds: float) -> str:
@@ -568,11 +601,23 @@ class FaultInjector:
 
 
 def run_faults(cluster: "LocalCluster", duration_seconds: float) -> None:
-    injector, profile, deadline = (
-        FaultInjector(cluster),
-        cluster.config,
-        time.monotonic() + duration_seconds,
-    )
+    """Each of a profile's phases overrides its settings for a share of duration_seconds."""
+    injector = FaultInjector(cluster)
+    for overrides in cluster.config.get("phases", [{"name": "all", "share": 1}]):
+        injector.phase, start_time = cluster.config | overrides, time.time()
+        run_phase(injector, duration_seconds * overrides["share"])
+        with open(cluster.run_directory / "record/phases.jsonl", "a") as file:
+            event = {"name": overrides["name"], "start": start_time, "end": time.time()}
+            file.write(json.dumps(event) + "\n")
+    time.sleep(max(0, 20 - injector.phase["quiet_seconds"]))
+    while os.path.exists(cluster.run_directory / "hold"):  # Keeps the cluster for an inspection.
+        time.sleep(1)
+
+
+def run_phase(injector: FaultInjector, duration_seconds: float) -> None:
+    """A phase with an upgrade lasts at least until the activation."""
+    cluster, profile = injector.cluster, injector.phase
+    deadline = time.monotonic() + duration_seconds
 
     def run_sequence(end_time: float) -> None:
         while time.monotonic() < end_time:
@@ -588,8 +633,9 @@ def run_faults(cluster: "LocalCluster", duration_seconds: float) -> None:
                 time.sleep(injector.random.uniform(0, 2))
 
     pending_names: list[str] = []
-    if "initial_program" in profile:
-        threading.Thread(target=injector.run_upgrade, daemon=True).start()
+    upgrade = threading.Thread(target=injector.run_upgrade, daemon=True)
+    if profile.get("has_upgrade"):
+        upgrade.start()
     time.sleep(profile["warm_up_seconds"] if profile["faults"] else duration_seconds)
     while time.monotonic() < deadline:
         with ThreadPoolExecutor() as executor:
@@ -618,9 +664,10 @@ def run_faults(cluster: "LocalCluster", duration_seconds: float) -> None:
                     + "\n"
                 )
         time.sleep(profile["quiet_seconds"])
-    time.sleep(max(0, 20 - profile["quiet_seconds"]))
-    while os.path.exists(cluster.run_directory / "hold"):  # Keeps the cluster for an inspection.
-        time.sleep(1)
+    if profile.get("has_upgrade"):
+        upgrade.join(300)
+        if not injector.is_activated:
+            raise RuntimeError("the upgrade has not activated version=8")
 
 
 def make_database(name: str, **settings: Any) -> JsonObject:
@@ -1402,6 +1449,7 @@ PROFILES["identity_logs"] = PROFILES["swapped_disks"] | {
 }
 PROFILES["upgrade"] = DEFAULT_PROFILE | {
     "initial_program": os.environ.get("PROMISE_CHECK_PREVIOUS_PROGRAM"),
+    "has_upgrade": True,
     "uses_s3": False,
     "concurrent_fault_count": 1,
     "quiet_seconds": 12,
@@ -1478,4 +1526,129 @@ PROFILES["long_single"] = PROFILES["single"] | {
 PROFILES["lost_objects_real"] = PROFILES["lost_objects"] | {
     "families": [],
     "databases": [make_database("alpha", log_mb_per_s=1.5, branch_seconds=15, shard_count=2)],
+}
+PROFILES["clocks"] = PROFILES["identity"] | {
+    "clock_offset_seconds": [
+        sign * seconds for sign in (1, -1) for seconds in (30, 7200, 400 * 86400)
+    ],
+    "concurrent_fault_count": 3,
+    "controller_options": FAST_OPTIONS,
+    "faults": [f"step_clock:{target}" for target in ("leader", "shard", "active")] * 4
+    + PROCESS_FAULTS
+    + ["wipe:shard", "wipe:log"],
+}
+PROFILES["clocks_s3"] = PROFILES["clocks"] | {"uses_s3": True}
+# Shards flush, merge and upload layers that they cannot publish.
+PROFILES["long_outages"] = DEFAULT_PROFILE | {
+    "databases": [],
+    "shard_image_mib": 200,
+    "log_image_mib": 2000,
+    "controller_options": FAST_OPTIONS,
+    "shard_options": ["--memory-mib=192", "--compaction-fanout=2"],
+    "fault_seconds": [2, 10, 25],
+    "burst_seconds": 40,
+    "faults": ["kill_etcd:controls", "isolate:store", "kill:store"] * 2
+    + ["kill:shard", "terminate:shard", "power_loss:shard", "partition:shard", "fill:shard"],
+    "families": [
+        make_family(
+            "a",
+            log_mb_per_s=4,
+            max_block_count=600,
+            record_counts=[10, 60],
+            database_count=2,
+            branch_seconds=20,
+            wide_reader_count=1,
+            read_interval_seconds=0.06,
+        )
+    ],
+}
+# Reads of long chains wait for the object store, and are hedged.
+PROFILES["slow_store"] = PROFILES["long_chains"] | {
+    "uses_s3": True,
+    "concurrent_fault_count": 3,
+    "controller_options": FAST_OPTIONS,
+    "faults": ["slow_link:store", "packet_loss:store", "pause:store", "wipe:shards"] * 2
+    + ["kill:shard", "terminate:shard"],
+}
+# A database is replaced when it has all of the WAL, so the offered load exceeds min_load.
+PROFILES["loaded"] = DEFAULT_PROFILE | {
+    "min_load": {"log_mb_per_s": 60, "reads_per_s": 10000},
+    "checks_planted_events": True,
+    "tmpfs_gib": 40,
+    "log_image_mib": 6000,
+    "shard_image_mib": 6000,
+    "log_options": ["--memory-mib=2048"],
+    "shard_options": ["--memory-mib=4096", "--workers=4"],
+    "shard_worker_count": 4,
+    "warm_up_seconds": 0,
+    "quiet_seconds": 12,
+    "databases": [
+        make_database("kept", log_mb_per_s=0.4, retention_seconds=3600, operation_seconds=6),
+        *(
+            make_database(
+                f"load{letter}",
+                shard_count=2,
+                stripe_size=stripe_size,
+                retention_seconds=5,
+                log_mb_per_s=LOAD_FACTOR * log_mb_per_s,
+                reads_per_s=LOAD_FACTOR * 4000,
+                chunks_per_append=[1, 3, 6],
+                operation_seconds=6,
+                branch_seconds=branch_seconds,
+                read_interval_factor=3 / LOAD_FACTOR,
+            )
+            for letter, stripe_size, log_mb_per_s, branch_seconds in (
+                ("a", 2048, 30, 1e9),
+                ("b", 256, 24, 20),
+                ("c", 2048, 19, 1e9),
+                ("d", 2048, 15, 1e9),
+                ("e", 16, 12, 30),
+                ("f", 256, 10, 40),
+            )
+        ),
+    ],
+    "families": [make_family("a", log_mb_per_s=0.3, database_count=2, read_interval_seconds=0.05)],
+    "phases": [
+        {
+            "name": "single",
+            "share": 0.25,
+            "warm_up_seconds": 10,
+            "faults": PROCESS_FAULTS,
+            "concurrent_fault_count": 1,
+            "burst_seconds": 0.1,
+            "fault_seconds": [1, 4],
+            "quiet_seconds": 10,
+        },
+        {"name": "overlap", "share": 0.4, "fault_seconds": [0, 0.5, 1.5, 3, 6]},
+        {
+            "name": "bit_rot",
+            "share": 0.15,
+            "faults": ["corrupt_retained:store", "corrupt:shards", "wipe:shards"],
+            "concurrent_fault_count": 1,
+            "fault_seconds": [0],
+        },
+        {
+            "name": "metadata",
+            "share": 0.2,
+            "faults": ["etcd_loss:all"],
+            "concurrent_fault_count": 1,
+            "burst_seconds": 1,
+            "fault_seconds": [0, 1],
+            "quiet_seconds": 25,
+        },
+        {  # One fault, which the final scrub repairs.
+            "name": "journal_bit_rot",
+            "share": 0.001,
+            "faults": ["corrupt:log"],
+            "concurrent_fault_count": 1,
+            "waits_for_repair": False,
+        },
+    ],
+}
+PROFILES["loaded_upgrade"] = PROFILES["loaded"] | {
+    "initial_program": PROFILES["upgrade"]["initial_program"],
+    "phases": [
+        {"name": "upgrade", "share": 0, "has_upgrade": True, "faults": []},
+        *PROFILES["loaded"]["phases"],
+    ],
 }
