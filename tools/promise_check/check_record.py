@@ -37,6 +37,8 @@ SLOW_CALL_SECONDS, MAX_CALL_SECONDS = 5.5, 31
 # Calls must succeed again from this time after the end of a fault.
 RECOVERY_SECONDS = 10
 RETENTION_DELAY_SECONDS = 15
+# The faults during which a node may refuse to run.
+FAULTS_BY_EXIT_STATUS = {1: ("etcd_loss", "unmount"), 2: ("replace", "clone")}
 RECOVERY_LEASE_SECONDS = 3600  # `metadata recover` leases the retention LSN of each database.
 # The faults through which appends and reads continue, at most with a failover.
 TOLERATED_FAULT_PATTERN = re.compile(
@@ -453,13 +455,10 @@ class Checker:
                         self.counts["longest SIGTERM milliseconds"],
                         int(1000 * (exit_time - signal_time)),
                     )
-                elif not (number == 9 and status == 137) and not (
-                    status == 1
-                    and any(
-                        fault["name"].startswith(("etcd_loss", "unmount"))
-                        and fault["start"] < exit_time < fault["end"] + 1
-                        for fault in self.faults
-                    )
+                elif not (number == 9 and status == 137) and not any(
+                    fault["name"].startswith(FAULTS_BY_EXIT_STATUS.get(status, ()))
+                    and fault["start"] < exit_time < fault["end"] + 1
+                    for fault in self.faults
                 ):
                     self.violations["unexpected exit of a node"].append(
                         f"{format_time(exit_time)} {line}"

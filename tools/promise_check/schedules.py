@@ -284,6 +284,8 @@ class FaultInjector:
         os.close(descriptor)
         time.sleep(0.5)
         shutil.rmtree(former_directory, ignore_errors=True)
+        # The replacement has exited if the former process answered its probe.
+        self.cluster.run_actions(hosts, "start")
         return None
 
     def inject_clone(self, hosts: list[str], duration_seconds: float) -> str | None:
