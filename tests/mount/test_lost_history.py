@@ -63,6 +63,7 @@ def test_overlay_mounts_after_expiry_of_lease(start_server, create_database, scr
             raise
 
 
+@pytest.mark.expects_events("lease_failed")
 @pytest.mark.parametrize("uses_snapshot", [False, True], ids=["new", "snapshot"])
 def test_running_mount_refuses_pages_of_a_replaced_cluster(
     start_server, start_cluster, scratch_directory, uses_snapshot

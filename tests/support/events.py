@@ -10,10 +10,10 @@ WARNING_NAMES = {
     "mismatched_page_replaced",
     "page_not_checked",
 }
-# An outage, a timeout or a deletion causes these, so whether they appear depends on timing.
+# An outage or a timeout causes these, so whether they appear depends on timing.
 TRANSIENT_PATTERN = re.compile(
     r"\b(catalog_load_failed|lease_failed|object_store_unconfirmed)\b.*\berror\W+"
-    r"(not found|not leader|overloaded|timeout|unauthenticated|unavailable|wrong shard)"
+    r"(not leader|overloaded|timeout|unauthenticated|unavailable|wrong shard)"
 )
 PATTERNS = (
     re.compile(r'"level":"(warning|error)",.*?"event":"(\w+)"'),
