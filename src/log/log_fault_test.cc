@@ -254,10 +254,10 @@ void check_seeds(uint64_t default_seed_count, const LinkLimitOptions& link_limit
   EXPECT_GT(total.acknowledged_count, seed_count);
 }
 
-TEST(LogFaultTest, AcknowledgedEntriesSurviveAndReplicasAgree) { check_seeds(100, {}); }
+TEST(LogFaultTest, AcknowledgedEntriesSurviveAndReplicasAgree) { check_seeds(200, {}); }
 
 TEST(LogFaultTest, EntriesSurviveWhileCompressionAndDelegationStartAndEnd) {
-  check_seeds(30, {.window_duration = 20ms,
+  check_seeds(60, {.window_duration = 20ms,
                    .min_busy_fraction = 0.01,
                    .min_bytes_per_second = 0,
                    .relief_duration = 300ms});

@@ -3,10 +3,8 @@
 import time
 
 from tests.faults.minio import CREDENTIALS
-from tests.support.cluster import read_peak_memory_ratio
+from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio
 
-# Without any bound on chains, the ratio exceeds 6 within 6 s of the end of the outage.
-MAX_MEMORY_RATIO = 2
 WORKLOAD = """
 duration_seconds = 600
 warmup_seconds = 0
@@ -37,7 +35,7 @@ def test_reads_that_queue_during_an_outage_take_bounded_memory(
     def check_memory_for(duration_seconds):
         for _ in range(10 * duration_seconds):
             time.sleep(0.1)
-            assert 0 < read_peak_memory_ratio(server_pid) < MAX_MEMORY_RATIO
+            assert 0 < read_peak_memory_ratio(server_pid) <= MEMORY_CAP_FACTOR
 
     check_memory_for(15)
     cluster.kill_node("shard-2")
