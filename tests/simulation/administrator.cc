@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
+#include "metadata/backup.h"
 #include "metadata/kept_objects.h"
+#include "storage/format/manifest.h"
 #include "tools/generator/compute.h"
 
 namespace pagestore::simulation {
@@ -15,6 +19,32 @@ template <typename Map>
 std::string find_first_key(const Map& map, const std::string& prefix) {
   const auto entry = map.lower_bound(prefix);
   return entry != map.end() && entry->first.starts_with(prefix) ? entry->first : "";
+}
+
+// Returns the files that the stored manifests and backups of databases without a record name.
+std::set<std::string> list_files_of_omitted_databases(Simulator& simulator) {
+  const auto& entries = simulator.get_metadata_store_state().entries;
+  std::set<std::string> names;
+  const auto add_files = [&](DatabaseId database_id, const Buffer& content) {
+    const Result<storage::Manifest> manifest = storage::decode_manifest(content);
+    if (!manifest || entries.contains(make_database_key(database_id))) return;
+    for (const storage::LayerInfo& layer : manifest->layers) {
+      layer.visit_files([&](const storage::FileInfo& file) {
+        if (storage::parse_database_id(file.name) != database_id) names.insert(file.name);
+      });
+    }
+  };
+  for (const auto& [name, content] : simulator.get_object_store_state().objects) {
+    if (name.find(".manifest") != std::string::npos)
+      add_files(storage::parse_database_id(name), content);
+    if (!name.starts_with(kDatabaseBackupPrefix)) continue;
+    const auto backup = decode_versioned<DatabaseBackup>(DatabaseBackup::kFormat, content);
+    if (!backup) continue;
+    const DatabaseRecord record = backup->decode_database().value();
+    if (record.is_deleted) continue;
+    for (const DatabaseBackup::Shard& shard : backup->shards) add_files(record.id, shard.manifest);
+  }
+  return names;
 }
 
 }  // namespace
@@ -104,12 +134,14 @@ std::string Administrator::find_remaining_name(DatabaseId database_id) const {
   // What an abandoned or omitted branch has inherited stays, and with it the owner's record.
   auto objects = simulator_.get_object_store_state().objects;
   const std::string prefix = fmt::format("databases/{}/", database_id);
+  const std::set<std::string> inherited_names = list_files_of_omitted_databases(simulator_);
   size_t kept_count = 0;
   for (const auto& [key, entry] : entries) {
     if (!key.starts_with(kKeptObjectPrefix)) continue;
     const KeptObjectsRecord record = decode_record<KeptObjectsRecord>(entry).value().record;
     for (const std::string& name : record.object_names) {
-      if (name.starts_with(prefix)) kept_count += objects.erase(name);
+      if (name.starts_with(prefix) && inherited_names.contains(name))
+        kept_count += objects.erase(name);
     }
   }
   if (kept_count == 0 && entries.contains(make_database_key(database_id))) {
