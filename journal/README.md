@@ -171,6 +171,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Independent tests of the fixes after 0.3.0](independent-tests-of-fixes.md)
 - [Suspected bugs](suspected-bugs.md)
 - [Outcome of the losses that were known at 0.3.0](outcome-of-known-losses.md)
+- [Outcome of the other bugs that were known at 0.3.0](outcome-of-known-bugs.md)
 - [An independent test of the core of 0.3.0](independent-test-of-core.md)
 - [A second independent test of the core](independent-test-of-core-2.md)
 - [A third independent test of the core](independent-test-of-core-3.md)

@@ -442,7 +442,7 @@ All had 16 cores of a machine with 100 to 160 runnable threads. **None reached h
 - In seed 5, reads of one database took 6 to 9 s for 20 s, after a kill and a restart of one shard server, while its secondary dropped tails of 75 to 80 MB. That resembles the
   [stall of rolling restarts](main-job-steps.md#regressions-and-open-stalls). The cause was not established, and that run did not measure the servers' wait for a CPU.
 - My first rule for replicas allowed a lag of 10 s, and seed 6 reported 92 reads. In the two episodes that I read, replay stood still exactly during the replica's first snapshot query,
-  as a stock standby's does for a pinned page. The rule now adds the time of those queries, which have their own limit. Nobody else has reviewed that change.
+  as a stock standby's does for a pinned page. The rule now adds the time of those queries, which have their own limit. [A review](independent-test-of-core-3.md#review-of-the-limit-on-a-replicas-lag) found that this permits any lag. `tests/compute/test_replica_lag.py` replaces it, and adds only `max_standby_streaming_delay`.
 - `scripts/check-rolling-upgrade.sh` passed its 11 tests with 99597a85's change.
 
 Earlier scripted cases, one run each:

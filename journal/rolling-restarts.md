@@ -60,6 +60,7 @@ With 16 it gained nothing: 400 against 381 replays. Most moves have another caus
 
 - Why a flush of a few tens of MB takes 4 to 6 s on that VM was not traced. The suspects are the bases of its images, for which each step waits up to 2 s, and the device budget, whose rate grows by a factor of e in 3 s.
 - If both replicas of a shard are killed within one flush, reads still wait for the replay of up to 1 GiB. A lower `max_unflushed_log_bytes` would shorten that at the cost of more layers; it was not tried.
+  `ReplicaChangeTest.ReadIsFastAfterBothReplicasRestartWithinOneFlush` is expected to fail: its read takes 11 s on limited links, and under 2 s if the flush has ended.
 - The controller already repairs active databases first, so elections were not changed. Those of idle logs are not paced.
 - A shard server's planned stop does not wait for the replay of another server's shards that have one replica.
 - `fleet-restart.toml` has not been run at its full size with these changes.

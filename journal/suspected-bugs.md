@@ -1,7 +1,7 @@
 # Suspected bugs
 
 Ways to break a promise that were read in the code or seen once, and that nobody has reproduced. The README has the [known issues](../README.md#known-issues).
-The rows come from a review of the project's documents at release 0.3.0, by a model. [A table](outcome-of-known-losses.md) says which leads to a loss have been tried since.
+The rows come from a review of the project's documents at release 0.3.0, by a model. Two tables say what has become of [the losses](outcome-of-known-losses.md) and [the other bugs](outcome-of-known-bugs.md) since.
 
 ## Leads to a loss or a wrong answer
 
@@ -29,24 +29,21 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 
 | What happens | Evidence | Source |
 |---|---|---|
-| Reads that queue during a failover in an S3 outage took a starved server to 1.3 times its budget, before the allocator had its settings for small budgets. | seen once; not in 56 later runs, nor in 4 with half the budget and 20 times the FSM reads | journal/bugs/bug-queued-reads-exhaust-memory.md |
-| The limits on history and FSM requests apply to each connection, so many connections exceed the budget; four reached 2.4 times it before the last reduction. The history of one key is built whole. | by reading | journal/bugs/bug-history-request-exhausts-memory.md |
-| Each connection takes up to 200 KiB outside the budget, which is 3.1 GiB for a worker's 16,384. Received stream frames are not charged, and the early frames of stalled logs (16 MiB for each replica) have no limit in sum. | by reading | docs/limits.md, journal/bugs/bug-excess-appends-exceed-memory-budget.md, journal/early-frames.md |
-| A failed allocation on a client library's own thread aborts the calling program. | by reading | src/client/behavior.md |
+| Reads that queue during a failover in an S3 outage took a starved server to 1.3 times its budget, before the allocator had its settings for small budgets. | seen once; not in 68 later runs, nor in 4 with half the budget and 20 times the FSM reads | journal/bugs/bug-queued-reads-exhaust-memory.md |
+| With data larger than memory, four concurrent faults took a shard server of 128 MiB to 1.4 times its budget. | seen once; not in 5 later runs | journal/unexplained-stalls.md |
+| The history of one key is built whole, outside the budget. | by reading | journal/bugs/bug-history-request-exhausts-memory.md |
+| Received stream frames are not charged, and the early frames of stalled logs (16 MiB for each replica) have no limit in sum. | by reading | journal/bugs/bug-excess-appends-exceed-memory-budget.md, journal/early-frames.md |
 
 ## Hangs and failed calls
 
 | What happens | Evidence | Source |
 |---|---|---|
-| In an outage of the store, flushes and merges of unpublished layers evict layers that reads need from a full cache. | by reading | journal/bugs/bug-compaction-evicts-published-layers.md, journal/independent-tests.md |
-| A new primary that has only some of its layers when the store fails keeps the shard for the catch-up timeout of 10 minutes. A later fix for migrations has no test. | by reading | journal/bugs/bug-degraded-successor-stays-primary.md, journal/bugs/bug-failover-drops-cache-in-store-outage.md |
 | After all shard servers lost their disks during an outage of the store, one replay stopped for over 5 s and 1,016 reads failed. After an upgrade from 0.2.0 during such an outage, cached layers were not served. | seen once | journal/unreleased-work.md, journal/independent-tests.md |
 | In an outage, a long chain of local layers can wait behind chains that need the store, if it is of an FSM key or 64 hedges have stalled. | by reading | journal/bugs/bug-queued-reads-exhaust-memory.md |
 | Waiting appends of a log without a majority may cause refusals for the worker's other logs. Stalled clients get the scans of healthy ones refused for 2 s, and all tokens for the whole cluster count as one database. | by reading | journal/independent-tests.md, journal/bugs/bug-unread-replies-exceed-memory-budget.md |
 | A lookup of spilled barriers reads on the event loop, so a stalled disk stops the worker. | by reading | journal/independent-tests.md, src/storage/version/spill_file.h |
 | A repair that keeps failing transiently fails every `scrub`. That is intended while its cause lasts, since the damage is not repaired; no failure without a cause is known. | by reading | journal/independent-tests.md |
 | A layer that an earlier release has repaired keeps its narrowed barrier, which fails reads of FSM pages after the upgrade. Release 0.3.0 has the fix, so this needs a repair by 0.2.1 or earlier, which has not been run. | by reading | journal/bugs/bug-repair-narrows-drop-barrier.md, journal/database-validation.md |
-| A shard server stays primary if its large packets are lost only on the path to clients, so every read of a page fails. | by reading | journal/reconciler.md (Large packets) |
 | A rebalancing move to a server without the object store blocked `node drain` for over 60 s. By the code, a migration waits 10 minutes for a degraded target, its second wait ignores a stalled or cut-off successor, and a prefetch of over 20 s loses its source. | seen once | journal/independent-tests.md, journal/bugs/bug-move-during-store-outage.md |
 | A failover that is prepared just before an outage may commit after it, although obsolete. | by reading | journal/independent-tests.md |
 | A joining log member without etcd or peers is never replaced, and a failover never uses a draining server. A controller that reaches one server of each role keeps its term, and shards that only FSM reads need never fail back. | by reading | journal/independent-tests.md, journal/bugs/bug-controller-without-object-store.md |
@@ -56,10 +53,11 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | A read-back that fails more often than every 4 minutes retains the database's log until that ends. A merge whose catch-up needs over 10 minutes is aborted, and any split cancels one. | by reading | journal/read-back.md, journal/bugs/bug-merge-outlasts-its-command.md |
 | A query on a read replica waited for over three minutes under truncations and `VACUUM FULL`, in one of two runs. A deadlock of stock PostgreSQL with `max_standby_streaming_delay = -1` has that symptom. | seen once | journal/compute-replicas.md (Independent test), journal/independent-test-of-connectors-3.md |
 | A rewrite of a system catalog fails with `No space left on device` while slots need over 512 KiB of mappings. Residuals that exceed the quota by 4 GiB, as after a large index build, replace the server, which ends every connection. | by reading | docs/compute.md, src/compute/behavior.md |
-| `bench.compute_failover` had not ended after 130 s; whether it was slow or stuck is unknown. The next run took 146 s. | seen once | journal/main-job-steps.md, journal/promise-check.md |
 | **Capacity.** On 48 saturated servers, 6 of 144 writers got no acknowledgement for 30 s. Above a worker's capacity, appends lose a third of their throughput. | seen once | journal/scale-out.md, docs/limits.md |
+| An FSM read took 6.5 s after all shard servers had lost their disks. | seen once; not in 3 later losses | journal/unexplained-stalls.md |
+| A rolling upgrade delayed reads by up to 11 s on a loaded machine. | seen once; not in 2 later runs | journal/unexplained-stalls.md |
 | Under the main job, a branch took 8.6 s instead of under 1 s. | seen once | docs/performance.md (Branches) |
-| Six stalls: a hot shard refused reads for 30 s before any fault; retention stalled and 31,000 reads failed; two first scrubs took 100 s; a log fell to 1 MB/s for 10 s; two shard servers stopped answering; and 5 of 33 hand-overs timed out. | seen once | journal/unexplained-stalls.md |
+| Six stalls: a hot shard refused reads for 30 s before any fault; retention stalled and 31,000 reads failed; two first scrubs took 100 s; a log fell to 1 MB/s for 10 s; two shard servers stopped answering; and 5 of 33 hand-overs timed out. | seen once; not in later runs | journal/unexplained-stalls.md |
 | One read across a power loss of all log servers took 20.6 s, and a cutover of 268 million pages 1.9 s. A migration stalled in seed 131 of `CorruptionTest`, and one run with the allocator's hooks failed with an unrecorded error. | seen once | journal/unreleased-work.md (Delays), journal/read-leases.md, journal/extent-hooks.md |
 | With a small disk cache and little CPU, merges took over two minutes, and a branch timed out after 120 s. Two FSM reads of deep branches timed out after 30 s. | seen once | journal/independent-test-of-core-3.md |
 | Without a controller, a lookup of a renamed database can fail, and a sealed shard asks no warm replica of its successor. | by reading | journal/independent-test-of-core-3.md |
@@ -70,7 +68,6 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 |---|---|---|
 | Barriers of drops, truncations and database copies go to shards that own no page of them, where the brief says "exactly the shards". An independent reader judged that a breach; P6 got an exception. | by reading | journal/gaps-and-contradictions.md (gap 2), docs/architecture.md |
 | After `--from-archive`, a scrub of the cluster fails until each `NAME-lost-ID` is deleted. | by reading | journal/recovery-from-archive.md, docs/operations.md |
-| A rollback of etcd that loses only publications is not detected, and a running primary then cannot publish until it restarts. | by reading | journal/metadata-recovery.md (What remains) |
 | The periodic scrub reads 8 MiB/s, so a worker's daily pass over 2 TB takes three days. The background audit samples 16 pages in 5.5 s and no state pages; the brief asks that rot and replay bugs be caught across 10^10 pages. | by reading | src/integrity/behavior.md (Scrub, Audit) |
 | A source's replication slot stays, and retains WAL until its disk is full, after a killed import, a deleted database or a follower's removal. A warning or a manual step stands in place of a fix. | by reading | docs/postgresql.md, journal/tenants.md (Follower) |
 | `PagestoreReadsFailing` misses timeouts of whole requests. | by reading | journal/independent-tests.md, deploy/alerts.yml |

@@ -81,7 +81,7 @@ For each change, a model that had not written it compared the test with its form
 |---|---|---|
 | `CommitRuleTest` | Covers every combination of damaged last frames, and expects two writes for a commit | Stricter for safety. **Weaker for availability, and restored as an expected failure:** `LogContinuesFromTheOnlyIntactCopyOfAUnanimousEntry` has the 45 combinations that no longer had to continue, of which 24 stop the log |
 | `AbridgedChunkTest` | Its bounds on sizes apply to the form without a trailer | **Weaker, and restored:** the size with a trailer and its retained size have bounds again |
-| `log_fault_test.cc`, `FaultInjector` | Half of the rollbacks also remove etcd's copy of the journal's end | They cover both kinds, with half as many undetected ones for each seed |
+| `log_fault_test.cc`, `FaultInjector` | Half of the rollbacks also remove etcd's copy of the journal's end | They cover both kinds, with half as many undetected ones for each seed. **Restored** in `log_fault_test.cc`, which runs twice the seeds. The cluster's simulation keeps its 1,000 |
 | `FleetTest` | Waits 2 s instead of 1 s for the last markers, and lets `cluster-time` change | As strict: the same number of marker writes. Two advances can take over 1 s |
 | `FailoverTest.PlannedStopWaits...` | Flushes first, and asserts that the secondary is behind | Stricter. The tail's length had depended on the schedule; no case has a long one |
 | `BranchTest.FindingReachesExactly...` | Starts its finding in the parent | As strict with its new sibling. No case has a branch that finds inherited evidence |
@@ -98,7 +98,7 @@ For each change, a model that had not written it compared the test with its form
 | `bounded_work_test.cc` | Reads a leaf without the new check of its evidence, which has a test of its own | **Weaker, and restored:** random histories bound a client's read of a leaf again, with the former limits on pieces and blocks. It reads 10 keys instead of 6, after the short history and after the long one |
 | `backpressure_test.cc` | The writer's window is 256 KiB again, instead of 120 KiB, since a commit takes two writes again | As strict: about the same load. With one write, a window of 128 KiB or a latency of 20 ms each failed one case, which was not recorded. With two writes, either halves the writer to 5 MB/s, and two or three cases fail because their fault then slows nothing: the standby keeps up, or no pressure arises in time. 120 or 128 KiB at 5 ms, and 288 or 320 KiB at 10 ms, pass |
 | `model_test.cc` | Branches under object damage, and fails on a primary's `corruption` | Stricter. Between a merge and the next backup, only the runs with object loss damage the merged manifest, and they accept `corruption` |
-| The simulator's check that a deletion erases everything | Exempts the objects that a recovery has listed as [inherited by an omitted branch](bugs/bug-omitted-branch-loses-shared-layers.md), and then their owner's record | The former check required that loss, in seeds 5, 540 and 700. As strict in runs without such a branch. **Weaker** in the others: it trusts the recovery's list. **Restored** outside the random runs, by `test_deletion_keeps_only_the_layers_that_an_abandoned_branch_has_inherited`, which does not read that list |
+| The simulator's check that a deletion erases everything | Exempts the objects that a recovery has listed as [inherited by an omitted branch](bugs/bug-omitted-branch-loses-shared-layers.md), and then their owner's record | The former check required that loss, in seeds 5, 540 and 700. As strict in runs without such a branch. **Weaker** in the others: it trusts the recovery's list. **Restored:** a listed object is now exempt only if a stored manifest of a database without a record names it. `test_deletion_keeps_only_the_layers_that_an_abandoned_branch_has_inherited` does not read that list either |
 | `test_abandoned_branch_survives_the_deletion_of_its_parent`, `test_abandoned_history_is_not_recovered_without_a_warning` | Were expected failures. The first waits for the erasure instead of 30 s, and reads the branch; the second waits for the leader's upload, and has a case without it | Stricter |
 | `test_manual.py` | Finds the known issues in the README | As strict |
 | `simulated_seeds` | Omitted [seed 268](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) | Restored |
@@ -112,7 +112,7 @@ For each change, a model that had not written it compared the test with its form
 | The comparison in `newest_source.cc` | Ignores `history_start_lsn` of any absent key, not only of a size, and now compares sizes | **Stricter for sizes; the former check of absent pages was wrong,** by two readers. [Two correct replays can differ there](bugs/bug-absent-key-differs-in-history-start.md), and a barrier that hides a version still changes the page or size. Either side can have the barrier, so no one-sided check can detect a false one on a page without a version |
 | The three deletion tests of `tests/faults/test_ancestor_logs.py` | Set the hook `hold.ancestor_check`, and so run `pagestore_testing` | As strict, by a second reader: same steps and assertions. The hook precedes the branch's creation, so only the deletion can make the finding, as before [the new check](bugs/bug-branch-ignores-idle-parent.md) |
 | `test_sealed_shard_refuses_a_contradicted_page` | Waits until no shard is open before the kill | As strict. Same assertions, and no child can now find the evidence by opening at the restart |
-| `test_readers_of_a_large_record_fit_the_budget` | A budget of 480 MiB instead of 384 | A higher cap, of 576 MiB, which the recorded 822 MiB without the fix still exceeds. Three runs peaked at 0.88 to 0.90 times the budget |
+| `test_readers_of_a_large_record_fit_the_budget` | A budget of 480 MiB instead of 384 | A higher cap, of 576 MiB, which the recorded 822 MiB without the fix still exceeds. Three runs peaked at 0.88 to 0.90 times the budget. The former cap of 461 MiB followed from no promise, since the budget excludes large records, and six copies of this one can take 360 MiB |
 | `test_truncation_and_reuse` | Runs `VACUUM (FREEZE)`, which waits for pinned pages | As strict for truncation and reuse; the surviving rows are now frozen before their eviction. Under load, plain `VACUUM` once left 192 pages instead of 3. With the background writer stopped at random, 4 of 480 runs left pages, each reported as `cleanup lock contention`; with `FREEZE`, none of 960 did |
 | `test_scrub_during_splits.py` | Replaced by `scrub_during_splits_test.cc` | Stricter, by a second reader: the same limit of 20 splits, and exact counts of passes. The former test passed either way; the simulator's fails without the fix, but runs no real processes |
 | `test_verify_after_quarantine.py`, `test_copy_of_repaired_page.py`, `test_blocked_evidence.py` | No longer expect their bugs. The first two wait for the release of the log, and the last requires `corruption` | Stricter, by a second reader: each former promise is an assertion, and the first two assert their preconditions. Each has failed without its fix |
@@ -147,7 +147,7 @@ By a model that wrote none of them.
 | `test_replacement_of_a_crashed_server_...` | A hook holds the request that the failover interrupts. Only the leader is killed, instead of all log servers |
 | `test_lsn_of_the_primary_takes_no_abandoned_record_...` | Pauses the background writers while the records of both timelines are written |
 | `tests/security/test_bulk_permit.py` | Replaced by `BulkPermitTest` in the simulator, where the server's 10 s and 20 s cannot pass by load |
-| `test_queued_reads.py` | Must stay below 2 times the budget instead of 6. Of its two checks that could not fail the suite, [the simulator has one, and the other did not reproduce](bugs/bug-queued-reads-exhaust-memory.md#deterministic-tests) |
+| `test_queued_reads.py` | Had to stay below 2 times the budget instead of 6, and now at most 1.2. Of its two checks that could not fail the suite, [the simulator has one, and the other did not reproduce](bugs/bug-queued-reads-exhaust-memory.md#deterministic-tests) |
 | `test_shard_server_fits_the_memory_budget` | Skipped after a timeout of its preload. A first replacement started another cluster then, which hid the timeout, as its second reader found. The timeout now fails the test. It passed on two cores |
 
 ## Restorations
@@ -169,7 +169,7 @@ By a model that wrote none of them.
 | `test_lost_log_servers_do_not_confirm_a_reused_name` | Passes `--force` to `node mark-lost` | As strict. It marks all three servers of a log on purpose, which now needs that option |
 | `test_cluster_backup_has_a_version_that_the_erasing_releases_refuse` | Expects version 8 of the cluster's backup, and removes its controllers to make one of version 1 | As strict |
 | `test_run_after_an_interrupted_one_has_its_warnings`, `test_copy_of_a_failed_run_is_removed_in_a_later_generation` | Set the hook `force.recovery.consecutive_ids`, and so run `pagestore_testing` | Same steps and assertions. They block a path that has the successor's ID, which is [otherwise random](bugs/bug-recoveries-repeat-database-ids.md). As strict: the hook changes only the first ID |
-| `test_completed_archive_of_a_replaced_database_is_reported` | Waits for the leader of the successor's log before it kills the nodes | Same assertions. It failed in 1 of 70 runs, whose output was not kept. An immediate kill made the second run replace the successor in 2 of 7 recoveries, which changes the warning. No second reader yet |
+| `test_completed_archive_of_a_replaced_database_is_reported` | Waits for the leader of the successor's log before it kills the nodes | Same assertions. It failed in 1 of 70 runs, whose output was not kept. An immediate kill made the second run replace the successor in 2 of 7 recoveries, which changes the warning. As strict, by a second reader |
 
 A model that wrote none of them read 824b7486, 8eabea6e, 7392a308, and the changed tests of 398672b8 and bad6e4cf:
 
@@ -191,7 +191,19 @@ Another model read a5675929, e6ca5c5e and 23c8d00d, and ran nothing:
 | `test_report_covers_every_read_class_a_split_and_a_fault` | The same assertions, and the former test was wrong. It no longer covers the benchmark across a replacement of the leader |
 | `test_replacement_of_a_crashed_server_...` | Stricter. A spurious election during the hold could fail it, so its `suspicion-timeout` is now 10 s |
 | `test_lsn_of_the_primary_takes_no_abandoned_record_...`, `BulkPermitTest` | Stricter. The second no longer uses real processes |
-| `test_queued_reads.py` | A stricter enforced limit. **The promise of 1.2 times the budget is not checked there,** and its one violation, which did not repeat, is among the suspected bugs |
+| `test_queued_reads.py` | A stricter enforced limit. It did not check the promise of 1.2 times the budget. **Restored:** that is now its limit |
 | `bounded_work_test.cc` | Stricter than before. A leaf's read may take 10 keys instead of the original 6, for its check of evidence |
 | `test_successors.py`, `test_partial_outage.py` | As strict. The cause of the first one's single failure is inferred |
-| `TRANSIENT_PATTERN` in `tests/support/events.py` | It ignored two events with any error, and now does so only with a transient one. `not found` was added afterwards: whether a mount logs it before a replaced cluster ends that mount is a race |
+| `TRANSIENT_PATTERN` in `tests/support/events.py` | It ignored two events with any error, and now does so only with a transient one. `not found` was added afterwards; see below |
+
+A model that wrote none of them read these, and made the restorations, which have had no second reader:
+
+| Test | Verdict |
+|---|---|
+| `test_unreachable_cluster_gives_io_error_until_it_returns` | As strict: the same assertions, and the mount must still exit with 0. Its stop under a running server was the bug, and `test_stop_signal.py` requires the wait |
+| `test_excess_appends.py` | Stricter. The workload and the cap are the same, and a timeout of the preload fails instead of skipping |
+| `test_promotions_in_one_segment.py` | Stricter. The first follower must succeed, where a second one was allowed, and one case is new |
+| `not found` in `TRANSIENT_PATTERN` | **Weaker, and restored.** It is no transient error, and hid a lease of the wrong database in every test. Only `test_running_mount_refuses_pages_of_a_replaced_cluster` now permits `lease_failed` for it |
+| The comparison in `newest_source.cc` | The former check was wrong, and no stricter one is true. Two tests of `RouterTest` require that a drop reaches either every shard or only the owners, so either side can have the barrier of an absent key. All other fields are compared |
+| The promise check's limit on a replica's lag | **Weaker, and replaced.** It added the whole time of the replica's queries, and its script is not in the repository. `test_replica_lag.py` permits 10 s plus `max_standby_streaming_delay` for 12 conflicts in sum, and fails with a delay of -1. The former 10 s alone were wrong, because replay waits for that delay by design |
+| `FleetTest.DISABLED_ShardsOfLostZoneArePlacedAtFullScale` | A measurement of speed with 30,000 databases, which CI does not run. The other cases of `FleetTest` check the placement |

@@ -34,6 +34,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A briefly full disk disabled a mount](bug-full-disk-disables-mount.md)
 - [A page that the kernel had half evicted failed its checksum](bug-half-cached-page-fails-checksum.md)
 - [An index build beyond the quota fails other sessions](bug-index-beyond-quota-fails-other-sessions.md)
+- [A compute exceeds `--local-data-mib`](bug-local-quota-is-enforced-late.md)
 - [After `--initdb`, every local user was a superuser](bug-initdb-trusts-local-users.md)
 - [A killed compute leaves relation files that count toward the size limit for good](bug-killed-compute-leaves-relation-files.md)
 - [A large record made the first page of its segment unreadable](bug-large-record-empties-first-wal-page.md)

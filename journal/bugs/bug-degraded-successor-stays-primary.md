@@ -24,9 +24,9 @@ manifest. Being degraded is not enough: in a common outage that would return sha
 
 `tests/faults/test_suspicion_with_degraded_successor.py`.
 
-A test of a successor with only some layers would need a migration on suspicion, which starts only at a measured 4 MB/s, and an outage that begins between two of its downloads.
-
 ## Later
 
 The watch now also asks whether the degraded successor is warm, and restores the source if it is not. It omits that if the source was degraded when the migration began, which covers the source whose disk fails.
-No test covers this addition. After a failover, [the failback](bug-failover-drops-cache-in-store-outage.md#second-fix) handles such a primary.
+`ReplicaChangeTest.MigrationOnSuspicionRestoresItsSourceIfTheSuccessorHasSomeLayers` fails without this addition. Its first versions did not reach it, because the successor was warm before the outage, or a full link caused another failover.
+
+After a failover, [the failback](bug-failover-drops-cache-in-store-outage.md#second-fix) handles such a primary from version 8 on. `ShardFailsBackFromAPrimaryWithSomeLayersBeforeTheActivation` is expected to fail.

@@ -36,6 +36,7 @@ restarts gets a new epoch anyway. `--force` skips the first two steps and the co
 
 - The command of 0.3.0 sends the same request with and without `--force`, and repeats it without any state. A controller that refused it under a writer would refuse `--force` too.
   Only the unforced command sends `GetWriterStatusRequest` first, so a controller could recognize it on the same connection, but not after a reconnection or a change of the controller. That partial guard was not built.
+  `DeletionTest.WriterThatArrivesDuringOutageOfEtcdPreventsDeletionByEarlierRelease` sends its requests, and is expected to fail.
 - A leader of 0.3.0 is only checked, after the first step. An outage that begins between that check and the transaction still has the effect.
 - Before version 8 is active, the command sends the old request beside a controller of 0.3.0, or with a token of one database. `tests/compatibility/test_deletion_before_activation.py` has the expected failure for the token.
 

@@ -38,3 +38,4 @@ A check must reach the commit LSN of the attempt that uses it, so the deletion f
 ## Tests
 
 `test_parent_is_deleted_on_a_full_store_after_its_shard_has_filled_its_disk`, `test_deletion_checks_evidence_that_the_shard_cannot_ingest` and `LogVerifierTest`.
+Its `NumberOfPassesDoesNotGrowWithTheLogOfACopiedDatabase` is expected to fail.

@@ -19,4 +19,4 @@ A lost, draining server without replicas still counts as removed, and `node list
 
 ## Tests and cost
 
-`FailoverTest.DrainContinuesAfterReplacementOfLostDisk`. No cost.
+`FailoverTest.DrainContinuesAfterReplacementOfLostDisk`. `ReplicaChangeTest.ServerWithoutReplicasKeepsDrainingAfterReplacementOfLostDisk` is expected to fail. No cost.

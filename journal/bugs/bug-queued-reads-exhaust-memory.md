@@ -72,7 +72,7 @@ In three further runs, MinIO was not ready within 60 s of its pause.
 
 ### Deterministic tests
 
-The test of real processes passed or failed by the machine's load, so it could show neither a fix nor a regression. It now only requires a peak below twice the budget.
+The test of real processes passed or failed by the machine's load, so it could show neither a fix nor a regression. It now only requires a peak of at most 1.2 times the budget, and passed 12 of 12 runs at a load average of about 250.
 
 - **The excess of memory did not recur.** With 128 MiB and 1,000 FSM reads/s, four runs on a loaded machine peaked at 0.98 to 1.12. It is now [a suspected bug](../suspected-bugs.md).
 - **The failed reads reproduce in the simulator.** A server with the cost model carries 2.5 MB/s of log and 150 FSM reads/s with a p99 of 7 ms. After a restart in an outage of 20 s, it answers

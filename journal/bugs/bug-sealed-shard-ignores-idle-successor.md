@@ -49,6 +49,7 @@ While the log grows, an open sealed shard sends one request to each open-ended s
 If a successor cannot replay its log, the sealed shard's reads stop after 8 to 10 s. The check starts with the activation of version 8.
 
 In an outage of the object store, a cached page is refused while a later image of it cannot be compared; release 0.3.0 served it unchecked. The same holds for a cached FSM leaf and the images of its heap pages,
-for which `tests/faults/test_fsm_read_with_uncached_evidence.py` has an expected failure.
+for which `tests/faults/test_fsm_read_with_uncached_evidence.py` has an expected failure. `test_sealed_read_with_uncached_evidence.py` has that for a split.
+Its first versions passed, because the children shared the parent's page cache, or fetched the blocks from its server.
 
 An open sealed shard still serves the version for up to one lease after the evidence, as every other replica does until a finding is final.

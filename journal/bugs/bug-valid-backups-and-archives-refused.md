@@ -8,6 +8,8 @@ Found by independent tests of the import and of `wal append`, by a model. Fixed,
 | A WAL archive that starts with an earlier cluster's segments, as after `pg_upgrade` | The identity came from the first file | Leading segments with another system identifier are ignored if they end at or below the log's end, and a segment of the right cluster follows | `IgnoresSegmentsOfAnEarlierClusterOnlyBeforeTheCursor` in `src/wal_source/segment_reader_test.cc` |
 | A tar archive that was repacked with a blocking factor above 20 | Its padding looks like zeroed members | It is accepted if the archives have every file of the manifest | `test_large_blocking_factor_needs_every_file_of_the_manifest` |
 
+Both Python tests fail with release 0.3.0, which refuses their valid backups. The C++ test fails with the change of `segment_directory.cc` reverted.
+
 ## Rejected options
 
 - **Ignore every foreign segment.** A flipped bit in the header of the last segment would then shorten the archive without an error under `--complete-segments`. A foreign segment after the log's end is still refused.

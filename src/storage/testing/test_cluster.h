@@ -227,6 +227,7 @@ class TestCluster {
   uint64_t revision = 0;
   uint64_t first_log_index = UINT64_MAX;  // Repair can read the entries from here on.
   bool fails_log_reads = false;
+  uint64_t replayed_entry_count = 0;
   DatabaseId database_id = kDatabaseId;  // Each branch has the next one.
   bool shares_copies = false;          // Between replicas, none of which may crash during a repair.
   bool collects_after_backup = false;  // As the controller does.
@@ -345,6 +346,7 @@ inline Task<Status> TestReplica::replay_log(uint64_t first_index, uint64_t last_
     co_return make_error(ErrorCode::kLsnTooOld, "index={} is released", first_index);
   }
   for (uint64_t index = first_index; index <= last_index; ++index) {
+    ++cluster_.replayed_entry_count;
     CO_RETURN_IF_ERROR(
         co_await consume(cluster_.log.get_entry(index).position, route_entry(index)));
   }

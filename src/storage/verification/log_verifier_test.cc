@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/layered_store.h"
 #include "storage/testing/image_factory.h"
@@ -108,6 +109,26 @@ TEST_F(LogVerifierTest, CopyAddsNoChecksInOtherDirectories) {
   for (int count = 0; count < 3; ++count) append_to_log(make_image(make_key(0), 1));
   ASSERT_TRUE(verify_log());
   EXPECT_EQ(verified_versions.get_value(), 1);
+}
+
+// An open bug: journal/bugs/bug-full-store-blocks-deletion-of-parent.md.
+TEST_F(LogVerifierTest, NumberOfPassesDoesNotGrowWithTheLogOfACopiedDatabase) {
+  constexpr uint64_t kMaxPassCount = 4;
+  const auto count_passes = [&] {
+    cluster.replayed_entry_count = 0;
+    EXPECT_TRUE(verify_log());
+    return cluster.replayed_entry_count /
+           (cluster.log.get_position().index - replica.store->get_position().index);
+  };
+  for (uint64_t round = 1; round <= 20; ++round) {  // About six times the memory of a pass.
+    for (BlockNumber block = 0; block < kPageCount; ++block) {
+      append_to_log(make_image(make_key(block), 1));
+    }
+  }
+  ASSERT_LE(count_passes(), kMaxPassCount);
+  append_to_log(make_copy(kDirectory, {1663, 10}));
+  const uint64_t pass_count = count_passes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(pass_count, kMaxPassCount), "pass_count");
 }
 
 TEST_F(LogVerifierTest, FailsWhileTheLogIsUnreadable) {
