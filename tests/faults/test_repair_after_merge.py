@@ -25,7 +25,8 @@ def append_noop(wal):
     ],
 )
 def test_dropped_relation_stays_dropped(start_cluster, create_client, merges_shards, damages_layer):
-    cluster = start_cluster(*SIZE_OPTIONS, FAST_RETENTION_OPTION)
+    cluster = start_cluster(*SIZE_OPTIONS, FAST_RETENTION_OPTION, has_hooks=True)
+    cluster.activate_hook("hold.retention.backup")  # The repair needs the expired log.
     cluster.run("database", "create", "db", "--shards=4", "--retention=0")
     database, wal = create_client(cluster).open_database("db"), WalGenerator()
     relations_by_shard_id = {
