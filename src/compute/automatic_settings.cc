@@ -78,7 +78,11 @@ std::string AutomaticSettings::make_initial_content(std::string_view restored_co
         set_value(content, name, value);
       }
     }
-    // postgresql.conf has this line too, but a config_file after -- replaces that file.
+    // postgresql.conf has these overrides too, but a config_file after -- replaces that file.
+    for (const auto& line : postgres::parse_configuration_lines(restored_content)) {
+      if (postgres::is_role_of_source(line.name) && !find_value(content, line.name))
+        set_value(content, line.name, line.value);
+    }
     if (constexpr std::string_view kName = postgres::kSubscriptionWorkerSetting;
         is_copy && !find_value(content, kName)) {
       set_value(content, kName, "0");

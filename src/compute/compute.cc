@@ -31,8 +31,7 @@ Task<Status> run_instances(ComputeContext& context, const CacheDirectory& cache_
                                                   cache_directory.get_path()));
     const TimePoint start_time = context.runtime.get_time();
     Instance instance(context, cache_directory, history);
-    const Status status = co_await instance.run_server(
-        make_postgres_command(program, options.mount_point, options.postgres_options));
+    const Status status = co_await instance.run_server(make_postgres_command(program, options));
     if (status || context.host.should_stop() || status.error().code == ErrorCode::kFenced ||
         !history.has_served ||
         (!instance.has_started_server() && !can_start_later(status.error().code))) {

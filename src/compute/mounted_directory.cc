@@ -7,6 +7,7 @@
 #include "client/retention_lease.h"
 #include "compute/metrics.h"
 #include "compute/path_rules.h"
+#include "compute/postgres_command.h"
 #include "postgres/wal_files.h"
 
 namespace pagestore::compute {
@@ -122,12 +123,15 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
   files.push_back({std::string(postgres::kControlFilePath), control_file_});
   include_size_limit_settings(files);
   tree_.add_file(SizeLimitSettings::kPath, size_limit_settings_);
+  CO_ASSIGN_OR_RETURN(const auto control, postgres::parse_control_file(control_file_));
+  const auto settings = std::ranges::find(files, kAutomaticSettingsPath, &StartupFile::path);
+  CHECK(settings != files.end() && settings->content);
+  std::string text(to_text(*settings->content));
+  if (has_config_file_option(context_.options))
+    text += postgres::format_config_file_overrides(control.parameters, control.major_version);
+  if (saved_files_ != nullptr) text = saved_files_->load_settings(text, control.parameters);
+  settings->content = Buffer::copy_from(to_bytes(text));
   if (saved_files_ != nullptr) {
-    CO_ASSIGN_OR_RETURN(const auto control, postgres::parse_control_file(control_file_));
-    const auto settings = std::ranges::find(files, kAutomaticSettingsPath, &StartupFile::path);
-    CHECK(settings != files.end() && settings->content);
-    settings->content = Buffer::copy_from(
-        to_bytes(saved_files_->load_settings(to_text(*settings->content), control.parameters)));
     for (const auto& [path, content] : saved_files_->get_files()) {
       if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
           path != kServerRecordPath && path != kSlotOwnerPath)

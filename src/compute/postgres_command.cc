@@ -1,5 +1,8 @@
 #include "compute/postgres_command.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <array>
 
 namespace pagestore::compute {
@@ -10,6 +13,12 @@ namespace {
 // the WAL writer must come first.
 constexpr std::array kDefaultSettings{"full_page_writes=on", "wal_buffers=16MB",
                                       "wal_writer_delay=10ms"};
+// The source's own file, as config_file, can have these from its archive or a past recovery. In
+// postgresql.auto.conf, an empty recovery target would conflict with a target among the options.
+constexpr std::array kReplicaDefaultSettings{
+    "archive_cleanup_command=", "recovery_end_command=", "recovery_min_apply_delay=0",
+    "recovery_target=",         "recovery_target_lsn=",  "recovery_target_name=",
+    "recovery_target_time=",    "recovery_target_xid="};
 // Only a sync of a WAL segment waits for the log. Crash recovery would rewrite appended WAL.
 constexpr std::array kRequiredSettings{"fsync=on", "wal_sync_method=fdatasync",
                                        "restart_after_crash=off", "wal_init_zero=off",
@@ -35,14 +44,25 @@ Status check_program_version(const std::string& program, uint16_t major_version)
 }
 
 std::vector<std::string> make_postgres_command(const std::string& program,
-                                               const std::string& data_directory,
-                                               std::span<const std::string> user_options) {
-  std::vector<std::string> command{program, "-D", data_directory};
+                                               const ComputeOptions& options) {
+  std::vector<std::string> command{program, "-D", options.mount_point};
   for (const char* setting : kDefaultSettings) command.insert(command.end(), {"-c", setting});
-  command.insert(command.end(), user_options.begin(), user_options.end());
+  if (options.is_read_only) {
+    for (const char* setting : kReplicaDefaultSettings)
+      command.insert(command.end(), {"-c", setting});
+  }
+  command.insert(command.end(), options.postgres_options.begin(), options.postgres_options.end());
   for (const char* setting : kRequiredSettings) command.insert(command.end(), {"-c", setting});
-  command.insert(command.end(), {"-c", "data_directory=" + data_directory});
+  command.insert(command.end(), {"-c", "data_directory=" + options.mount_point});
   return command;
+}
+
+bool has_config_file_option(const ComputeOptions& options) {
+  return std::ranges::any_of(options.postgres_options, [](std::string option) {
+    absl::AsciiStrToLower(&option);
+    std::ranges::replace(option, '-', '_');
+    return option.find("config_file=") != std::string::npos;
+  });
 }
 
 Result<ChildProcess> start_setting_query(std::vector<std::string> command,

@@ -1,9 +1,9 @@
 // The command line of the PostgreSQL server.
 #pragma once
 
-#include <span>
 #include <vector>
 
+#include "compute/compute.h"
 #include "fuse/file_owner.h"
 #include "node/child_process.h"
 
@@ -15,10 +15,13 @@ Result<std::string> find_postgres_program(const std::optional<std::string>& bin_
 // Returns kInvalidArgument unless program is a server of major_version.
 Status check_program_version(const std::string& program, uint16_t major_version);
 
-// user_options override the defaults of a compute, but not the settings that durability requires.
-[[nodiscard]] std::vector<std::string> make_postgres_command(
-    const std::string& program, const std::string& data_directory,
-    std::span<const std::string> user_options);
+// postgres_options override the defaults of a compute, but not the settings that durability
+// requires.
+[[nodiscard]] std::vector<std::string> make_postgres_command(const std::string& program,
+                                                             const ComputeOptions& options);
+
+// Returns true if postgres_options name the setting config_file, in any spelling.
+[[nodiscard]] bool has_config_file_option(const ComputeOptions& options);
 
 // Runs command as owner, without the token.
 Result<ChildProcess> start_postgres_process(std::vector<std::string> command,

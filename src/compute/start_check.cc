@@ -65,10 +65,9 @@ Task<Status> check_route_has_origin(const ComputeContext& context) {
                        id);
 }
 
-bool replaces_source(const ComputeContext& context, const ComputeFiles& saved,
-                     const WalPosition& position) {
-  return (has_source_mark(saved) || has_follower_mark(saved, position.active_writer_epoch)) &&
-         !wal_server::is_copy(context.database.get_route());
+// A copy inherits no mark, so it has one only if the source's WAL has been appended to the copy.
+bool replaces_source(const ComputeFiles& saved, const WalPosition& position) {
+  return has_source_mark(saved) || has_follower_mark(saved, position.active_writer_epoch);
 }
 
 // The source's applications would otherwise continue with other settings and access rules.
@@ -109,7 +108,7 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
   CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
   if (has_follower_mark(files, position.active_writer_epoch))
     CO_RETURN_IF_ERROR(co_await check_source_has_shut_down(context, position.cursor));
-  co_return writers.has_predecessor || replaces_source(context, files, position);
+  co_return writers.has_predecessor || replaces_source(files, position);
 }
 
 Task<Status> check_source_has_shut_down(const ComputeContext& context,
@@ -184,7 +183,7 @@ Task<Status> check_configuration(const ComputeContext& context,
     CO_ASSIGN_OR_RETURN(values[names[index]], read_setting(queries[index], context.options.owner));
   }
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await context.database.get_wal_position());
-  if (lacks_main_file && replaces_source(context, saved, position))
+  if (lacks_main_file && replaces_source(saved, position))
     CO_RETURN_IF_ERROR(
         check_source_configuration(values["config_file"], context.options.mount_point));
   CO_RETURN_IF_ERROR(check_state_settings(values, saved, prepared_count));

@@ -42,6 +42,18 @@ void report_failovers(const DatabaseRecord& previous, const DatabaseRecord& curr
   }
 }
 
+// Returns true if a recovery from the archive has created database in place of a branch whose log
+// has not continued after its branch point, also through repeated recoveries.
+bool replaces_unwritten_branch(const DatabaseRecord& database) {
+  if (!*database.archive_end || !*database.branch) return false;
+  const std::vector<DatabaseId> replaced_ids = (*database.archive_end)->list_replaced_ids();
+  const std::vector<BranchRecord::Ancestor>& ancestors = (*database.branch)->ancestors;
+  const auto parent = std::find_if(ancestors.rbegin(), ancestors.rend(), [&](const auto& ancestor) {
+    return std::ranges::count(replaced_ids, ancestor.database_id) == 0;
+  });
+  return parent != ancestors.rend() && ancestors.back().lsn <= parent->lsn;
+}
+
 // Returns the last ID of the last term that has compared etcd with the cluster's backup, as a
 // recovery does too. Later terms can have allocated IDs above those that a rollback has lost.
 Task<Result<DatabaseId>> load_last_confirmed_id(MetadataStore& store, uint64_t term) {
@@ -403,6 +415,8 @@ Task<Result<GetOriginRequest::Response>> ActiveController::handle_request(
            (other.name == database->name ||
             std::ranges::count(*other.former_names, database->name) > 0);
   };
+  if (replaces_unwritten_branch(*database))
+    co_return GetOriginRequest::Response{.may_have_reused_name = true};
   co_return GetOriginRequest::Response{
       .is_recovered = database->archive_end->has_value(),
       .may_have_reused_name = !database->former_names->empty() ||

@@ -175,6 +175,9 @@ Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms, L
     return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={}", lease.lsn,
                       database.retention.lsn);
   }
+  // A process also leases WAL, which can start before that point.
+  if (!is_process_holder(lease.holder) && lease.lsn < database.validation->first_readable_lsn)
+    return check_readable_at(*database.validation, database.name, lease.lsn);
   remove_expired_leases(database, now_ms, expiry);
   RETURN_IF_ERROR(check_lease_duration(database, lease));
   for (LeaseRecord& existing : database.leases) {

@@ -8,8 +8,11 @@ namespace pagestore {
 struct GetOriginRequest {
   static constexpr uint16_t kType = 89;
   struct Response {
-    bool is_recovered = false;  // `metadata recover --from-archive` has created the database.
-    // It has been renamed, or another database, possibly a deleted one, has had its name.
+    // `metadata recover --from-archive` has created the database. False if the lost one was a
+    // branch without WAL of its own.
+    bool is_recovered = false;
+    // It has been renamed, or another database, possibly a deleted one, has had its name. True for
+    // the successor of such a branch, which lacks its former names.
     bool may_have_reused_name = false;
   };
 

@@ -307,6 +307,14 @@ class SuccessorPlanner {
   ArchiveCopier copier_;
 };
 
+// Returns make_replaced_name(record) unless names has that, and adds the result to names.
+std::string reserve_replaced_name(const DatabaseRecord& record, std::set<std::string>& names) {
+  std::string name = make_replaced_name(record);
+  for (int number = 2; !names.insert(name).second; ++number)
+    name = fmt::format("database-{}{}", number, make_replaced_suffix(record.id));
+  return name;
+}
+
 Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, DatabasePlan& former,
                               const DatabaseSources& sources, const PublishedFailures& failures,
                               DatabaseId id, std::optional<DatabasePlan>& successor) {
@@ -316,7 +324,6 @@ Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, D
   Result<DatabasePlan> plan = co_await planner.plan_successor(id);
   if (plan) {
     successor = std::move(*plan);
-    former.record.name = make_replaced_name(former.record);
     co_return {};
   }
   const Error& error = plan.error();
@@ -489,8 +496,15 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
                                 inventory.databases.at(former.record.id), failures,
                                 DatabaseId{first_id + lost_indexes[index]}, successors[index]);
       }));
-  for (std::optional<DatabasePlan>& successor : successors) {
+  std::set<std::string> names;
+  for (const DatabasePlan& plan : plans) {
+    if (!plan.record.is_deleted) names.insert(plan.record.name);
+  }
+  for (size_t index = 0; index < successors.size(); ++index) {
+    std::optional<DatabasePlan>& successor = successors[index];
     if (!successor) continue;
+    DatabaseRecord& former = plans[lost_indexes[index]].record;
+    former.name = reserve_replaced_name(former, names);
     place_database(successor->record, inventory.servers);
     if (!inventory.databases.at((*successor->record.archive_end)->former_id).backup) {
       successor->add_warning(kNoBackupWarning);

@@ -8,8 +8,8 @@
 #include "integrity/finding_log.h"
 #include "metadata/generation_objects.h"
 #include "metadata/record_copy.h"
+#include "metadata/replaced_name.h"
 #include "metadata/store_identity.h"
-#include "recovery/archive_recovery.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore::recovery {
@@ -164,7 +164,7 @@ Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRec
                            database.is_deleted ? "the deletion" : "a backup", recovered.id);
     }
     database.log.epoch = recovered.log.epoch;  // For derive_from_databases.
-    if (recovered.name == make_replaced_name(database)) database.name = recovered.name;
+    if (is_replaced_name(recovered.name, recovered.id)) database.name = recovered.name;
     database.leases = recovered.leases;
     database.retention.window_seconds = recovered.retention.window_seconds;
   }

@@ -129,6 +129,14 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
       overrides + format_missing_parameters(settings.values, required.parameters));
 }
 
+std::string format_config_file_overrides(const ServerParameters& parameters,
+                                         uint16_t major_version) {
+  std::string text = format_missing_parameters({}, parameters);
+  const std::string_view name = get_layouts(major_version).standby_slot_setting;
+  if (!name.empty()) text += fmt::format("{} = ''\n", name);
+  return text;
+}
+
 Result<bool> has_generated_main_file(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const Bytes content, read_whole_file(directory / kMainName));
   return to_text(content).starts_with(kGeneratedHeading);

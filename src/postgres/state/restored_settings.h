@@ -27,6 +27,11 @@ struct RequiredSettings {
 // a mount, a compute and a replica all get their settings from this function.
 Status write_restored_settings(const DataDirectoryWriter& writer, const RequiredSettings& required);
 
+// Returns the lines that postgresql.auto.conf needs in addition if config_file replaces
+// postgresql.conf. That file can be the source's own, and can lack the logged settings.
+[[nodiscard]] std::string format_config_file_overrides(const ServerParameters& parameters,
+                                                       uint16_t major_version);
+
 // Returns true if write_restored_settings has had to create postgresql.conf in directory.
 Result<bool> has_generated_main_file(const std::filesystem::path& directory);
 
