@@ -3,8 +3,8 @@
 #include "base/blocking_file.h"
 #include "base/log.h"
 #include "compute/path_rules.h"
-#include "postgres/state/detached_configuration.h"
 #include "postgres/state/origin_file.h"
+#include "postgres/state/restored_settings.h"
 #include "postgres/state/slru_segments.h"
 
 namespace pagestore::compute {
@@ -14,7 +14,6 @@ namespace fs = std::filesystem;
 using namespace postgres;
 
 constexpr size_t kSegmentBytes = kSlruPagesPerSegment * kPageSize;
-constexpr size_t kSpareOriginCount = 1024;
 // Is the first entry that a backup reads, and appears in its error.
 constexpr const char* kBackupGuardName = "BACKUP_NEEDS_LATER_CHECKPOINT";
 

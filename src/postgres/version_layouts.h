@@ -38,8 +38,7 @@ struct VersionLayouts {
   uint8_t slru_page_number_size = 0;
   uint8_t statistics_item_size = 0;  // In a commit or abort record.
   std::string_view origin_limit_setting;
-  std::string_view hba_parser_setting;    // One without which a valid hba_file can fail to load.
-  std::string_view standby_slot_setting;  // Names the standbys for which logical decoding waits.
+  std::string_view hba_parser_setting;  // One without which a valid hba_file can fail to load.
 };
 
 // In ascending order without gaps. Each version lists its changes to the previous one.
@@ -71,7 +70,6 @@ inline constexpr std::array<VersionLayouts, 4> kVersionLayouts = [] {
   version_17.has_wal_level_in_checkpoint = true;
   version_17.has_epoch_in_prepared_file_names = true;
   version_17.slru_page_number_size = 8;
-  version_17.standby_slot_setting = "synchronized_standby_slots";
 
   VersionLayouts version_18 = version_17;
   version_18.major_version = 18;

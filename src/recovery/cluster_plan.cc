@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/quote.h"
+#include "metadata/history.h"
 #include "metadata/replaced_name.h"
 #include "recovery/archive_recovery.h"
 
@@ -125,12 +127,25 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
                     kDatabaseBackupPrefix, missing_options);
 }
 
-// Of databases with one name, the newest keeps it. The others were probably deleted or abandoned,
-// but only a backup proves a deletion.
-void assign_unique_names(std::vector<DatabasePlan>& plans,
-                         const std::set<DatabaseId>& replaced_ids) {
+// Each recovery raises the epoch in the backups of the databases that it keeps, and later IDs.
+uint64_t get_backup_generation_base(const DatabaseSources& sources) {
+  if (!sources.backup) return UINT64_MAX;
+  const Result<DatabaseRecord> record = sources.backup->decode_database();
+  if (!record) return 0;
+  return get_generation_base(std::max(record->log.epoch, static_cast<uint64_t>(record->id)));
+}
+
+// Of databases with one name, the one that the latest recovery has kept retains it, and then the
+// newest. The others were probably deleted or abandoned, but only a backup proves a deletion.
+void assign_unique_names(std::vector<DatabasePlan>& plans, const ClusterInventory& inventory) {
+  const std::set<DatabaseId> replaced_ids = list_replaced_ids(inventory);
+  std::map<std::pair<uint64_t, DatabaseId>, DatabasePlan*, std::greater<>> ranked_plans;
+  for (DatabasePlan& plan : plans) {
+    const DatabaseId id = plan.record.id;
+    ranked_plans[{get_backup_generation_base(inventory.databases.at(id)), id}] = &plan;
+  }
   std::set<std::string> names;
-  for (auto plan = plans.rbegin(); plan != plans.rend(); ++plan) {
+  for (const auto& [rank, plan] : ranked_plans) {
     std::string& name = plan->record.name;
     // The backups of release 0.3.0 lack the replaced name.
     if (replaced_ids.contains(plan->record.id) &&
@@ -205,7 +220,7 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
     if (*plan) plans.push_back(std::move(**plan));
   }
   RETURN_IF_ERROR(assign_adopted_names(plans, inventory, options));
-  assign_unique_names(plans, list_replaced_ids(inventory));
+  assign_unique_names(plans, inventory);
   RETURN_IF_ERROR(add_deleted_databases(plans, inventory, options));
   return plans;
 }

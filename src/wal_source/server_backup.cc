@@ -97,7 +97,7 @@ class BackupStream {
 // Only a superuser or a member of pg_read_all_settings may read these settings.
 Result<BaseBackupReader::SourcePaths> read_source_paths(ReplicationConnection& connection) {
   BaseBackupReader::SourcePaths paths;
-  for (const char* name : {"data_directory", "hba_file", "ident_file"}) {
+  for (const char* name : {"data_directory", "config_file", "hba_file", "ident_file"}) {
     const auto row = connection.run_command(fmt::format("SHOW {}", name), 1);
     if (!row && row.error().code == ErrorCode::kInvalidArgument)
       return BaseBackupReader::SourcePaths();

@@ -44,6 +44,14 @@ constexpr std::string_view kOmissionPrefix = "# pagestore has not imported the v
 // The files are those of a base backup, or those that release 0.3.0 or earlier has stored.
 enum class InputKind : uint8_t { kBackup, kStoredImport };
 
+// Returns true if the source has named another file than postgresql.conf of its data directory.
+bool has_other_main_file(const BaseBackupReader::SourcePaths& source_paths) {
+  const auto config_file = source_paths.find("config_file");
+  return config_file != source_paths.end() &&
+         fs::path(config_file->second).lexically_normal() !=
+             (fs::path(source_paths.at("data_directory")) / "postgresql.conf").lexically_normal();
+}
+
 class ConfigurationReader {
  public:
   ConfigurationReader(fs::path directory, InputKind input_kind)
@@ -322,7 +330,7 @@ Status ConfigurationReader::log_omissions() const {
 Result<std::vector<BackupFile>> ConfigurationReader::read_files(
     uint16_t major_version, const BaseBackupReader::SourcePaths& source_paths) {
   contents_["PG_VERSION"] = format_version_file(major_version);
-  RETURN_IF_ERROR(add_settings("postgresql.conf", 0));
+  if (!has_other_main_file(source_paths)) RETURN_IF_ERROR(add_settings("postgresql.conf", 0));
   RETURN_IF_ERROR(add_settings(kAutomaticConfigurationName, 0));
   write_assignments();
   // The server's values include those of its command line.

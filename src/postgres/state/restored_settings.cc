@@ -84,10 +84,20 @@ std::string format_overrides(const DetachedSettings& settings, const RequiredSet
   const std::string_view origin_setting = get_layouts(major_version).origin_limit_setting;
   if (std::strtoull(get_value(values, origin_setting, "10").c_str(), nullptr, 0) <
       required.origin_count) {
-    text += fmt::format("{} = {}\n", origin_setting, required.origin_count);
+    text += fmt::format("{} = {}\n", origin_setting, required.origin_count + kSpareOriginCount);
   }
   if (required.has_tablespaces) text += "allow_in_place_tablespaces = on\n";
   return text;
+}
+
+// An import without the source's certificate has this line only in postgresql.auto.conf.
+Result<std::string> format_ssl_override(const DataDirectoryWriter& writer) {
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(writer.get_directory() / kAutomaticName));
+  bool is_disabled = false;
+  for (const ConfigurationLine& line : parse_configuration_lines(to_text(content))) {
+    if (line.name == "ssl") is_disabled = line.value == "off";
+  }
+  return is_disabled ? "ssl = off\n" : "";
 }
 
 Status write_if_missing(const DataDirectoryWriter& writer, std::string_view name,
@@ -123,7 +133,8 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
   ASSIGN_OR_RETURN(const DetachedSettings settings, detach_configuration(writer));
   // ALTER SYSTEM RESET ALL empties postgresql.auto.conf, and config_file replaces postgresql.conf.
   const std::string overrides = format_overrides(settings, required, writer.get_major_version());
-  RETURN_IF_ERROR(append_settings(writer, kMainName, overrides));
+  ASSIGN_OR_RETURN(const std::string ssl_override, format_ssl_override(writer));
+  RETURN_IF_ERROR(append_settings(writer, kMainName, overrides + ssl_override));
   return append_settings(
       writer, kAutomaticName,
       overrides + format_missing_parameters(settings.values, required.parameters));
@@ -132,8 +143,7 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
 std::string format_config_file_overrides(const ServerParameters& parameters,
                                          uint16_t major_version) {
   std::string text = format_missing_parameters({}, parameters);
-  const std::string_view name = get_layouts(major_version).standby_slot_setting;
-  if (!name.empty()) text += fmt::format("{} = ''\n", name);
+  if (major_version >= 17) text += "synchronized_standby_slots = ''\n";
   return text;
 }
 

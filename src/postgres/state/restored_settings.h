@@ -10,6 +10,10 @@ namespace pagestore::postgres {
 // Is 0 in a server that does not replace its source.
 constexpr std::string_view kSubscriptionWorkerSetting = "max_logical_replication_workers";
 
+// A raised limit of replication origins has this many unused ones. It must not fall below the
+// source's limit, which can be in a config_file, and which also applies to slots before release 18.
+constexpr size_t kSpareOriginCount = 1024;
+
 // What the restored data requires of the configuration.
 struct RequiredSettings {
   ServerParameters parameters;
