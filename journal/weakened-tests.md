@@ -150,6 +150,12 @@ By a model that wrote none of them.
 | `test_queued_reads.py` | Had to stay below 2 times the budget instead of 6, and now at most 1.2. Of its two checks that could not fail the suite, [the simulator has one, and the other did not reproduce](bugs/bug-queued-reads-exhaust-memory.md#deterministic-tests) |
 | `test_shard_server_fits_the_memory_budget` | Skipped after a timeout of its preload. A first replacement started another cluster then, which hid the timeout, as its second reader found. The timeout now fails the test. It passed on two cores |
 
+## Tests that failed now and then
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_dropped_relation_stays_dropped` | It repairs a layer from log that retention has passed. Since retention archives the log, a release can follow at once, and the read then rightly fails. It failed once in CI, and always with a pause of 3 s before the damage | It holds the release at a hook. It passes with that pause, and fails without the fix of its bug |
+
 ## Restorations
 
 | Test | Change |

@@ -1,6 +1,6 @@
 # With the source's `config_file`, a replica deletes the source's WAL archive
 
-Found by an independent test of the connectors, by a model. Open.
+Found by an independent test of the connectors, by a model. Fixed.
 
 **Symptom.** A Debian server is moved in as the manual says, so every compute and replica gets its `postgresql.conf` through `-c config_file`.
 
@@ -15,4 +15,12 @@ The same file in the data directory has none of these effects.
 **Cause.** [The earlier fix](bug-replica-deletes-source-archive.md) comments such lines out in the imported files, and `config_file` is none of those.
 `postgresql.auto.conf` overrides only `archive_mode` and `synchronous_standby_names`, and `RESET ALL` removes both.
 
-**Tests.** The first three in `tests/compute/test_external_configuration.py` are expected to fail.
+**Fix.** A replica's command line clears the recovery targets, the delay and the two shell commands of a recovery, before the user's options. In `postgresql.auto.conf`, an empty target would conflict
+with one among those options. Each start of a primary puts back the restore's overrides that the saved `postgresql.auto.conf` lacks. With `config_file`, they include `synchronized_standby_slots`.
+
+A generated `config_file` that includes the user's would also cover a reload after `RESET ALL`, which applies the file's `synchronous_standby_names` until the next start, as on a stock server.
+It was rejected, because base backups of the compute would then include a file outside their directory. A replica still takes `promote_trigger_file` and `sync_replication_slots` from the file; neither was tried.
+
+**Cost.** These settings no longer work in a user's own `config_file`, and need an option.
+
+**Tests.** The first three in `tests/compute/test_external_configuration.py`.

@@ -1,6 +1,6 @@
 # A recovered branch takes the WAL that it has undone
 
-Open. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
+Fixed. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
 
 ## How it shows
 
@@ -13,6 +13,14 @@ By reading, `wal follow` and the `follower` service do the same.
 `check_branch_origin` accepts every recovered database, because that should get the WAL that it has lost. It does not ask whether the lost database was itself a branch at its branch point.
 The successor's record also lacks the former names.
 
+## Fix
+
+The successor's ancestors show that the lost database ended at its branch point, also through several recoveries. The controller then reports it as a branch whose name may have been reused.
+
 ## Test
 
-`test_renamed_branch_needs_its_id_for_the_first_append` in `tests/compute/test_recovered_source_guards.py`, an expected failure with a control. No fix was attempted.
+`test_renamed_branch_needs_its_id_for_the_first_append` in `tests/compute/test_recovered_source_guards.py`.
+
+## Cost
+
+Such a successor needs `--database-id` for its first append, even if it has never been renamed.

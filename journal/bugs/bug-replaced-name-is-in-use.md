@@ -1,6 +1,6 @@
 # `--from-archive` gives two databases the name `NAME-lost-ID`
 
-Open. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
+Fixed. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
 
 ## How it shows
 
@@ -11,6 +11,10 @@ but `database delete a-lost-1 --force`, the manual's last step, deletes the othe
 
 `replace_database` renames a database after `assign_unique_names` has run, and does not check that the name is free.
 
+## Fix
+
+The names are assigned after all copies, against those in use. If `NAME-lost-ID` is taken, the replaced database becomes `database-2-lost-ID`.
+
 ## Test
 
-`test_recovery_keeps_names_unique` in `tests/faults/test_replaced_name_collision.py`, an expected failure with a control. No fix was attempted.
+`test_recovery_keeps_names_unique` in `tests/faults/test_replaced_name_collision.py`.

@@ -1,10 +1,12 @@
 # After `ALTER SYSTEM RESET ALL`, a compute needs the source's certificate
 
-Found by an independent test of the connectors, by a model. Open.
+Found by an independent test of the connectors, by a model. Fixed.
 
 **Symptom.** The source has `ssl = on`, and `server.crt` in its data directory. After `ALTER SYSTEM RESET ALL` on its compute, each start fails with `could not load server certificate file`, unless it has `-c ssl=off`.
 
 **Cause.** The import appends `ssl = off` only to `postgresql.auto.conf`. [The overrides that a restore repeats in `postgresql.conf`](bug-reset-all-restores-source-archive.md) have that line only for
 `ssl_passphrase_command`. By the code, restores and mounts fail likewise.
 
-**Test.** `test_ssl_stays_off_without_its_certificate` in `tests/compute/test_imported_settings.py` is expected to fail.
+**Fix.** If the imported `postgresql.auto.conf` has `ssl = off`, a restore repeats it in `postgresql.conf`. Doing that in the import would have missed the stored ones.
+
+**Test.** `test_ssl_stays_off_without_its_certificate` in `tests/compute/test_imported_settings.py`.

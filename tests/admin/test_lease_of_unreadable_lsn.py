@@ -1,9 +1,8 @@
 """`database lease` succeeds only for an LSN that it can keep readable."""
 
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
-@open_bug("bug-lease-of-unreadable-lsn-succeeds")
 def test_lease_below_the_consistency_point_is_refused(cluster):
     cluster.run("database", "create", "db", "--shards=1", "--initdb")
     key_options = ["--relation=1663/5/1259", "--block=0"]

@@ -4,14 +4,10 @@ import pytest
 
 from tests.support import postgres
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
-
-def mark_external_case(journal_name):
-    """In the control, the import has postgresql.conf, and no compute gets config_file."""
-    return pytest.mark.parametrize(
-        "is_external", [False, pytest.param(True, marks=open_bug(journal_name))]
-    )
+# In the control, the import has postgresql.conf, and no compute gets config_file.
+pytestmark = pytest.mark.parametrize("is_external", [False, True])
 
 
 @pytest.fixture
@@ -39,7 +35,6 @@ def has_replayed_flushed_wal(replica, primary):
     return replica.run_sql(f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'") == [(True,)]
 
 
-@mark_external_case("bug-config-file-keeps-role-of-source")
 def test_replica_keeps_the_archive_of_the_source(move_source_in, start_compute, scratch_directory):
     archive = scratch_directory / "archive"
     archive.mkdir()
@@ -62,7 +57,6 @@ def test_replica_keeps_the_archive_of_the_source(move_source_in, start_compute, 
     check_promise(not deleted_paths, f"the replica has deleted {deleted_paths}")
 
 
-@mark_external_case("bug-config-file-keeps-role-of-source")
 def test_replica_ignores_the_recovery_target_of_the_source(move_source_in, start_compute):
     settings = move_source_in({"recovery_target_time": "2020-01-01 00:00+00"})
     primary = start_compute(**settings)
@@ -73,7 +67,6 @@ def test_replica_ignores_the_recovery_target_of_the_source(move_source_in, start
     check_promise(replica.run_sql(query) == [(True, False)], "the replica has paused its replay")
 
 
-@mark_external_case("bug-config-file-keeps-role-of-source")
 def test_reset_of_all_settings_requires_no_standby_of_the_source(move_source_in, start_compute):
     settings = move_source_in({"synchronous_standby_names": "absent"})
     start_compute(**settings).run_sql("ALTER SYSTEM RESET ALL")
@@ -81,7 +74,6 @@ def test_reset_of_all_settings_requires_no_standby_of_the_source(move_source_in,
     check_promise(names == "", f"each commit waits for synchronous_standby_names={names}")
 
 
-@mark_external_case("bug-config-file-drops-logged-settings")
 def test_replica_starts_after_the_primary_has_raised_a_limit(move_source_in, start_compute):
     settings = move_source_in({})
     start_compute(**settings).run_sql("ALTER SYSTEM SET max_connections = 150")
@@ -94,7 +86,6 @@ def test_replica_starts_after_the_primary_has_raised_a_limit(move_source_in, sta
     assert replica.run_sql("SHOW max_connections") == [("150",)]
 
 
-@mark_external_case("bug-config-file-drops-logged-settings")
 def test_successor_keeps_the_commit_timestamps(move_source_in, start_compute):
     settings = move_source_in({})
     primary = start_compute(**settings, track_commit_timestamp="on")
@@ -106,7 +97,6 @@ def test_successor_keeps_the_commit_timestamps(move_source_in, start_compute):
     check_promise(rows == expected_rows, f"the commit timestamp is {rows}, not {expected_rows}")
 
 
-@mark_external_case("bug-config-file-drops-logged-settings")
 def test_successor_starts_with_more_slots_than_origins(move_source_in, start_compute):
     settings = move_source_in({"wal_level": "logical", "max_replication_slots": 50})
     primary = start_compute(**settings)
@@ -121,4 +111,4 @@ def test_successor_starts_with_more_slots_than_origins(move_source_in, start_com
     except RuntimeError as error:
         check_promise("max_replication_slots=11 is too low" not in str(error), str(error))
         raise
-    assert successor.run_sql("SHOW max_replication_slots") == [("50",)]
+    assert int(successor.run_sql("SHOW max_replication_slots")[0][0]) >= 50

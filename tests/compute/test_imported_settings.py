@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
 def move_source_in(cluster, source):
@@ -13,7 +13,7 @@ def move_source_in(cluster, source):
 
 @pytest.mark.parametrize(
     "has_inactive_file",
-    [False, pytest.param(True, marks=open_bug("bug-import-stores-inactive-configuration"))],
+    [False, True],
 )
 def test_first_compute_does_not_run_with_an_inactive_configuration(
     cluster, start_server, start_compute, scratch_directory, has_inactive_file
@@ -38,7 +38,7 @@ def test_first_compute_does_not_run_with_an_inactive_configuration(
 
 @pytest.mark.parametrize(
     "action",
-    ["RESET work_mem", pytest.param("RESET ALL", marks=open_bug("bug-reset-all-enables-ssl"))],
+    ["RESET work_mem", "RESET ALL"],
 )
 def test_ssl_stays_off_without_its_certificate(cluster, start_server, start_compute, action):
     source = start_server()

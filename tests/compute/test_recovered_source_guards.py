@@ -12,13 +12,7 @@ from tests.support.open_bugs import check_promise, open_bug
 __all__ = ["sources"]
 
 
-def parametrize_recovery(journal_name):
-    return pytest.mark.parametrize(
-        "is_recovered", [False, pytest.param(True, marks=open_bug(journal_name))]
-    )
-
-
-@parametrize_recovery("bug-recovered-branch-takes-undone-wal")
+@pytest.mark.parametrize("is_recovered", [False, True])
 def test_renamed_branch_needs_its_id_for_the_first_append(sources, is_recovered):
     cluster = sources.cluster
     primary = sources.start_primary()
@@ -39,7 +33,10 @@ def test_renamed_branch_needs_its_id_for_the_first_append(sources, is_recovered)
     assert b"--database-id" in result.stderr
 
 
-@parametrize_recovery("bug-recovered-database-skips-move-in-checks")
+@pytest.mark.parametrize(
+    "is_recovered",
+    [False, pytest.param(True, marks=open_bug("bug-recovered-database-skips-move-in-checks"))],
+)
 def test_first_compute_has_all_commits_of_the_source(sources, scratch_directory, is_recovered):
     primary = sources.start_primary()
     sources.import_server(primary)
@@ -61,7 +58,7 @@ def test_first_compute_has_all_commits_of_the_source(sources, scratch_directory,
         check_promise(notes == [("followed,missed",)], f"the compute has notes={notes}")
 
 
-@parametrize_recovery("bug-recovered-database-skips-move-in-checks")
+@pytest.mark.parametrize("is_recovered", [False, True])
 def test_first_compute_needs_the_configuration_of_a_debian_source(
     sources, scratch_directory, is_recovered
 ):

@@ -3,12 +3,10 @@
 import pytest
 
 from tests.faults.recovering import SMALL_CLUSTER, create_loaded_database
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
-@pytest.mark.parametrize(
-    "is_abandoned", [False, pytest.param(True, marks=open_bug("bug-abandoned-database-takes-name"))]
-)
+@pytest.mark.parametrize("is_abandoned", [False, True])
 def test_recovery_keeps_a_rename_to_a_freed_name(start_cluster, is_abandoned):
     cluster = start_cluster(*SMALL_CLUSTER)
     create_loaded_database(cluster, "old")

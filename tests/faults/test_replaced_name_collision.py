@@ -3,12 +3,10 @@
 import pytest
 
 from tests.faults.recovering import SMALL_CLUSTER, recover_from_archive
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
-@pytest.mark.parametrize(
-    "has_collision", [False, pytest.param(True, marks=open_bug("bug-replaced-name-is-in-use"))]
-)
+@pytest.mark.parametrize("has_collision", [False, True])
 def test_recovery_keeps_names_unique(start_cluster, has_collision):
     cluster = start_cluster(*SMALL_CLUSTER)
     database_id = cluster.run_json("database", "create", "db", "--shards=1")["id"]
