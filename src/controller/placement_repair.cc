@@ -37,7 +37,13 @@ bool replace_member(const TermContext& context, LogRecord& log, size_t member_in
   for (size_t index = 0; index < log.members.size(); ++index) {
     if (index != member_index) other_workers.push_back(log.members[index].worker);
   }
-  const std::optional<WorkerId> worker = context.placer.choose_log_worker(other_workers);
+  std::optional<WorkerId> worker = context.placer.choose_log_worker(other_workers);
+  // Even on a draining server, a new disk is better than a missing replica.
+  if (const LogMemberRecord& member = log.members[member_index]; !worker && member.is_disk_lost) {
+    const CatalogServer& server = *context.catalog.find_server(member.worker.node_name);
+    if (!server.record.is_lost && context.monitor.is_up(member.worker.node_name))
+      worker = Placer::choose_log_worker_on(server);
+  }
   if (worker) move_member(context, log, member_index, *worker);
   return worker.has_value();
 }
