@@ -1,10 +1,10 @@
 #include "net/name_resolver.h"
 
-#include <pthread.h>
-
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <map>
+
+#include "base/fork_guard.h"
 
 namespace pagestore {
 namespace {
@@ -28,9 +28,10 @@ class LookupTable {
   using Handler = absl::AnyInvocable<void(const HostAddresses&)>;
 
   static LookupTable& get_instance() {
-    static auto* const instance = [] {
+    const ForkGuard guard;
+    static LookupTable* const instance = [] {
       // A forked child lacks the threads of the lookups, and one of them may hold the mutex.
-      ::pthread_atfork(nullptr, nullptr, [] { new (&get_instance()) LookupTable; });
+      register_child_handler([] { new (instance) LookupTable; });
       return new LookupTable;
     }();
     return *instance;

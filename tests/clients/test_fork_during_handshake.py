@@ -108,12 +108,13 @@ for count in itertools.count():
 """
 
 
-def run_program(cluster, directory, preloaded_source, program):
+def run_program(cluster, directory, preloaded_source, program, host="127.0.0.1"):
     library_path = directory / "lock_delay.so"
     command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
     subprocess.run(command, input=preloaded_source, text=True, check=True)
     variables = {"LD_PRELOAD": str(library_path), "PYTHONPATH": os.pathsep.join(sys.path)}
-    arguments = [cluster.directory / "credentials", *cluster.list_seed_addresses()]
+    addresses = [address.replace("127.0.0.1", host) for address in cluster.list_seed_addresses()]
+    arguments = [cluster.directory / "credentials", *addresses]
     return subprocess.check_output(
         [sys.executable, "-c", program, *arguments], env=os.environ | variables, timeout=120
     )
@@ -130,8 +131,9 @@ def test_child_connects_after_a_fork_during_a_handshake(start_cluster, tmp_path)
 def test_child_connects_after_a_fork_during_each_initialization(start_cluster, tmp_path):
     cluster = start_cluster(*SIZE_OPTIONS)
     cluster.run("database", "create", "db", "--shards=1")
+    # The seeds need a lookup, and the addresses in the route do not.
     *statuses, last_line = run_program(
-        cluster, tmp_path, INITIALIZATION_DELAY_SOURCE, INITIALIZATION_PROGRAM
+        cluster, tmp_path, INITIALIZATION_DELAY_SOURCE, INITIALIZATION_PROGRAM, "localhost"
     ).splitlines()
     assert last_line == b"no further initialization"
     assert set(statuses) == {b"0"}
