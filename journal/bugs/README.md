@@ -193,6 +193,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A closed writer stays live while a forked child exists](bug-closed-writer-stays-live-after-fork.md)
 - [C++ clients missed failovers, or could not connect, at long round trips](bug-cpp-client-fails-at-long-round-trip.md)
 - [A child that is forked during a TLS handshake deadlocks](bug-fork-during-handshake-deadlocks-child.md)
+- [A fork during a client's first lookup of a host name blocked the child](bug-fork-during-first-lookup-blocks-child.md)
 - [The libraries refuse the first segment file of a new timeline](bug-libraries-refuse-promoted-segment.md)
 - [The C++ library hung in a forked child](bug-library-hangs-after-fork.md)
 - [A Python append with an unknown outcome raised UNAVAILABLE](bug-python-append-unknown-outcome.md)
@@ -313,6 +314,8 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [`wal append --until-lsn` with the primary's LSN takes abandoned records of a lagging standby](bug-until-lsn-of-primary-takes-abandoned-records.md)
 - [`wal append --until-lsn` took abandoned records from a lagging standby](bug-until-lsn-takes-abandoned-records.md)
 - [Three kinds of valid backups and archives were refused](bug-valid-backups-and-archives-refused.md)
+- [A tar archive with a zeroed end was imported if its manifest had no checksums](bug-zeroed-tar-without-checksums-is-imported.md)
+- [An import skipped a tablespace that the manifest omitted](bug-unlisted-tablespace-is-skipped.md)
 - [`verify` reports corruption while the retention LSN is within the base backup](bug-verify-starts-within-backup.md)
 - [A restarted `wal follow` appends undone WAL to the branch that has its database's name](bug-wal-follow-moves-to-renamed-branch.md)
 - [Zeros in a later header ended a tablespace's archive](bug-zeroed-header-ends-tablespace-archive.md)
@@ -629,6 +632,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A branch without an LSN timed out while a shard lagged](bug-branch-retry-chooses-newest-lsn.md)
 - [A planned stop promoted a secondary that had replayed nothing](bug-stop-promotes-waiting-secondary.md)
 - [A new disk after `node mark-lost` ended a drain](bug-new-disk-ends-drain.md)
+- [A draining log server did not rebuild the replicas of its new disk](bug-draining-server-leaves-new-disk-empty.md)
 - [Load did not return to a restarted server](bug-load-stays-off-restarted-server.md)
 - [A disk that was marked lost displaced its replacement](bug-lost-disk-displaces-replacement.md)
 - [A merge forgot a database copy, and the copy of a failed page was served](bug-merge-forgets-database-copy.md)

@@ -4,9 +4,9 @@ Found by independent tests of the import and of `wal append`, by a model. Fixed,
 
 | Input | Cause | Fix | Test |
 |---|---|---|---|
-| A plain backup that spans `CREATE TABLESPACE ... LOCATION` | It has only the link, which names the source's live directory. The files there were not in the manifest | The import does not follow a link of which the manifest lists no file. It then stores what it would on another machine, where the link dangles, and the WAL creates the content | `tests/oracle/test_tablespace_created_during_backup.py` |
+| A plain backup that spans `CREATE TABLESPACE ... LOCATION` | It has only the link, which names the source's live directory. The files there were not in the manifest | The import does not follow a link of which the manifest lists no file. The WAL [must then create it](bug-unlisted-tablespace-is-skipped.md) | `tests/oracle/test_tablespace_created_during_backup.py` |
 | A WAL archive that starts with an earlier cluster's segments, as after `pg_upgrade` | The identity came from the first file | Leading segments with another system identifier are ignored if they end at or below the log's end, and a segment of the right cluster follows | `IgnoresSegmentsOfAnEarlierClusterOnlyBeforeTheCursor` in `src/wal_source/segment_reader_test.cc` |
-| A tar archive that was repacked with a blocking factor above 20 | Its padding looks like zeroed members | It is accepted if the archives have every file of the manifest | `test_large_blocking_factor_needs_every_file_of_the_manifest` |
+| A tar archive that was repacked with a blocking factor above 20 | Its padding looks like zeroed members | It is accepted if the archives have every file of a manifest [with checksums](bug-zeroed-tar-without-checksums-is-imported.md) | `test_large_blocking_factor_needs_every_file_of_the_manifest` |
 
 Both Python tests fail with release 0.3.0, which refuses their valid backups. The C++ test fails with the change of `segment_directory.cc` reverted.
 

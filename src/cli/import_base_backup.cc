@@ -170,7 +170,8 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, reader.get_forks()));
   CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, progress, lsn, backup.reader));
   // Only a stream, or the manifest of a plain backup, proves that every tablespace is present.
-  if (!is_streamed && (reader.has_tablespace_map() || !reader.has_manifest())) {
+  if (!is_streamed && (reader.has_tablespace_map() || !reader.has_manifest() ||
+                       !reader.get_uncopied_tablespace_oids().empty())) {
     CO_RETURN_IF_ERROR(co_await import_tablespace_check(runtime, pipeline, backup));
   }
   CO_RETURN_IF_ERROR(co_await run_offloaded(runtime, [backup, is_streamed]() -> Status {

@@ -24,6 +24,15 @@ std::string get_link_path(uint32_t tablespace_oid) {
   return fmt::format("pg_tblspc/{}", tablespace_oid);
 }
 
+bool contains_file(const fs::path& directory) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (std::error_code ignored_error; entry->is_regular_file(ignored_error)) return true;
+  }
+  return false;
+}
+
 // Follows links, as those of tablespaces.
 // NOLINTNEXTLINE(misc-no-recursion): the kernel's limit on links in a path bounds the depth.
 Status collect_paths(const fs::path& directory, const std::string& prefix,
@@ -81,7 +90,8 @@ Result<std::vector<uint32_t>> list_uncopied_tablespaces(const fs::path& director
     const auto file = manifest.files.lower_bound(prefix);
     std::error_code error;
     return !fs::is_symlink(directory / get_link_path(oid), error) ||
-           (file != manifest.files.end() && file->first.starts_with(prefix));
+           (file != manifest.files.end() && file->first.starts_with(prefix)) ||
+           !contains_file(directory / prefix);
   });
   return oids;
 }

@@ -49,7 +49,8 @@ TarBackupSource::ArchiveOpener make_file_opener(std::deque<fs::path> paths,
       };
 }
 
-// Only the presence of every file of a manifest proves that long padding has replaced no member.
+// Only the presence of every file of a manifest proves that long padding has replaced no member,
+// and only a checksum that the zeros do not start within the last one.
 // The later verification is no substitute, because it tolerates a missing configuration file.
 Status check_long_padding(const fs::path& directory, const Error& padding_error) {
   const auto manifest = postgres::read_backup_manifest(directory / "backup_manifest");
@@ -59,6 +60,11 @@ Status check_long_padding(const fs::path& directory, const Error& padding_error)
                       padding_error.message, manifest.error().message);
   }
   for (const auto& [path, entry] : manifest->files) {
+    if (entry.algorithm == "NONE") {
+      return wrap_error(padding_error,
+                        "{}; a blocking factor above 20 needs checksums in backup_manifest",
+                        padding_error.message);
+    }
     if (std::error_code error; fs::exists(directory / path, error)) continue;
     return wrap_error(padding_error, "{}; {} is in backup_manifest, but in no archive",
                       padding_error.message, path);

@@ -1,5 +1,9 @@
 """A plain backup that spans CREATE TABLESPACE has a link to the source's live directory."""
 
+import hashlib
+
+import pytest
+
 from tests.oracle.sources import insert_note
 from tests.support.postgres import grant_to_server_user
 
@@ -44,3 +48,27 @@ def test_import_ignores_the_live_directory_of_a_new_tablespace(sources):
     assert sources.query_restore("SELECT sum(id) FROM item", first_lsn) == "7"
     restored_directory = sources.restore_database(first_lsn)
     assert list(restored_directory.glob("pg_tblspc/*/*/*/pg_filenode.map")) == []
+
+
+@pytest.mark.expects_events("database_not_readable")
+@pytest.mark.parametrize("has_table", [False, True])
+def test_earlier_tablespace_that_the_manifest_omits_must_be_empty(sources, has_table):
+    server, location = sources.start_primary(), sources.create_directory()
+    server.run_sql(f"CREATE TABLESPACE early LOCATION '{location}'")
+    if has_table:
+        server.run_sql("CREATE TABLE item TABLESPACE early AS SELECT 7")
+    mapping_option = f"--tablespace-mapping={location}={sources.create_directory()}"
+    manifest_path = sources.take_backup(server, mapping_option) / "backup_manifest"
+    lines = manifest_path.read_text().splitlines(keepends=True)[:-1]
+    text = "".join(line for line in lines if "pg_tblspc" not in line)
+    digest = hashlib.sha256(text.encode()).hexdigest()
+    manifest_path.write_text(f'{text}"Manifest-Checksum": "{digest}"}}\n')
+    sources.import_backup(manifest_path.parent)
+    sources.run_command("wal append", *server.get_wal_options(), check=False)
+
+    if has_table:
+        refusal = sources.read_refusal("restore", f"--output-directory={sources.make_path()}")
+        assert "the base backup lacks pg_tblspc/" in refusal
+    else:
+        query = "CREATE TABLE item TABLESPACE early AS SELECT 7; TABLE item"
+        assert sources.query_restore(query) == "7"

@@ -77,3 +77,21 @@ def test_large_blocking_factor_needs_every_file_of_the_manifest(sources):
     server.run_sql("INSERT INTO event VALUES ('first')")
     sources.append_wal(server.wal_directory)
     assert sources.query_restore() == "first"
+
+
+def test_long_padding_is_refused_without_checksums(sources):
+    server = sources.start_primary()
+    server.run_sql(
+        f"""CREATE TABLESPACE linked LOCATION '{sources.create_directory()}';
+        CREATE TABLE item TABLESPACE linked AS SELECT generate_series(1, 200) AS id"""
+    )
+    backup_directory = sources.take_backup(server, "--format=tar", "--manifest-checksums=NONE")
+    [archive_path] = backup_directory.glob("[0-9]*.tar")
+    with tarfile.open(archive_path) as archive:
+        [data_offset] = [entry.offset_data for entry in archive if entry.isfile()]
+    content = archive_path.read_bytes()
+    # The further blocks stand for headers of empty directories, which no manifest lists.
+    archive_path.write_bytes(content[:data_offset].ljust(len(content) + 512 * 21, b"\0"))
+    import_options = get_import_options(backup_directory)
+    refusal = sources.read_refusal("database create", "--shards=2", *import_options)
+    assert "needs checksums in backup_manifest" in refusal

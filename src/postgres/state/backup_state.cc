@@ -151,8 +151,9 @@ Status BackupStateReader::add_database_directories(const BaseBackupReader& relat
   for (const uint32_t oid : tablespace_oids) {
     // The validation requires the WAL to create or drop such a tablespace.
     if (std::error_code error;
-        relations.has_tablespace_map() &&
-        !fs::exists(directory_ / get_tablespace_path(oid, major_version_), error)) {
+        std::ranges::count(relations.get_uncopied_tablespace_oids(), oid) != 0 ||
+        (relations.has_tablespace_map() &&
+         !fs::exists(directory_ / get_tablespace_path(oid, major_version_), error))) {
       continue;
     }
     sources_.push_back({get_tablespace_path(oid, major_version_),

@@ -1,4 +1,5 @@
-// What the import of a backup with a tablespace_map stores for the validation (src/validation).
+// What the import of a backup that may lack a tablespace stores for the validation
+// (src/validation).
 #pragma once
 
 #include "postgres/base_backup.h"
