@@ -487,10 +487,8 @@ class Worker:
         if lsn is None:
             time.sleep(1)
             return None
-        settings = {**self.settings, "name": name, "branch_index": oracle.get_index(lsn)}
-        process = multiprocessing.Process(target=lambda: sys.exit(not run_database(settings)))
-        process.start()
-        return process
+        branch_index = oracle.get_index(lsn)
+        return start_database({**self.settings, "name": name, "branch_index": branch_index})
 
     def delete_database(self) -> None:
         """Repeats a failed deletion once, as an operator does after a loss of etcd."""
@@ -747,6 +745,8 @@ def run_database(settings: JsonObject) -> bool:
             branch_process = branch
             break
     shared.is_stopped.value = True
+    if branch_process is None:
+        (output_directory / f"ended-{settings['root_name']}").touch()
     for process in list(processes):
         process.join(40)
         if process.is_alive():
@@ -769,12 +769,23 @@ def run_database(settings: JsonObject) -> bool:
     return not any(process.exitcode for process in processes)
 
 
+def start_database(settings: JsonObject) -> multiprocessing.Process:
+    process = multiprocessing.Process(target=lambda: sys.exit(not run_database(settings)))
+    process.start()
+    return process
+
+
 def run_databases(settings: JsonObject) -> None:
-    generation, has_failed = 0, False
+    """Starts the next database when the load on the last one and on its branches has ended."""
+    processes: list[multiprocessing.Process] = []
     while not (output_directory / "stop").exists():
-        generation += 1
-        has_failed |= not run_database({**settings, "name": f"{settings['name']}{generation}"})
-    sys.exit(int(has_failed))
+        name = f"{settings['name']}{len(processes) + 1}"
+        processes.append(start_database({**settings, "name": name, "root_name": name}))
+        while processes[-1].is_alive() and not (output_directory / f"ended-{name}").exists():
+            time.sleep(0.05)
+    for process in processes:
+        process.join()
+    sys.exit(any(process.exitcode for process in processes))
 
 
 def main() -> None:
