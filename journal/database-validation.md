@@ -89,7 +89,7 @@ server log, a link within the backup, a stored configuration file larger than on
 Not tried: a mount or a compute on an `undecidable` or `blocked` database, and an upgrade under load.
 
 **The first find is fixed for new imports.** The catalog checks ran only for a backup with a `tablespace_map`, and now also for one without a manifest
-(`test_plain_backup_without_a_manifest_needs_every_tablespace_and_database`). Plain backups that an earlier release has imported do not get them.
+(`test_plain_backup_without_a_manifest_needs_every_tablespace_and_database`). Plain backups that an earlier release has imported get [a narrower check](bugs/bug-damaged-early-import-is-valid.md) by their readers.
 A lost or shortened relation file leaves no evidence without a manifest, for stock recovery too.
 
 **The cut tar archive is refused too.** libarchive accepts an end without the two zero blocks, and with `read_concatenated_archives` it skips zeros before a header. The reader now compares the bytes that each header

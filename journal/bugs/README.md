@@ -110,7 +110,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [A branch of a recovered database waited for the lost log](bug-branch-waits-for-replaced-ancestor.md)
 - [A repeated `--from-archive` ignored a completed archive](bug-completed-archive-is-ignored.md)
 - [A copied local cluster read and wrote the log of its running original](bug-copied-cluster-reaches-original.md)
-- [Some damaged imports of 0.2.0 or earlier count as valid](bug-damaged-early-import-is-valid.md)
+- [Some damaged imports of 0.2.1 or earlier count as valid](bug-damaged-early-import-is-valid.md)
 - [One flipped bit in the cluster's backup blocked every recovery](bug-damaged-cluster-backup-blocks-recovery.md)
 - [A former controller's deletion took effect in the next recovery](bug-delayed-deletion-follows-recovery.md)
 - [An etcd that had lost only publications went unnoticed](bug-etcd-rollback-of-publications.md)

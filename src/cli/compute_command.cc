@@ -3,6 +3,7 @@
 #include "cli/database_command.h"
 #include "cli/orphaned_directories.h"
 #include "cli/page_repairs.h"
+#include "cli/partial_tablespaces.h"
 #include "cli/restore_content.h"
 #include "cli/restore_state.h"
 #include "cli/stop_signal.h"
@@ -113,6 +114,7 @@ class CommandHost final : public compute::ComputeHost {
     compute::StartupState state{.lsn = read_lsn, .unchecked_keys = unchecked_keys_};
     CO_ASSIGN_OR_RETURN(state.fork_ids, co_await database_.list_fork_ids(
                                             read_lsn, postgres::ForkScope::kRelations));
+    CO_RETURN_IF_ERROR(co_await check_no_partial_tablespace(*reader, content, state.fork_ids));
     std::vector<postgres::SlruSegment> deferred_segments;
     CO_ASSIGN_OR_RETURN(
         state.control_file,

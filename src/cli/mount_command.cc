@@ -11,6 +11,7 @@
 #include "cli/database_command.h"
 #include "cli/overlay_origin.h"
 #include "cli/page_repairs.h"
+#include "cli/partial_tablespaces.h"
 #include "cli/restore_content.h"
 #include "cli/restore_target.h"
 #include "cli/stop_signal.h"
@@ -235,6 +236,7 @@ class MountCommand : public DatabaseCommand {
   Task<Status> create_overlay(SnapshotReader& reader, const OverlayDirectory& directory,
                               RestoreContent content, postgres::RestorePoint point,
                               OverlayDescription& description) const {
+    CO_RETURN_IF_ERROR(co_await check_no_partial_tablespace(reader, content));
     description.major_version = content.major_version;
     remove_unlogged_content(content.relation_forks);
     std::set<PageKey> unchecked_keys;  // A mount also starts with corrupt pages.

@@ -32,31 +32,12 @@ Task<Result<std::vector<PageData>>> read_present_pages(SnapshotReader& reader,
   co_return make_error(ErrorCode::kCorruption, "key={} or a later one is absent", keys.front());
 }
 
-Task<Result<std::vector<Page>>> read_shared_relation(SnapshotReader& reader, Buffer relation_map,
-                                                     uint32_t oid) {
-  const auto fork_id = postgres::find_shared_catalog(relation_map, oid);
-  if (!fork_id) co_return make_error(ErrorCode::kCorruption, "the relation map lacks oid={}", oid);
-  CO_ASSIGN_OR_RETURN(const ForkSize size, co_await reader.get_size(*fork_id));
-  std::vector<PageKey> keys;
-  while (keys.size() < size.block_count) keys.push_back(make_page_key(*fork_id, keys.size()));
-  CO_ASSIGN_OR_RETURN(const auto stored_pages,
-                      co_await read_present_pages(reader, std::move(keys)));
-  std::vector<Page> pages;
-  pages.reserve(stored_pages.size());
-  for (const PageData& page : stored_pages) pages.push_back(load<Page>(page.bytes.data()));
-  co_return pages;
-}
-
 // Returns every version of each row.
 Task<Result<std::vector<DatabaseRow>>> read_database_rows(SnapshotReader& reader) {
-  const std::vector<PageKey> map_keys{
-      {postgres::make_relation_map_id(postgres::kSharedCatalogDirectory)}};
-  CO_ASSIGN_OR_RETURN(const auto map_pages, co_await read_present_pages(reader, map_keys));
-  CO_ASSIGN_OR_RETURN(const Buffer map, postgres::decode_state_file(map_pages.front().bytes));
   CO_ASSIGN_OR_RETURN(auto pages,
-                      co_await read_shared_relation(reader, map, postgres::kDatabaseCatalogOid));
+                      co_await read_shared_relation(reader, postgres::kDatabaseCatalogOid));
   CO_ASSIGN_OR_RETURN(const auto index_pages,
-                      co_await read_shared_relation(reader, map, postgres::kDatabaseOidIndexOid));
+                      co_await read_shared_relation(reader, postgres::kDatabaseOidIndexOid));
   for (const Page& index_page : index_pages) {
     if (postgres::has_dangling_entry(index_page, pages))
       co_return make_error(ErrorCode::kCorruption, "pg_database lacks a row that its index has");
@@ -127,6 +108,24 @@ std::set<DirectoryId> list_abandoned_copies(const DatabaseTablespaces& tablespac
 }
 
 }  // namespace
+
+Task<Result<std::vector<Page>>> read_shared_relation(SnapshotReader& reader, uint32_t oid) {
+  const std::vector<PageKey> map_keys{
+      {postgres::make_relation_map_id(postgres::kSharedCatalogDirectory)}};
+  CO_ASSIGN_OR_RETURN(const auto map_pages, co_await read_present_pages(reader, map_keys));
+  CO_ASSIGN_OR_RETURN(const Buffer map, postgres::decode_state_file(map_pages.front().bytes));
+  const auto fork_id = postgres::find_shared_catalog(map, oid);
+  if (!fork_id) co_return make_error(ErrorCode::kCorruption, "the relation map lacks oid={}", oid);
+  CO_ASSIGN_OR_RETURN(const ForkSize size, co_await reader.get_size(*fork_id));
+  std::vector<PageKey> keys;
+  while (keys.size() < size.block_count) keys.push_back(make_page_key(*fork_id, keys.size()));
+  CO_ASSIGN_OR_RETURN(const auto stored_pages,
+                      co_await read_present_pages(reader, std::move(keys)));
+  std::vector<Page> pages;
+  pages.reserve(stored_pages.size());
+  for (const PageData& page : stored_pages) pages.push_back(load<Page>(page.bytes.data()));
+  co_return pages;
+}
 
 Task<Result<OrphanedDirectories>> read_orphaned_directories(SnapshotReader& reader,
                                                             const RestoreContent& content,

@@ -18,6 +18,9 @@ struct OrphanedDirectories {
   std::set<DirectoryId> abandoned_copies;
 };
 
+// Returns the pages of a shared catalog or its index, or kCorruption if one is absent.
+Task<Result<std::vector<Page>>> read_shared_relation(SnapshotReader& reader, uint32_t oid);
+
 // Omits the abandoned copies of a database whose pg_class is not in catalogs. Returns no directory
 // if a page of pg_database is corrupt, or if it has lost a row that its index has.
 Task<Result<OrphanedDirectories>> read_orphaned_directories(SnapshotReader& reader,

@@ -2,6 +2,7 @@
 
 #include "cli/database_command.h"
 #include "cli/page_repairs.h"
+#include "cli/partial_tablespaces.h"
 #include "cli/restore_content.h"
 #include "cli/restore_target.h"
 
@@ -28,6 +29,7 @@ class RestoreCommand : public DatabaseCommand {
     CO_ASSIGN_OR_RETURN(const auto point, co_await target_.resolve_point(context, database));
     SnapshotReader reader(context, database, point.lsn);
     CO_ASSIGN_OR_RETURN(const RestoreContent content, co_await read_restore_content(reader));
+    CO_RETURN_IF_ERROR(co_await check_no_partial_tablespace(reader, content));
     CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work([&] {
       return DataDirectoryWriter::create_private(output_directory_, content.major_version);
     }));
