@@ -66,12 +66,34 @@ std::string get_prepared_file_path(const ControlState& state, uint32_t transacti
                      next_id - static_cast<uint32_t>(next_id - transaction_id));
 }
 
-Checkpoint make_checkpoint(const ControlState& state, const RestorePoint& point, Lsn segment_lsn) {
+// Returns true if no record follows the redo point of checkpoint up to lsn, other than the
+// checkpoint's own, as after a shutdown. Its next transaction ID is then exact.
+bool is_last_record(const Checkpoint& checkpoint, Lsn lsn, uint32_t segment_size) {
+  constexpr size_t kRecordSize = sizeof(RecordHeader) + 8 + sizeof(Checkpoint);  // With padding.
+  Lsn end_lsn = checkpoint.redo_lsn + kRecordSize;
+  if (const Lsn page_lsn = end_lsn - end_lsn.value % kWalPageSize; page_lsn > checkpoint.redo_lsn)
+    end_lsn = end_lsn + get_wal_page_header_size(page_lsn, segment_size);
+  return lsn <= end_lsn;
+}
+
+// A server that starts to track commit timestamps creates only the pg_commit_ts segment of its next
+// ID, and panics at the commit of a prepared transaction in an earlier one. A skip separates them.
+uint64_t select_next_transaction_id(const DataDirectoryWriter& writer, const ControlState& state,
+                                    Lsn lsn, uint32_t segment_size) {
+  std::error_code error;
+  const bool has_prepared_files = !fs::is_empty(writer.get_directory() / "pg_twophase", error);
+  return has_prepared_files && is_last_record(state.checkpoint, lsn, segment_size)
+             ? state.checkpoint.next_transaction_id
+             : get_unused_transaction_id(state);
+}
+
+Checkpoint make_checkpoint(const ControlState& state, const RestorePoint& point, Lsn segment_lsn,
+                           uint64_t next_transaction_id) {
   Checkpoint checkpoint = state.checkpoint;
   checkpoint.redo_lsn = segment_lsn + sizeof(WalSegmentHeader);
   checkpoint.previous_timeline = checkpoint.timeline;
   checkpoint.timeline = point.new_timeline;
-  checkpoint.next_transaction_id = get_unused_transaction_id(state);
+  checkpoint.next_transaction_id = next_transaction_id;
   checkpoint.unix_time = point.unix_time;
   checkpoint.oldest_active_transaction_id = 0;
   // A truncation can have advanced the oldest ID beyond the last logged next_transaction_id.
@@ -190,7 +212,9 @@ Result<Bytes> write_startup_files(const DataDirectoryWriter& writer, const Contr
                                        .replaces_source = point.replaces_source}));
   // The new WAL starts in a new segment, above the LSN of every page.
   const Lsn segment_lsn{(point.lsn.value / backup.wal_segment_size + 1) * backup.wal_segment_size};
-  Checkpoint checkpoint = make_checkpoint(state, point, segment_lsn);
+  Checkpoint checkpoint = make_checkpoint(
+      state, point, segment_lsn,
+      select_next_transaction_id(writer, state, point.lsn, backup.wal_segment_size));
   if (get_layouts(backup.major_version).has_wal_level_in_checkpoint) {
     checkpoint.wal_level = state.parameters.wal_level;
   }
