@@ -50,6 +50,7 @@ Each start and each clean stop commit one more entry.
 - If the watchdog is frozen together with PostgreSQL, as in a paused or suspended virtual machine, a query can be answered between the
   thaw and the termination. Unmodified PostgreSQL answers from its buffers without a call that could be refused.
   `test_resumed_machine_answers_no_query_from_before_its_successor` in `tests/compute/test_paused_predecessors.py` pauses the compute and its watchdog, and is expected to fail.
+  A second reader, a model, agreed. A kernel timer that kills the watchdog could pass that test, but a hypervisor can stop the guest's clocks too. Only a proxy that asks the log before each query would be safe.
 - Two machines that were cloned from one memory image have one boot ID, so the socket proves nothing between them.
 - For 250 ms after a failover, the leader can miss a running writer that is not a compute, which a compute then fences without `--replace-writer`.
   That writer gets `fenced`, and loses no acknowledged append. A follower is protected by the check that the log ends with its source's shutdown checkpoint.

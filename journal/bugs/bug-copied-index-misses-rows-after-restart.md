@@ -47,3 +47,4 @@ No fix can cover a followed source. Its WAL lacks the bytes, and does not name t
 a standard page has the same image. Stock standbys lose them too. A second reader, a model, agreed.
 
 Nor can a rule tell an extension's data in the page of an ordinary table from stale bytes. `test_copy_keeps_data_between_the_bounds_of_a_page` has that case, and is expected to fail.
+A second reader, a model, agreed: pruning leaves arbitrary bytes of tuples there, so a refusal would hit ordinary templates, and PostgreSQL omits that range from every later image of the page too.

@@ -22,10 +22,10 @@ If the source has removed the segment with both records, as its shutdown checkpo
 
 | Option | Why not |
 |---|---|
-| Refuse a directory without the log's last record | The manual's recipe appends an archive whose appended segments are deleted |
+| Refuse a directory without the log's last record | Built and undone. It passes the test below, but refuses intact sources for good: one whose log ends with the switch of its base backup, and one whose follower has stopped just after a switch. Their next checkpoint removes the segment, in the second case despite the slot |
 | Compare the transaction IDs of the next records | They are equal in both histories of the reproduction |
 
-The remaining segments of two such histories can be equal byte for byte, so no check of that input can tell them apart. A source that is followed with a slot keeps the segment.
+The remaining segments of two such histories can be equal byte for byte, so no check of that input can tell them apart. A diverged source keeps the segment if it has the follower's slot, whose position precedes the divergence.
 
 **Second reading, by a model.** The argument holds. A later page image of the other history can still contradict the store's version, but only after the append.
 

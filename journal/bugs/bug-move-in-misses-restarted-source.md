@@ -23,6 +23,7 @@ so the cluster's state, the compute's arguments and everything that it can reach
 | The source's `pg_control` or checkpoint LSN as a required argument | Refuses the documented move-in. It shows only the time at which it was copied, as does `wal append` of the stopped source's `pg_wal`, which the manual now advises as the last step |
 
 The same holds for a writer without a mark. A library or `wal append` stores WAL up to an end that its caller states, and a compute on such a log is the documented way to run a copy.
+A build that required the shutdown checkpoint of every import refused those copies, in both cases of `test_first_compute_of_an_import_leaves_the_timeline_of_the_source`, and still missed the restarted source. It was undone.
 
 The missing commits stay on the source, and were never acknowledged by the cluster. The two histories [no longer share a timeline](bug-root-database-shares-timeline.md).
 

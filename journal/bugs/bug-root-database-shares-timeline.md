@@ -27,6 +27,9 @@ A counter cannot separate copies, because it is copied with them. No rule can: t
 which leaves about a million values for each. A random choice would thus replace a certain collision of copies by the present probability of relatives, but give that probability to all siblings, which now have none.
 It would also need stored state that shows a timeline to be the database's own, and a compute of 0.3.0 removes unknown files from that state. It has not been built.
 
+**Second reading, by a model.** No rule separates copies with certainty, and a random timeline would not separate those that are taken after the first compute's start, which no compute can tell from a restart.
+The argument does not cover every import of 0.3.0: a log without a shutdown checkpoint after its base backup has had no compute, so it could switch without a mark. That rule has not been built.
+
 ## Tests
 
 `test_first_compute_of_an_import_leaves_the_timeline_of_the_source` in `tests/compute/test_timelines.py`. `test_two_copies_of_a_cluster_give_a_branch_different_timelines` is expected to fail.

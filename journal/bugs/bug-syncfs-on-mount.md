@@ -1,6 +1,6 @@
 # `syncfs` on a mount was not durable
 
-Found by an independent test of restore and mount, by a model. Fixed, in two steps.
+Found by an independent test of restore and mount, by a model. Fixed, in two steps, except for shared mappings.
 
 ## Symptom
 
@@ -58,8 +58,17 @@ The same statements, on the machine's own disk, in three alternating runs on 3 c
 | Update of every page, and a checkpoint | 0.63, 0.98, 1.15 | 3.0, 5.1, 5.9 |
 | Copy of a table, and a checkpoint | 4.0, 3.7, 4.0 | 18, 24, 25 |
 
-A store to a shared mapping reaches the mount only when the kernel writes the page back, so it still needs `msync`. PostgreSQL maps no
-durable file.
+## Open: shared mappings
+
+A store to a shared mapping reaches the mount only when the kernel writes the page back. Linux 7.3 starts that at `syncfs`, but does not wait for it: the overlay lacked a part of 8 MiB
+after 20 of 20 calls, and after none of 10 calls of `msync`. A kill or power loss during that writeback loses the stores. PostgreSQL maps no durable file.
+
+The mount learns of neither the mapping nor the call, so it can only refuse mappings, by `direct_io` on each descriptor that is open for reading and writing. That was built and undone:
+
+- It also fails every program that calls `msync`, with `ENODEV`. PostgreSQL with `dynamic_shared_memory_type = mmap` did not start, though `pg_dynshmem` could be exempt.
+- It removes the kernel's cache from all relation files. 100 warm scans of a table beyond the shared buffers took 0.63 to 0.95 s instead of 0.38 to 0.41 s, in three runs each on a loaded machine.
+
+`test_syncfs_waits_for_a_store_to_a_shared_mapping` is expected to fail.
 
 ## Tests
 

@@ -1,12 +1,16 @@
 """Errors of the overlay's disk, and what a sync call keeps."""
 
+import ctypes
 import errno
+import mmap
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import pytest
 
+from tests.compute.test_paused_predecessors import pause_processes
 from tests.mount.disk_faults import (
     BLOCK_SIZE,
     evict_cached_pages,
@@ -17,6 +21,7 @@ from tests.mount.disk_faults import (
 )
 from tests.mount.mounting import Mount, copy_disk_image, create_disk_image, mount_disk_image
 from tests.mount.test_mount import mount, needs_loop_devices, source
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer, format_lsn
 
 __all__ = ["mount", "source"]
@@ -157,6 +162,23 @@ def test_syncfs_survives_power_loss(source, mount, scratch_directory, synced_pat
     with use_disk_image(mount, copy_path):
         for path in paths:
             assert path.read_bytes()[:8192] == NEW_PAGE
+
+
+@open_bug("bug-syncfs-on-mount")
+def test_syncfs_waits_for_a_store_to_a_shared_mapping(mount):
+    with mount, ThreadPoolExecutor() as executor:
+        mount.start()
+        path = mount.mount_point / "mapped_file"
+        path.write_bytes(bytes(len(NEW_PAGE)))
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), len(NEW_PAGE)) as mapping:
+            assert not any(mapping[:])  # Reads the pages, so that the store sends no request.
+            with pause_processes(mount.get_pid()):
+                mapping[:] = NEW_PAGE
+                sync = executor.submit(ctypes.CDLL(None).syncfs, file.fileno())
+                with suppress(TimeoutError):
+                    assert sync.result(timeout=30) == 0
+                    content = (mount.overlay_directory / "data/mapped_file").read_bytes()
+                    check_promise(content == NEW_PAGE, "syncfs has returned before the write")
 
 
 @needs_loop_devices
