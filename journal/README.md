@@ -181,6 +181,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [A fourth independent test of the operator's tools](independent-test-of-operations-4.md)
 - [A second independent test of the clients and connectors](independent-test-of-connectors-2.md)
 - [A third independent test of the clients and connectors](independent-test-of-connectors-3.md)
+- [A fourth independent test of the clients and connectors](independent-test-of-connectors-4.md)
 - [A quick tier of the tests](quick-tier.md)
 - [Changes that weakened tests](weakened-tests.md)
 - [Two tests that failed once](flaky-etcd-tests.md)
