@@ -76,6 +76,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [Two histories can still share a timeline](bug-root-database-shares-timeline.md)
 - [A sequence repeated committed values after a clean restart](bug-sequence-repeats-values-after-restart.md)
 - [SIGTERM unmounted a mount under a running PostgreSQL](bug-signal-unmounts-under-server.md)
+- [SIGTERM unmounted a mount under a server in single-user mode](bug-signal-unmounts-single-user-server.md)
 - [Each read of a slot ends the server once the slots' snapshots exceed 1 MiB](bug-slot-snapshots-end-server.md)
 - [PostgreSQL could not create its socket in a mount](bug-socket-in-mount.md)
 - [A saved logical slot omitted rows after another server had been the writer](bug-stale-slot-skips-changes.md)

@@ -55,7 +55,8 @@ pid_t find_postmaster_pid(const OverlayDirectory& directory, const std::string& 
                                        O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
   std::array<uint8_t, 16> bytes{};
   if (!file || !file->read_at(0, bytes)) return 0;
-  const std::string_view text = to_text(bytes);
+  std::string_view text = to_text(bytes);
+  if (text.starts_with('-')) text.remove_prefix(1);  // A server in single-user mode negates it.
   const pid_t pid = parse_number<pid_t>(text.substr(0, text.find('\n'))).value_or(0);
   std::error_code error;
   const auto working_directory =
