@@ -24,12 +24,13 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | Leftover files at a compute's start, the check of `hba_file`, a move-in without its configuration | 3, of which 2 regressions; one lost commits on standbys | No live file among 53,617 drops in 109 kills and 109 branches under DDL with subtransactions and prepared transactions, on imports of 15 and 18 and across a wraparound; 12 branches around the commits of catalog rewrites, and 5 within a database's move; a `pg_createcluster` layout with 5 forms of the mount point; 5 kinds of `hba_file` rules on 16 to 18 |
 | Provisional uploads, deletions on a full store, the S3 rate limit, failbacks, erasure beside short-lived branches | 2, of which 1 regression | 3 losses of all provisional layers before their publication, also with a restart and a split; 5 deletions of a stalled parent with real WAL, splits and `FILE_COPY`, with no false or missed quarantine; limits of 8 and 15 requests/s; 79 branches that replaced their parents, through 7 kills of the controller |
 | Archiving before retention, the steps after `--from-archive`, file copies with a reused OID | 2, of which 1 regression; a drain's wait stays open | 6 recoveries with windows of 0 to 3 s, after killed, paused and erased leaders, outages of the store, splits, and branches of successors; 16 valid reuses of an OID and 24 moves on PostgreSQL 15 to 18 |
-
-The corrections of the finds from the row of stale computes on have had no independent test.
-
-What repeated:
 | The guards of `mark-lost` and of names, controllers in the backup, `fork`, tokens after a rename | 5, of which 1 regression | A rolling upgrade from 0.3.0 under checked reads and appends, with rollback, activation and both recoveries; a recovery by 0.3.0 after a rollback; replacements of disks and machines; `mark-lost` during a drain; a database's token on all 15 routes of other databases, also after renames |
 | Hedged reads, FSM permits, the lag limit, scrubs during splits, `verify`, the links of findings | 1 regression: [a scrub deleted a last copy](bugs/bug-scrub-evicts-copies-of-new-shards.md) | 30,000 reads of long chains on a slow store, within 1.2 times the memory budget; 1,600 beside contradicting images; 55 scrubs of a damaged layer during splits, merges and moves; 33 findings across an upgrade from 0.3.0, a rollback, the activation and new leaders; 3 runs of appends with a small shard disk in a store outage; `verify` of a quarantined FSM size |
+| Omitted copies of moves, two promotions, valid backups, deferred unmounts, planned stops, branch attempts, drains, lookups, the warning of a gap | 5, of which 3 regressions: [a draining server's new disk](bugs/bug-draining-server-leaves-new-disk-empty.md), [a zeroed archive](bugs/bug-zeroed-tar-without-checksums-is-imported.md) and [an unlisted tablespace](bugs/bug-unlisted-tablespace-is-skipped.md). Also [a fork](bugs/bug-fork-during-first-lookup-blocks-child.md), and [single-user mode](bugs/bug-signal-unmounts-single-user-server.md) | 40 random chains of 2 to 4 promotions, and 6 refusals of diverged logs; 180 random steps of cancelled moves, copies and restarts, with a replica; 2 real runs of `pg_upgrade` with a shared archive, followed by computes; 7 kinds of stops of a mount; 8 planned stops beside a restarting secondary, under checked reads; a branch of a paused shard; 6 recoveries from the archive without a false warning; 32 commands in a removed directory |
+
+The corrections of the finds from the row of stale computes on have had no independent test, except for those that the row of omitted copies names.
+
+What repeated:
 
 - A fix that adds a wait broke a promise about outages or a full store. Each new wait needs a test in both.
 - A rule for a whole worker or shard was too coarse three times: the copy of a journal's end, twice, and the check of a sealed shard's evidence.
@@ -62,10 +63,13 @@ What repeated:
 - If the log was released after a copy of the store, `--from-archive` advises `--abandon` while two log disks survive, although it recovers that database with one.
 - At a load average of 110, `test_silent_servers_are_passed_over` once took 2.45 s against its limit of 2 s. It then passed 8 of 8 runs at a load of about 50, and is unchanged.
 - `VACUUM FULL` of catalogs, probably of `pg_class`, beside open DDL in subtransactions loses rows of `pg_class`, also on stock PostgreSQL 15: 2 of 3 runs there, 4 of 6 on computes, and 0 of 2 on computes without rewrites of `pg_class`, `pg_attribute`, `pg_index` and `pg_depend`.
-- The drops at a compute's start after a real `pg_upgrade`, or with a standby's backup as the import. The check of commit times with unequal clocks was only read.
+- The drops at a compute's start with a standby's backup as the import. The check of commit times with unequal clocks was only read.
 - Failbacks beside nodes of 0.3.0, the relay's member counts, and a deletion on a full store with a live writer were only read. A failback took about 15 s to start. A provisional upload under a rolled-back etcd. A recovery during short-lived branches.
 - Archiving before retention on a full store, on S3, and beside nodes of 0.3.0 was only read. By the code, retention accepts an archive whose concurrent uploads have left a gap at its LSN, and waits for the next commit if an idle log has lost its last object and trimmed those entries.
 - A second `--from-archive` that loses the successor's disks too does not repeat the warning of a gap in the archive of `NAME-lost-ID`.
 - A drain that passes a lost barrier file probably also leaves behind the only copy of another missing layer. A compaction that outlasts a split may hide its damaged inputs from that scrub, while the children still use them.
 - By the code, reads with cache misses can keep a shard that ingests nothing reporting pressure beyond 10 s, and so stop a slow writer. A long catch-up may stall such a writer during each flush.
 - `mount --copy` with thousands of lost pages retries and logs each in every pass. 32 concurrent reads of archived findings on a slow store.
+- The corrections for `oauth` rules, exports during the validation, scrubs that omit shards, failbacks to a superset, the log check of copies, the backup after an activation, HTTP keepalives and silent addresses were only read.
+- By the code, a stopping shard server flushes before its wait for secondaries, so its other shards can have up to 15 s more log to replay. A failback tries only the first worker with a superset, even if that is draining.
+- By the code, a relation that gets the number of a file in an omitted copy, after a wraparound of OIDs, inherits that file's pages. `cluster up` and `metadata recover` fail with etcd's error if their directory is relative to a removed one.
