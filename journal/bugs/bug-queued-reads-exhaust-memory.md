@@ -77,7 +77,28 @@ The test of real processes passed or failed by the machine's load, so it could s
 - **The excess of memory did not recur.** With 128 MiB and 1,000 FSM reads/s, four runs on a loaded machine peaked at 0.98 to 1.12. It is now [a suspected bug](../suspected-bugs.md).
 - **The failed reads reproduce in the simulator.** A server with the cost model carries 2.5 MB/s of log and 150 FSM reads/s with a p99 of 7 ms. After a restart in an outage of 20 s, it answers
   45 reads/s with a p99 of 3.4 s, still 70 s later. In the 9 s from 31 s after the outage, three seeds failed 383 to 943 reads, and a run without the fault none. At 1 MB/s and 50 reads/s it recovers at once.
-  `OverloadTest.FsmReadsRecoverAfterARestartInAnOutageOfTheStore` is the expected failure. The cause has not been traced.
+  `OverloadTest.FsmReadsRecoverAfterARestartInAnOutageOfTheStore` shows it.
+
+## FSM images that never caught up
+
+A log of each read's phases showed that 80% of the loop replayed the pieces of one FSM leaf, about 4,000 for each read. A read that has waited in a queue is below the shard's position, so its result is not cached,
+and it starts from the leaf's last image. Those images lagged for two reasons:
+
+1. Each read of a long chain requested one more image, at the current position. The builder worked through these in order, 17 to 88 pieces apart, more slowly than they arrived.
+2. It built one image of a key at a time. Each waits for several iterations of the loop, which the long reads stretched to 0.2 to 0.5 s, while the log needed six images a second.
+
+Now a read requests an image only if its key has none pending, and four images of a key are built concurrently. One run of each variant, in the 31 s after the outage:
+
+| Variant | Result |
+|---|---|
+| Neither change | 10 to 60 reads/s of 150 at the end |
+| Only the first | 359 failed reads, and about 30 reads/s at the end |
+| Only the second, with 8 images | Over 3,000 failed reads |
+| **Both, with 4 images** | No failed read, and 150 reads/s from the fourth second |
+| Both, with 8 or 16 images | No failed read, and 150 reads/s after 19 and 24 s |
+
+The runs differ from the first append on, so the last two rows do not show that 4 is better. While the builder lags, an image replays up to four times as many pieces, and holds them in memory.
+This was not run on real processes.
 
 ## Cost and limits
 

@@ -54,7 +54,7 @@ void LayeredStore::report_event(ReadEvent event) {
   } else if (auto* failed = std::get_if<FailedVersionEvent>(&event)) {
     state_.get_verifier().add_failure(std::move(failed->failure), failed->first_wrong_lsn);
   } else if (const auto* chain = std::get_if<LongDependentChainEvent>(&event)) {
-    fsm_image_builder_.request_image(chain->key, state_.get_position().lsn);
+    fsm_image_builder_.report_long_chain(chain->key);
   } else if (const auto* page = std::get_if<LongChainEvent>(&event)) {
     if (!state_.versions.is_primary()) return;
     if (!image_builder_) image_builder_ = std::make_unique<ImageBuilder>(state_);

@@ -1,5 +1,4 @@
 // Open-loop loads above the capacity of one shard server, whose work takes simulated time.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "postgres/page_mask.h"
@@ -177,7 +176,6 @@ TEST_F(OverloadTest, ReadsThatWaitedForARestartAllSucceed) {
   expect_recovery();
 }
 
-// An open bug: journal/bugs/bug-queued-reads-exhaust-memory.md.
 TEST_F(OverloadTest, FsmReadsRecoverAfterARestartInAnOutageOfTheStore) {
   constexpr Load kFsmLoad{2.5e6, 150};
   read_timeout = 30s;
@@ -190,8 +188,9 @@ TEST_F(OverloadTest, FsmReadsRecoverAfterARestartInAnOutageOfTheStore) {
   measure_load(kFsmLoad, 20s);
   simulator.get_object_store_state().faults.is_unavailable = false;
   measure_load(kFsmLoad, read_timeout + 1s);
-  const size_t failed_read_count = measure_load(kFsmLoad, 9s).failed_read_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_read_count, 0), "failed_read_count");
+  const Measurement recovered = measure_load(kFsmLoad, 9s);
+  EXPECT_EQ(recovered.failed_read_count, 0);
+  EXPECT_GT(recovered.completed.reads_per_second, 0.98 * kFsmLoad.reads_per_second);
 }
 
 TEST_F(OverloadTest, ExcessAppendsSlowTheWriterAndNotTheReads) {

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxRequestedKeyCount = 16384;
 constexpr size_t kMaxRequestedLsnCount = 1024;
 constexpr size_t kConcurrentKeyCount = 4;
+// Of one key. An image waits for several iterations of the event loop, which the reads of a key
+// without recent images lengthen. One image at a time would then never catch up with the log.
+constexpr size_t kConcurrentLsnCount = 4;
 constexpr Duration kMaxRetryDelay = 2s;
 
 }  // namespace
@@ -24,6 +27,11 @@ void FsmImageBuilder::count_piece(const Piece& piece, Lsn batch_end_lsn) {
   if (count < state_.context.options.dependent_image_piece_count) return;
   count = 0;
   request_image(piece.key, batch_end_lsn);
+}
+
+// Each read of a lagging key would otherwise add to the backlog that it suffers from.
+void FsmImageBuilder::report_long_chain(const PageKey& key) {
+  if (!requested_lsns_.contains(key)) request_image(key, state_.get_position().lsn);
 }
 
 void FsmImageBuilder::request_image(const PageKey& key, Lsn lsn) {
@@ -55,14 +63,17 @@ Task<> FsmImageBuilder::run_rounds() {
 }
 
 Task<Status> FsmImageBuilder::build_images(PageKey key) {
-  for (const Lsn lsn : std::vector(requested_lsns_[key])) {
-    const Status status = co_await build_image(key, lsn);
-    if (!status && is_transient(status.error().code)) {
-      has_failed_image_ = true;
-      co_return {};
-    }
-    std::erase(requested_lsns_[key], lsn);
-  }
+  const std::vector<Lsn> lsns = requested_lsns_[key];
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
+  const auto build_requested_image = [&](size_t index) -> Task<Status> {
+    const Status status = co_await build_image(key, lsns[index]);
+    if (!status && is_transient(status.error().code)) co_return status;
+    std::erase(requested_lsns_[key], lsns[index]);
+    co_return {};
+  };
+  const Status status = co_await run_concurrently(state_.context.runtime, lsns.size(),
+                                                  kConcurrentLsnCount, build_requested_image);
+  has_failed_image_ |= !status;
   if (requested_lsns_[key].empty()) requested_lsns_.erase(key);
   co_return {};
 }

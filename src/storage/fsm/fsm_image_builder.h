@@ -8,8 +8,8 @@
 
 namespace pagestore::storage {
 
-// The methods only record work, which starts from the event loop. One key's images are built in
-// log order, each from the previous one.
+// The methods only record work, which starts from the event loop. One key's images are started in
+// log order, each from the latest finished one.
 class FsmImageBuilder {
  public:
   explicit FsmImageBuilder(StoreState& state) : state_(state) {}
@@ -17,12 +17,14 @@ class FsmImageBuilder {
   // Requests an image at each truncation, and at batch_end_lsn after dependent_image_piece_count
   // other pieces of one key.
   void count_piece(const Piece& piece, Lsn batch_end_lsn);
-  // lsn ends a log entry or a truncation record.
-  void request_image(const PageKey& key, Lsn lsn);
+  // Requests an image at the store's position, unless an image of key is pending.
+  void report_long_chain(const PageKey& key);
   // Forgets the counts of pieces.
   void release_memory() { piece_counts_ = {}; }
 
  private:
+  // lsn ends a log entry or a truncation record.
+  void request_image(const PageKey& key, Lsn lsn);
   Task<> run_rounds();
   // Builds the images that have been requested so far. Always succeeds, because the other keys can
   // depend on other shards than one that has failed.
