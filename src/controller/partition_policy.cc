@@ -93,6 +93,8 @@ bool PartitionPolicy::examine_shard(ShardKey key, ShardHistory& history) {
   const bool is_below_limits =
       partitions.size() < max_count && database.map.shards.size() < kMaxMapPartitionCount;
   history.is_divisible &= is_below_limits && !database.merge;
+  // A rejoin can be aborted after more than its retry delay.
+  if (database.merge) history.postpone_rejoin(now);
   if (database.split || database.merge || changing_ids_.contains(key.first)) return true;
   if (!is_stable(key)) {
     history = {.settle_time = now + kReportDelay};
@@ -324,7 +326,7 @@ Task<Status> PartitionPolicy::move_partitions(ShardKey key, bool uses_loads) {
 Task<Status> PartitionPolicy::rejoin_partitions(ShardKey key, ShardId left_id, ShardId right_id) {
   constexpr uint64_t kRewrittenBytesPerColdSecond = 16 * kMiB;
   const Duration cold_duration = shards_[key].cold_duration;
-  shards_[key].rejoin_time = context_.runtime.get_time() + cold_duration / 8;
+  shards_[key].postpone_rejoin(context_.runtime.get_time());
   uint64_t stored_bytes = 0;
   for (const ShardId id : {left_id, right_id}) {
     if (!is_stable(key)) co_return {};

@@ -34,6 +34,8 @@ class PartitionPolicy {
     Duration cold_duration{};  // For which it has had two partitions that can rejoin.
     TimePoint settle_time;     // Until then, the reports can predate the last operation.
     TimePoint rejoin_time;     // Of the next attempt, at the earliest.
+
+    void postpone_rejoin(TimePoint now) { rejoin_time = now + cold_duration / 8; }
   };
 
   // In the following, key has a logical ID.

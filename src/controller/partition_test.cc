@@ -89,6 +89,36 @@ TEST_F(PartitionTest, BusyShardDividesOnBothServersAndRejoinsWhenIdle) {
   EXPECT_SUCCESS(simulator_.run_task(database_->get_pages(list_keys(1, 20), first_lsn_)));
 }
 
+TEST_F(PartitionTest, RetryDelayOfRejoinStartsAtItsAbort) {
+  options_.controller.rejoin_delay = 40s;
+  options_.controller.catch_up_timeout = 30s;
+  start_loaded_shard(0.7);
+  wait_for_partitions(kShardId, 4);
+  const ScopedTestHook hold(
+      fmt::format("hold.shard.replay.{}", read_database().map.get_next_shard_id()));
+  readers_.cancel_all();
+  const auto has_merge = [&] { return read_database().merge.has_value(); };
+  wait_until(has_merge, 200s);
+  EXPECT_GT(wait_until(std::not_fn(has_merge)), 30s);
+  EXPECT_GT(wait_until(has_merge, 200s), 4s);
+  verify_pages();
+}
+
+TEST_F(PartitionTest, ColdReplicaThatHasCaughtUpTakesOverBeforeTheCatchUpTimeout) {
+  options_.controller.catch_up_timeout = 2s;
+  options_.controller.warm_up_timeout = 20s;
+  options_.shard.storage.fetch_chunk_bytes = 4 * kKiB;
+  options_.shard.storage.scan_fetch_bytes = 4 * kKiB;
+  options_.shard.storage.prefetch_bytes_per_second = kKiB;
+  start_cluster();
+  create_database(1);
+  simulator_.run_for(5s);  // For a flush.
+  const std::string source_name = list_server_names(kShardId).front();
+  EXPECT_SUCCESS(call_controller(make_migration_request(kShardId)));
+  EXPECT_NE(list_server_names(kShardId).front(), source_name);
+  verify_pages();
+}
+
 TEST_F(PartitionTest, TimeoutOfReadNamesTheShard) {
   start_loaded_shard(0.7);
   wait_for_partitions(kShardId, 4);

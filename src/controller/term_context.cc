@@ -37,7 +37,9 @@ Task<Status> TermContext::wait_until_replicas_ready(DatabaseId database_id,
           GetShardStatusRequest{database_id, replica.shard_id, /*starts_warm_up=*/true}, 1s));
     }
     if (replies.empty()) co_return make_error(ErrorCode::kConflict, "there is no new replica");
-    const bool requires_warmth = runtime.get_time() - start_time < options.warm_up_timeout;
+    // A cold cache alone must not cause the timeout.
+    const bool requires_warmth = runtime.get_time() - start_time <
+                                 std::min(options.warm_up_timeout, options.catch_up_timeout / 2);
     bool are_all_ready = true;
     for (Future<Result<ShardStatus>>& reply : replies) {
       const Result<ShardStatus> status = co_await reply;

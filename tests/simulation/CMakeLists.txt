@@ -16,14 +16,6 @@ foreach(seed 3773 9872 34403 42619 64767 66083)
   add_test(NAME simulated_seed.${seed} COMMAND simulate_cluster --first-seed ${seed} --seed-count 1)
 endforeach()
 
-# Expected failures of an open bug: journal/bugs/bug-two-seeds-recover-slowly.md.
-foreach(seed 7005963 7011363)
-  add_test(NAME simulated_open_seed.${seed}
-           COMMAND simulate_cluster --first-seed ${seed} --seed-count 1)
-  set_tests_properties(simulated_open_seed.${seed} PROPERTIES
-                       PASS_REGULAR_EXPRESSION "seed ${seed}: recovery: ")
-endforeach()
-
 # Each test ends at the first seed that exposes its planted defect.
 foreach(defect
     controller.decide_split_outside_log controller.write_without_term

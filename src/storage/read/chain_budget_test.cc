@@ -1,4 +1,5 @@
 // The memory of many concurrent reads whose chains are long.
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "runtime/concurrency.h"
@@ -136,6 +137,28 @@ TEST_F(ChainBudgetTest, ReadBehindStalledLockHolderIsHedgedAfterADelay) {
   run_for(100ms);
   ASSERT_TRUE(status.is_ready());
   EXPECT_TRUE(cluster.simulator.run_task(std::move(status)));
+}
+
+// An open bug: journal/bugs/bug-two-seeds-recover-slowly.md.
+TEST_F(ChainBudgetTest, NewReadIsHedgedBesideABacklogOfSlowHedges) {
+  constexpr size_t kBacklogCount = 64;
+  write_pages(kPageCount, 2);
+  flush(replica);
+  run_for(30s);  // For the reads of the verifier.
+  state.reader.erase_cached_value(make_key(0));
+  const auto lock =
+      cluster.simulator.run_task(state.reader.acquire_replay_lock(make_key(0), get_last_lsn()));
+  DiskFaults& faults = replica.node.get_disk().get_faults();
+  const DiskFaults normal_faults = std::exchange(faults, {.min_latency = 10s, .max_latency = 10s});
+  for (size_t index = 0; index < kBacklogCount; ++index) {
+    std::ignore = start_task(runtime, tasks, check_page(make_key(0)));
+  }
+  run_for(300ms);
+  ASSERT_EQ(state.context.hedged_chain_count, kBacklogCount);
+  faults = normal_faults;
+  const Future<Status> new_read = start_task(runtime, tasks, check_page(make_key(0)));
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(new_read.is_ready()), "new_read");
 }
 
 TEST_F(ChainBudgetTest, MissesThatWaitForPermitsAreBoundedAndSlowTheWriter) {
