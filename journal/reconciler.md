@@ -71,7 +71,7 @@ Merges are confirmed as a cause. By the code, a round does nothing while a merge
 The first guess was that the collection at the end of each round delays the next. Running it beside the rounds made every case slower, and was rejected (commit 3b928f29). The remaining suspect, which was not traced, is the sequence of flushes,
 a read-back, a publication and a backup in each advance. No fix was built. The lag only keeps history longer.
 
-`RetentionLagTest` has the expected failure. With splits and merges of one shard, its retention did not advance at all in 90 s, and without them at least every 12.8 s.
+`RetentionLagTest` has the expected failure. With splits and merges of one shard, its retention did not advance at all in 90 s, and without them at least every 12.8 s. [A later trace](bugs/bug-consecutive-merges-stop-retention.md) found the causes.
 
 ## Not done
 

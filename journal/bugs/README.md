@@ -443,6 +443,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Retention and leases
 
+- [Consecutive merges stop retention](bug-consecutive-merges-stop-retention.md)
 - [Short-lived branches prevent the erasure of a deleted ancestor](bug-branch-churn-blocks-erasure.md)
 - [A branch releases its own log without reading back a merged layer](bug-branch-releases-log-of-merged-layer.md)
 - [The collection of objects aborted merges under load](bug-collection-aborts-merge.md)

@@ -83,6 +83,22 @@ So the overlap matters. The replays for which reads wait have no limit. By readi
 No fix was built. A stop that waits for another server's replay needs a new field in the ping, can wait for 25 s at most, and does not help after crashes. A limit on those replays is the other candidate.
 `RestartTest.ReadsSucceedDuringOverlappingReplaysOfThreeServers` is the expected failure; 92 of its 130 reads fail.
 
+A later trace confirmed the repetitions. The first replays queue over 1 s of frames on each log server's link. A connection then looks silent for 200 ms, so its streams move, and each move queues the tail again.
+From 2 s on, subscriptions time out and probes close the connections. The log servers sent 222 MB of frames, and their queues grew to 60 s. The simulator overstates that: a host's connections share one FIFO queue, which also sends the bytes of closed connections.
+
+| Experiment, one run each | Failed reads of 130 |
+|---|---|
+| A: a catch-up without waiting reads never moves | 88 |
+| B: a subscription waits for 60 s | 90 |
+| C: a background replay starts only while fewer than 8 replicas catch up, those with waiting reads included | 88; with a limit of 2, 89 |
+| D: no catch-up ever moves | 88 |
+| A and B; A and C; B and D | 87; 85; 83 |
+| B and C | 1; with a limit of 4, 69 |
+| B, C and D | 0; with a limit of 2 also 0, with 74 MB of frames and queues of 6.5 s |
+
+None was kept. D undoes the fix for [a stalled source](bug-catch-up-at-stalled-follower.md), under C eight stalled logs stop all background replays, and even the passing runs lost about 500 subscriptions to closed connections.
+A fix has to bound the bytes that a worker has requested, including those of replays with waiting reads.
+
 ## Open
 
 - After the second or third restart of a log server, over 1% of the commits took 20 to 58 s while the log had most of its rate.
