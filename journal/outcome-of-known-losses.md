@@ -2,12 +2,13 @@
 
 A model's review of the documents of release 0.3.0 listed 36 ways to lose data or get a wrong answer, and 18 leads. This is their state before the next release, compiled by a model from the linked files.
 The attempts on leads were made by three independent tests, by models, on the unchanged programs.
-"Impossible" means that the linked file has an argument that no fix exists. A stated limit follows from an option that the user passes, or from a compute's lack of durable state.
+"Impossible" means that the linked file has an argument that no fix exists. For the servers, the log, the store and recovery, a second model has checked each such argument, and its verdict is in that file.
+A stated limit follows from an option that the user passes, or from a compute's lack of durable state.
 
 | Kind | What happened | Outcome | Source |
 |---|---|---|---|
 | Known | A sealed shard served a page that its idle child's log contradicts | Fixed with a test, from version 8 on | [bug](bugs/bug-sealed-shard-ignores-idle-successor.md) |
-| Known | After a revert, `metadata recover` adopted the abandoned history | Fixed with a test. Open after an attempt if the revert includes the leader's memory | [bug](bugs/bug-recovery-adopts-abandoned-publication.md) |
+| Known | After a revert, `metadata recover` adopted the abandoned history | Fixed with a test. Not tried if the revert includes the leader's memory: that needs a checksum of the log in three formats | [bug](bugs/bug-recovery-adopts-abandoned-publication.md) |
 | Known | After a revert, `--from-archive` returned the abandoned history | Fixed with a test. Impossible if the store was down from the revert on | [bug](bugs/bug-archive-recovery-returns-abandoned-history.md) |
 | Known | After a revert, abandoned archive objects passed for present ones | Fixed with a test | [bug](bugs/bug-abandoned-archive-objects-are-trusted.md) |
 | Known | A last entry that was damaged on all replicas shortened the log | Fixed with a test | [bug](bugs/bug-damaged-last-entry-shortens-log.md) |
@@ -15,13 +16,13 @@ The attempts on leads were made by three independent tests, by models, on the un
 | Known | A cached FSM leaf or a database copy was served against unchecked evidence | Fixed with a test; the leaf from version 8 on | [bug](bugs/bug-fsm-slot-of-failed-version.md) |
 | Known | A replay error without evidence is served | Impossible with one implementation of redo | [bug](bugs/bug-replay-errors-without-evidence.md) |
 | Known | A compute logged almost no evidence, and reported no mismatch | Fixed with a test at a clean stop, and by full-page writes. Open after an attempt while the server runs, and after a kill | [bug](bugs/bug-compute-reports-no-replay-mismatch.md) |
-| Known | A parent's deletion dropped its unchecked evidence | Fixed with a test, from version 8 on. Open after an attempt without a log leader; impossible for a finding that only lost disks had | [bug](bugs/bug-deletion-drops-unchecked-evidence.md), [regression](bugs/bug-deletion-ignores-incomplete-check.md) |
+| Known | A parent's deletion dropped its unchecked evidence | Fixed with a test, from version 8 on. Open without a log leader, where a refusal failed and a check of the surviving entries was not tried; impossible for a finding that only lost disks had | [bug](bugs/bug-deletion-drops-unchecked-evidence.md), [regression](bugs/bug-deletion-ignores-incomplete-check.md) |
 | Known | `wal append` of a diverged source exited with 0 | Fixed with a test. [A sibling](bugs/bug-diverged-wal-accepted-after-switch.md) is partly open | [bug](bugs/bug-append-accepts-uncompared-source.md) |
 | Known | `wal append` followed a test restore's timeline | Fixed with a test | [bug](bugs/bug-append-follows-test-restore.md) |
 | Known | `--until-lsn` on a rewound standby stores abandoned records; a library call without `end_lsn` accepts a zeroed end | Impossible: both inputs equal valid ones. The first is now refused if a commit is older than the promotion | [bug](bugs/bug-until-lsn-of-primary-takes-abandoned-records.md), [design](proven-wal-end.md) |
-| Known | Damage to a layer after its log's release loses its pages | Impossible; the reads fail | [bug](bugs/bug-single-copy-after-release.md) |
+| Known | Damage to a layer after its log's release loses its pages | Impossible as a class; the reads fail. A second copy would cover one damaged object, and is not built | [bug](bugs/bug-single-copy-after-release.md) |
 | Known | Damage between a read-back and the release was lost | Fixed with a test | [bug](bugs/bug-damage-between-read-back-and-release.md) |
-| Known | An older copy of the store was accepted without the last uploader | Fixed with a test. Impossible if neither etcd nor a returning disk has a later marker | [bug](bugs/bug-nodes-on-two-copies-of-the-store.md) |
+| Known | An older copy of the store was accepted without the last uploader | Fixed with a test. Impossible if etcd has no later marker and every log disk that has trimmed is lost. Not tried if such a disk returns without its marker; `scrub` reports the missing objects | [bug](bugs/bug-nodes-on-two-copies-of-the-store.md) |
 | Known | A controller's fast clock expired history | Fixed with a test, from version 8 on | [bug](bugs/bug-fast-clock-expires-history.md) |
 | Known | `--assume-complete` imports an incomplete backup | A stated limit | [design](database-validation.md) |
 | Known | Three kinds of damage by 0.2.0 or earlier count as valid | Impossible for two. Not tried for the lost findings of audits | [bug](bugs/bug-damaged-early-import-is-valid.md) |
@@ -32,16 +33,16 @@ The attempts on leads were made by three independent tests, by models, on the un
 | Known | A direct stream from a compute kept WAL that the log contradicts | Fixed with a test | [bug](bugs/bug-direct-stream-contradicts-log.md) |
 | Known | A bit flip between two checksums gives a wrong page | Impossible as a class; narrowing it further was not tried | [bug](bugs/bug-heap-outline-without-checksum.md) |
 | Known | A suspended machine, or a slow clock, kept a read lease | Fixed with a test for a suspension. Impossible for a slow clock, without a round trip for each read | [bug](bugs/bug-read-lease-outlasts-suspension.md) |
-| Known | A lost and a rolled-back disk shortened a log | Fixed with a test, from version 8 on. Impossible for the last second, and within an outage of etcd | [bug](bugs/bug-rollback-shortens-log.md) |
+| Known | A lost and a rolled-back disk shortened a log | Fixed with a test, from version 8 on. Impossible for the last second, and within an outage of both etcd and the store. Not tried: the store as a witness while only etcd is down, and a refusal by a shard that has the lost entries | [bug](bugs/bug-rollback-shortens-log.md) |
 | Known | After a rollback of etcd, a database was reported as deleted | Fixed with a test | [bug](bugs/bug-rollback-reported-as-deletion.md) |
 | Known | A killed `metadata recover` lost its warnings | Fixed with a test | [bug](bugs/bug-killed-recovery-loses-warnings.md) |
 | Known | `scrub` passed with an outdated backup | Fixed with a test | [bug](bugs/bug-scrub-passes-with-outdated-backup.md) |
 | Known | After a failed rename on a mount, the kernel kept the old names | Fixed with a test | [bug](bugs/bug-failed-rename-keeps-old-names.md) |
 | Known | A compute's start empties unlogged tables, and `--from-archive` drops its settings and slots | A stated limit | [manual](../docs/compute.md#what-a-replacement-keeps) |
 | Known | An unmounted overlay loses its unfetched pages; `syncfs` misses shared mappings | Impossible for the first, whose reads fail. Not tried for the second | [bug](bugs/bug-unmounted-overlay-loses-pages.md), [bug](bugs/bug-syncfs-on-mount.md) |
-| Known | After a revert with a controller's memory, database IDs repeated | Fixed with a test, up to a small probability. Open after an attempt in the first 10 minutes of a new cluster's term | [bug](bugs/bug-reverted-cluster-repeats-ids.md) |
+| Known | After a revert with a controller's memory, database IDs repeated | Fixed with a test, up to a small probability. Open in the first 10 minutes of a new cluster's term, by the choice to number its databases from 1 | [bug](bugs/bug-reverted-cluster-repeats-ids.md) |
 | Known | `restore --time` returned later commits after a stalled checkpointer | Fixed with a test | [bug](bugs/bug-time-before-backup.md) |
-| Known | An S3 listing that mixes two stores is believed | Impossible | [bug](bugs/bug-upload-to-foreign-s3-server.md) |
+| Known | An S3 listing that mixes two stores is believed | Impossible if the server may cut any page, as S3 documents. Not tried for one that cuts only at long runs of delete markers | [bug](bugs/bug-upload-to-foreign-s3-server.md) |
 | Lead | A seed of the simulator disagreed on the history of an absent page | Refuted: the comparison was wrong | [bug](bugs/bug-absent-key-differs-in-history-start.md) |
 | Lead | A publication was refused for a missing `.images` object | Refuted by reading; the run was not repeated | [design](read-back.md#later-changes) |
 | Lead | The archive is the only copy of a long unflushed tail | True, and impossible like any single copy | [bug](bugs/bug-single-copy-after-release.md) |

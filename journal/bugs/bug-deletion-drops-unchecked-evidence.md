@@ -30,6 +30,9 @@ The controller cannot tell a lost log from one whose servers will return: a log 
 
 Release 0.3.0 lacks the request, so the check needs version 8. `--from-archive` still loses a finding if it and its evidence were only on the lost disks: no trace of either exists.
 
+A second reader, a model, agreed for the lost disks: the store equals that of a log which ended before the evidence, and whose pages must be served. Without a leader, only the refusal has failed.
+A check of the entries in the archive and on the surviving replicas needs no leader; it would be a new way to replay a log, and was not tried.
+
 ## Tests
 
 `test_evidence_in_the_log_of_a_deleted_parent_reaches_its_branch` and `test_deletion_on_a_full_store_checks_the_evidence`. `test_forced_deletion_without_a_leader_checks_the_evidence` is expected to fail.

@@ -30,4 +30,6 @@ is compared with the archive: the objection in the table does not hold there, be
 as in the test. Only a checksum of the log's content in each pointer could tell them apart, which changes the journal, the archive and the pointers, and was not built.
 Before version 8 is active, a copy within the journals also passes if the store was down until the leader's epoch ended.
 
+A second reader, a model, agreed that positions cannot tell two histories of one epoch apart. The checksum would, so this remainder has a fix that was not tried, and is too large for a small change.
+
 **Tests.** `tests/faults/test_recovery_after_revert.py`, where `test_publication_of_the_same_epoch_is_not_adopted` is expected to fail, and `PointerRecoveryTest`.

@@ -32,3 +32,6 @@ the manual's examples and the tests number a new cluster's databases from 1.
 **What remains.** IDs repeat if both creations are within the first 10 minutes of a term, in a cluster whose controller and log servers have never restarted. A database that is in the snapshot
 keeps its ID, and its clients do not learn of the revert. No server keeps a fact that could reveal a revert with memory, so the [fault model](../../docs/architecture.md#fault-model) excludes it.
 `SnapshotTest.DatabaseIdsDoNotRepeatAfterARevertWithinTheFirstMinutes` is the expected failure.
+
+A second reader, a model, found that this is a choice and no proof: the skip by the request's time would work in the first 10 minutes too, and only the numbering in the manual and the tests is against it.
+A revert that includes etcd and the store leaves no fact, but one that spares the store does: a worker's marker there is ahead of its memory, which is [accepted](bug-nodes-on-two-copies-of-the-store.md#third-attempt) so that a rolled-back disk can start.

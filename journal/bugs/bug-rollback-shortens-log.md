@@ -54,6 +54,9 @@ A later review, by a model, looked for a rule without that write: a disk whose d
 which equals etcd's, and it stops a log with intact disks after an outage of etcd, a power loss and one lost disk. The write to the store has its own gap: a start must not wait for the store, so it would have to skip
 the comparison whenever the store is slow. Neither ends the bug, and neither was built.
 
+Another reader, a model, noted that the two histories are equal only if no surviving shard server has received the lost entries. That witness is asynchronous, so it cannot end the loss, but it could refuse: by the code, a subscription
+compares only the LSN at the shard's index, and a comparison of the epoch there would show the rollback. The shard would also have to lose its read lease. That was not built.
+
 ## Tests
 
 `src/log/rollback_test.cc`, and `tests/faults/test_rolled_back_log_disks.py`, where `test_rollback_within_an_outage_of_etcd_does_not_shorten_the_log` is expected to fail.
