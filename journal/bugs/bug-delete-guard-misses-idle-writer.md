@@ -59,11 +59,11 @@ The test is `tests/compute/test_delete_guard_of_compute.py`.
 - It costs two log entries for each run of such a writer.
 - A writer that ends while no leader can see it, as in a power loss of all machines, cannot be told from a paused one. The deletion then needs `--force` for that hour after each change of the leader,
   or another compute's start and exit.
-- A paused writer of the libraries, or a follower that has appended nothing yet, is still missed after a restart. A library's writer stops announcing itself when it fails, so its mark would often outlive it.
+- A paused writer of the libraries, or a follower that has appended nothing yet, was still missed after a restart. A library's writer stops announcing itself when it fails, so its mark would often outlive it.
 
 The check has since become [atomic with the deletion](bug-delayed-deletion-ignores-writer.md).
 
-## Open: paused and cut-off writers of the libraries
+## Paused and cut-off writers of the libraries
 
 By reading, the same holds for a library's writer that is cut off together with its former leader, because a log server that does not answer counts as having no connection.
 Neither writer can commit between the check and the deletion, but its earlier commits are deleted without `--force`.
@@ -74,8 +74,34 @@ Neither writer can commit between the check and the deletion, but its earlier co
 | Refuse while any log server does not answer | Not built. Every deletion would need `--force` while one server is down, and it misses the paused writer |
 
 The first was not kept. A complete form must commit the mark before `open_writer` returns. It then adds an entry at the close of every writer, at a time that the program does not control, and that change was not run against the whole suite.
-`tests/admin/test_delete_guard_of_libraries.py` has the expected failure.
 
 A later review, by a model, considered the mark in the entry of `open_writer` itself, which needs no further entry. The leader cannot see the end of a writer that closes within 250 ms while its client stays connected.
 Its mark would survive the next rolling restart, and plain deletions would then need `--force`. So both libraries would need a request at the close, which a killed program never sends. It was not built.
-A second reader, a model, noted that a killed program is no obstacle: its connection closes, which the leader already sees. The request at the close is therefore an untried fix, and nothing shows that none exists.
+A second reader, a model, noted that a killed program is no obstacle: its connection closes, which the leader already sees. That led to the fix.
+
+### Fix
+
+From version 8 on, both blocking libraries open with `OpenMarkedWriterRequest`, whose entry stores the writer's epoch as a second mark. A leader that has inherited the mark and has not heard from that writer
+reports a live writer, as for a compute. The mark ends with any of these:
+
+- `CloseMarkedWriterRequest`, which a library sends when its writer fails or is destroyed, and repeats to later leaders;
+- the close of the last connection on which this leader has heard from the writer, by its opening, an announcement or a successful append;
+- the opening of any other writer.
+
+| Rejected | Why |
+|---|---|
+| Use the mark of computes | The close of a fenced library writer would remove the mark of a paused compute |
+| A field in `OpenWriterRequest` | That message is in the public wire protocol |
+| A connection for each writer, and no request at the close | A Python client may have thousands of writers |
+| Send the close on the C++ caller's event loop | A destructor can run on another thread, or after `exit` has released OpenSSL. The announcer's thread sends it |
+
+**Tests.** `tests/admin/test_delete_guard_of_libraries.py`. Both cases with a paused writer fail without the fix, which also reproduced the case of the silent former leader.
+Two tests in `test_memory_of_log_readers.py` took the log's last entry for their append, and now keep their writer open.
+
+**Cost.** One log entry at the end of each such writer. The destructor of a C++ writer needs a connection, and waits up to 1 s. A writer whose program ends before a new leader has heard from it, normally within
+250 ms of the election, keeps its mark. So does one whose `open_writer` fails after the entry's commit, if the leader changes while its client is connected. The deletion then needs `--force` for an hour after each change of the leader, until another writer opens.
+
+### What remains
+
+A library of 0.3.0 sends no request at the close, and before the activation a leader may be of 0.3.0. Such writers get no mark, and are missed as before. So are a follower that has appended nothing,
+and programs on the asynchronous client that do not ask for the mark. `test_paused_writer_is_found_before_the_activation` is expected to fail.

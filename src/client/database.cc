@@ -435,15 +435,17 @@ Task<Result<typename Request::Response>> Database::call_leader(Request request) 
   co_return co_await LeaderCall(context_, runtime_.get_time() + timeout_).run(request);
 }
 
-Task<Result<std::unique_ptr<Writer>>> Database::open_writer(
-    std::optional<uint64_t> replaced_epoch) {
+Task<Result<std::unique_ptr<Writer>>> Database::open_writer(std::optional<uint64_t> replaced_epoch,
+                                                            bool is_marked) {
   const TimePoint deadline = runtime_.get_time() + timeout_;
   OpenWriterRequest::Response response;
   while (!response.is_opened) {
     const OpenWriterRequest request{get_route().database_id,
                                     replaced_epoch.value_or(response.writer_epoch)};
+    const OpenMarkedWriterRequest marked_request{request.database_id, *request.replaced_epoch};
     LeaderCall call(context_, deadline);
-    Result<OpenWriterRequest::Response> result = co_await call.run(request);
+    auto task = is_marked ? call.run(marked_request) : call.run(request);
+    Result<OpenWriterRequest::Response> result = co_await task;
     if (call.get_attempt_count() > (result ? 1 : 0))
       unconfirmed_writer_epoch_ = std::max(unconfirmed_writer_epoch_, *request.replaced_epoch + 1);
     CO_ASSIGN_OR_RETURN(response, std::move(result));
@@ -457,8 +459,19 @@ Task<Result<std::unique_ptr<Writer>>> Database::open_writer(
                                      response.cursor, timeout_);
 }
 
-Task<Result<EmptyResponse>> Database::announce_writer() {
-  return call_leader(AnnounceWriterRequest{get_route().database_id});
+Task<Result<EmptyResponse>> Database::announce_writer(uint64_t marked_epoch) {
+  if (marked_epoch == 0) return call_leader(AnnounceWriterRequest{get_route().database_id});
+  return call_leader(AnnounceMarkedWriterRequest{get_route().database_id, marked_epoch});
+}
+
+Task<> Database::close_writer(uint64_t marked_epoch) {
+  if (marked_epoch == 0) co_return;
+  while (true) {
+    const auto result =
+        co_await call_leader(CloseMarkedWriterRequest{get_route().database_id, marked_epoch});
+    if (result || !is_transient(result.error().code)) co_return;
+    co_await sleep_for(runtime_, kWriterAnnouncementInterval);
+  }
 }
 
 Task<Result<bool>> Database::announce_follower(uint64_t follower_id, TimePoint start_time) {

@@ -76,14 +76,18 @@ class Database {
   void skip_range_check() { skips_range_check_ = true; }
 
   // Fences the previous writer. With replaced_epoch, returns kFenced if that one has another epoch.
-  Task<Result<std::unique_ptr<Writer>>> open_writer(std::optional<uint64_t> replaced_epoch = {});
+  // With is_marked, see OpenMarkedWriterRequest; the caller announces and closes that writer.
+  Task<Result<std::unique_ptr<Writer>>> open_writer(std::optional<uint64_t> replaced_epoch = {},
+                                                    bool is_marked = false);
   // Returns false if no request of open_writer that lacks its response can have opened
   // writer_epoch.
   [[nodiscard]] bool may_have_opened(uint64_t writer_epoch) const {
     return writer_epoch <= unconfirmed_writer_epoch_;
   }
-  // See AnnounceWriterRequest.
-  Task<Result<EmptyResponse>> announce_writer();
+  // See AnnounceWriterRequest. marked_epoch is the epoch of a marked writer, and otherwise 0.
+  Task<Result<EmptyResponse>> announce_writer(uint64_t marked_epoch = 0);
+  // Sends CloseMarkedWriterRequest until it succeeds or fails for good, unless marked_epoch is 0.
+  Task<> close_writer(uint64_t marked_epoch);
   // Returns AnnounceFollowerRequest::Response::has_successor.
   Task<Result<bool>> announce_follower(uint64_t follower_id, TimePoint start_time);
   Task<Result<AnnounceComputeRequest::Response>> announce_compute(uint64_t writer_epoch,

@@ -16,6 +16,9 @@
 
 namespace pagestore {
 
+// Among the compute's files, with a writer epoch in decimal. See OpenMarkedWriterRequest.
+constexpr std::string_view kOpenWriterMarkPath = "pg_wal/open_writer";
+
 // Leads one log for one epoch: wins the election, replicates and commits entries, moves the
 // membership towards the route's, and answers clients. Has no timer while the log is idle.
 // The caller of a coroutine keeps the Leader alive.
@@ -38,8 +41,9 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] std::optional<LogActivity> poll_activity();
 
   // leader_requests.cc
-  // Without replaced_epoch, it replaces any writer.
-  Task<Result<OpenWriterRequest::Response>> open_writer(std::optional<uint64_t> replaced_epoch);
+  // Without replaced_epoch, it replaces any writer. With channel, see OpenMarkedWriterRequest.
+  Task<Result<OpenWriterRequest::Response>> open_writer(std::optional<uint64_t> replaced_epoch,
+                                                        RpcChannelPtr channel = nullptr);
   // With part, the content is a WalChunk as in AppendPartRequest.
   Task<Result<AppendRequest::Response>> append(AppendRequest request,
                                                std::optional<ChunkPart> part = std::nullopt,
@@ -57,6 +61,13 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // Returns true if an earlier leader has recorded a connected writer, of which this one has not
   // heard. That writer is paused or cut off, or has exited while no leader could see it.
   [[nodiscard]] bool has_silent_writer() const;
+  // Returns the epoch of a marked writer of which this leader has not heard.
+  [[nodiscard]] std::optional<uint64_t> find_silent_marked_writer() const;
+  // These two ignore a writer that has been replaced.
+  Task<Status> announce_marked_writer(uint64_t writer_epoch, RpcChannelPtr channel);
+  Task<Status> close_marked_writer(uint64_t writer_epoch);
+  // The mark of writer_epoch stays until every channel of such a call has closed.
+  void watch_marked_writer(uint64_t writer_epoch, const RpcChannelPtr& channel);
   Task<Result<LogStatus>> get_status();
   Task<Result<WalPosition>> get_wal_position();
   // Succeeds when index is committed, or after timeout if this is still the leader.
@@ -154,6 +165,13 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   static Task<> wait_for_disconnection(std::weak_ptr<Leader> weak_self, RpcChannelPtr channel);
   Task<> store_writer_presence(std::shared_ptr<Leader> self);
 
+  // leader_marked_writer.cc
+  static void set_open_writer_mark(LogState& state, bool is_open);
+  static Task<> wait_for_marked_disconnection(std::weak_ptr<Leader> weak_self,
+                                              RpcChannelPtr channel);
+  [[nodiscard]] bool is_open_writer_mark_outdated() const;
+  Task<Status> update_open_writer_mark();
+
   // leader_parts.cc
   // Returns nullptr before the last part. After it, entry has the abridged chunk, and the result
   // holds the memory reservation for its validation. The caller holds proposal_mutex_.
@@ -212,6 +230,10 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // Of the open channels of watch_writer. Absent before its first call.
   std::optional<std::set<const RpcChannel*>> writer_channels_;
   int presence_task_count_ = 0;
+  // The open channels of watch_marked_writer, each with its highest writer epoch.
+  std::map<const RpcChannel*, uint64_t> marked_epochs_by_channel_;
+  uint64_t watched_writer_epoch_ = 0;  // The highest of watch_marked_writer.
+  uint64_t closed_writer_epoch_ = 0;
 
   Callback on_activity_;
   std::optional<TimePoint> activity_time_;

@@ -25,7 +25,9 @@ ComputeFiles set_writer_marker(ComputeFiles files, bool is_connected) {
 Task<Result<ComputeFiles>> Leader::get_compute_files() {
   CO_RETURN_IF_ERROR(co_await get_status());
   const auto files = replica_->get_committed_state().compute_files;
-  co_return files ? set_writer_marker(*files, false) : ComputeFiles();
+  ComputeFiles result = files ? set_writer_marker(*files, false) : ComputeFiles();
+  std::erase_if(result.files, [](const auto& file) { return file.path == kOpenWriterMarkPath; });
+  co_return result;
 }
 
 Task<Result<EmptyResponse>> Leader::save_compute_files(SaveComputeFilesRequest request) {
@@ -63,7 +65,9 @@ void Leader::watch_writer(const RpcChannelPtr& channel) {
 }
 
 bool Leader::has_silent_writer() const {
-  return !writer_channels_ && has_writer_marker(replica_->get_last_state()) &&
+  const bool has_silent_compute =
+      !writer_channels_ && has_writer_marker(replica_->get_last_state());
+  return (has_silent_compute || find_silent_marked_writer()) &&
          environment_.runtime.get_time() - start_time_ < kSilentWriterTimeout;
 }
 

@@ -197,7 +197,7 @@ Status Leader::check_log_is_open() const {
 }
 
 Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
-    std::optional<uint64_t> replaced_epoch) {
+    std::optional<uint64_t> replaced_epoch, RpcChannelPtr channel) {
   while (is_test_hook_active("hold.log.open_writer"))
     co_await sleep_for(environment_.runtime, 10ms);
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
@@ -215,7 +215,9 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
       state = make_next_state();
       ++state.tail.writer_epoch;
       state.tail.sequence = 0;
+      set_open_writer_mark(state, channel != nullptr);
       propose(state, WriterEntry{state.tail.writer_epoch});
+      if (channel) watch_marked_writer(state.tail.writer_epoch, channel);
     }
   }
   // An uncommitted epoch could be issued again, and a late request would then replace that writer.

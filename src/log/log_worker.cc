@@ -61,6 +61,8 @@ class LogWorkerImpl final : public LogWorker {
                              AppendPartRequest, CompressibleAppendRequest>();
     register_handlers<GetComputeFilesRequest, SaveComputeFilesRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
+    register_writer_handlers<OpenMarkedWriterRequest, AnnounceMarkedWriterRequest>();
+    register_handlers<CloseMarkedWriterRequest>();
     environment_.on_log_left = [this](DatabaseId database_id) {
       archive_verifier_.remove_log(database_id);
       eraser_.request_erasure();
@@ -156,9 +158,37 @@ class LogWorkerImpl final : public LogWorker {
                                        : nullptr) {
              leader->watch_writer(channel);
            }
-           return dispatch(std::move(request));
+           return dispatch_writer_request(std::move(request), channel);
          }),
      ...);
+  }
+
+  template <typename Request>
+  auto dispatch_writer_request(Request request, const RpcChannelPtr& channel) {
+    if constexpr (std::is_same_v<Request, OpenMarkedWriterRequest> ||
+                  std::is_same_v<Request, AnnounceMarkedWriterRequest>) {
+      return dispatch(std::move(request), channel);
+    } else {
+      if constexpr (std::is_same_v<Request, CompressibleAppendRequest> ||
+                    std::is_same_v<Request, AppendPartRequest>) {
+        auto leader = table_.find_leader(request.database_id);
+        if (const auto epoch = leader ? leader->find_silent_marked_writer() : std::nullopt)
+          return append_and_watch(std::move(request), std::move(leader), *epoch, channel);
+      }
+      return dispatch(std::move(request));
+    }
+  }
+
+  // A marked writer may append to a new leader and exit before its next announcement. Only the
+  // success of the append shows that its sender has writer_epoch.
+  template <typename Request>
+  Task<Result<typename Request::Response>> append_and_watch(Request request,
+                                                            std::shared_ptr<Leader> leader,
+                                                            uint64_t writer_epoch,
+                                                            RpcChannelPtr channel) {
+    auto response = co_await dispatch(std::move(request));
+    if (response) leader->watch_marked_writer(writer_epoch, channel);
+    co_return response;
   }
 
   template <typename Request, typename... Arguments>
@@ -249,6 +279,25 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<OpenWriterRequest::Response>> handle(OpenWriterRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->open_writer(request.replaced_epoch);
+  }
+
+  Task<Result<OpenWriterRequest::Response>> handle(OpenMarkedWriterRequest request,
+                                                   RpcChannelPtr channel) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->open_writer(request.replaced_epoch, std::move(channel));
+  }
+
+  Task<Result<EmptyResponse>> handle(AnnounceMarkedWriterRequest request, RpcChannelPtr channel) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    CO_RETURN_IF_ERROR(
+        co_await leader->announce_marked_writer(request.writer_epoch, std::move(channel)));
+    co_return EmptyResponse{};
+  }
+
+  Task<Result<EmptyResponse>> handle(CloseMarkedWriterRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    CO_RETURN_IF_ERROR(co_await leader->close_marked_writer(request.writer_epoch));
+    co_return EmptyResponse{};
   }
 
   [[nodiscard]] bool has_writer(DatabaseId database_id) const {

@@ -162,6 +162,8 @@ AccessRules create_rules() {
   add_rules<CheckCandidateRequest, BuildMergedShardRequest>(rules, {kNode});
   add_rules<AnnounceWriterRequest, AnnounceFollowerRequest, AnnounceComputeRequest>(rules,
                                                                                     {kWrite});
+  add_rules<OpenMarkedWriterRequest, AnnounceMarkedWriterRequest, CloseMarkedWriterRequest>(
+      rules, {kWrite});
   add_rules<VerifyBackupsRequest, ActivateVersionRequest>(rules, {kClusterAdmin});
   add_rules<OrderedRequest<CreateDatabaseRequest>, OrderedRequest<ChangeServerRequest>>(
       rules, {kClusterAdmin});

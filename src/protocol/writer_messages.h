@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/rpc.h"
+#include "protocol/log_messages.h"
 #include "protocol/route.h"
 
 namespace pagestore {
@@ -24,6 +25,35 @@ struct AnnounceWriterRequest {
   using Response = EmptyResponse;
 
   DatabaseId database_id = DatabaseId::kNone;
+};
+
+// Like OpenWriterRequest. The same entry marks the writer as open, which later leaders inherit. The
+// mark ends when the writer reports its close, its last connection closes, or another writer opens.
+struct OpenMarkedWriterRequest {
+  static constexpr uint16_t kType = 133;
+  static constexpr uint32_t kFirstVersion = 8;
+  using Response = OpenWriterRequest::Response;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t replaced_epoch = 0;
+};
+
+// Like AnnounceWriterRequest, from a writer of OpenMarkedWriterRequest.
+struct AnnounceMarkedWriterRequest {
+  static constexpr uint16_t kType = 134;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t writer_epoch = 0;
+};
+
+// To the leader. Answered when the log's committed state has no mark of that writer.
+struct CloseMarkedWriterRequest {
+  static constexpr uint16_t kType = 135;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t writer_epoch = 0;
 };
 
 // Like AnnounceWriterRequest, from a follower whose source has sent a record that the log lacks.

@@ -55,17 +55,6 @@ struct Session {
     reader = std::make_unique<InsertLsnReader>(*runtime, *database, timeout);
     return {};
   }
-
-  // The writer works without an announcer, as when the credential files have been removed.
-  [[nodiscard]] std::jthread start_announcer() const {
-    const Result<CredentialsPtr> credentials = Credentials::load_client(credential_sources);
-    if (!credentials) {
-      log_warning("writer_unannounced", {{"error", credentials.error()}});
-      return {};
-    }
-    return start_writer_announcer(
-        {seed_addresses, *credentials, get_cluster_uuid(*endpoint), database->get_route()});
-  }
 };
 
 }  // namespace
@@ -83,13 +72,14 @@ struct sdk::Writer::State {
     const Status status =
         database->session.runtime->run_task(appender.append_bytes(bytes, end_lsn));
     if (status) return appender.get_end_lsn().value;
-    announcer.request_stop();
+    has_failed = true;
     return convert_error(status.error());
   }
 
   std::shared_ptr<Database::State> database;
   StreamAppender appender;
-  std::jthread announcer = database->session.start_announcer();
+  std::atomic<bool> has_failed = false;
+  std::jthread announcer;
 };
 
 namespace sdk {
@@ -152,9 +142,22 @@ Result<std::optional<uint32_t>> Database::get_block_count(const ForkId& fork_id,
 
 Result<Writer> Database::open_writer(uint32_t first_timeline) {
   const Session& session = state_->session;
-  auto writer = session.runtime->run_task(session.database->open_writer());
+  // The writer works without an announcer, as when the credential files have been removed.
+  const auto credentials = Credentials::load_client(session.credential_sources);
+  const bool is_marked = credentials && get_cluster_version(*session.endpoint) >=
+                                            OpenMarkedWriterRequest::kFirstVersion;
+  auto writer = session.runtime->run_task(session.database->open_writer({}, is_marked));
   if (!writer) return convert_error(writer.error());
-  return Writer(std::make_unique<Writer::State>(state_, std::move(*writer), first_timeline));
+  const uint64_t marked_epoch = is_marked ? (*writer)->get_epoch() : 0;
+  auto state = std::make_unique<Writer::State>(state_, std::move(*writer), first_timeline);
+  if (credentials) {
+    state->announcer = start_writer_announcer(
+        {session.seed_addresses, *credentials, get_cluster_uuid(*session.endpoint),
+         session.database->get_route(), marked_epoch, &state->has_failed});
+  } else {
+    log_warning("writer_unannounced", {{"error", credentials.error()}});
+  }
+  return Writer(std::move(state));
 }
 
 }  // namespace sdk

@@ -25,9 +25,23 @@ struct DatabaseState : std::enable_shared_from_this<DatabaseState> {
   InsertLsnReader reader;
 };
 
+Task<> close_writer(std::shared_ptr<DatabaseState> owner, uint64_t marked_epoch) {
+  co_await owner->database->close_writer(marked_epoch);
+}
+
 struct WriterState {
+  WriterState(Session& owning_session, DatabaseState& database, StreamAppender opened_appender,
+              uint64_t epoch)
+      : session(owning_session),
+        owner(database.shared_from_this()),
+        appender(std::move(opened_appender)),
+        marked_epoch(epoch) {}
+  ~WriterState() { session.closing_tasks.spawn(close_writer(owner, marked_epoch)); }
+
+  Session& session;
   std::shared_ptr<DatabaseState> owner;
   StreamAppender appender;
+  uint64_t marked_epoch;  // As in Database::announce_writer.
   TaskGroup announcer;
 };
 
@@ -134,16 +148,22 @@ Task<Status> open_database(Session& session, const char* name, DatabaseId databa
 Task<> announce_idle_writer(Runtime& runtime, const WriterState& state) {
   while (true) {
     co_await sleep_for(runtime, kWriterAnnouncementInterval);
-    if (state.appender.is_ready()) std::ignore = co_await state.owner->database->announce_writer();
+    if (state.appender.has_failed()) break;
+    if (state.appender.is_ready())
+      std::ignore = co_await state.owner->database->announce_writer(state.marked_epoch);
   }
+  co_await close_writer(state.owner, state.marked_epoch);
 }
 
 Task<Status> open_writer(Session& session, DatabaseState& owner, uint32_t first_timeline,
                          PagestoreWriter& handle, PagestoreCursor& cursor) {
-  CO_ASSIGN_OR_RETURN(auto writer, co_await owner.database->open_writer());
+  const bool is_marked =
+      get_cluster_version(session.endpoint) >= OpenMarkedWriterRequest::kFirstVersion;
+  CO_ASSIGN_OR_RETURN(auto writer, co_await owner.database->open_writer({}, is_marked));
+  const uint64_t marked_epoch = is_marked ? writer->get_epoch() : 0;
   cursor = convert_cursor(writer->get_initial_cursor());
   handle.state = session.add_object(std::make_shared<WriterState>(
-      owner.shared_from_this(), StreamAppender(std::move(writer), first_timeline)));
+      session, owner, StreamAppender(std::move(writer), first_timeline), marked_epoch));
   handle.state->announcer.spawn(announce_idle_writer(session.runtime, *handle.state));
   co_return {};
 }

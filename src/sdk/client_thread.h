@@ -23,6 +23,7 @@ class ClientThread {
     RpcEndpoint& endpoint;
     Client& client;
     Duration retry_timeout;
+    TaskGroup closing_tasks;  // Those that the destructors of objects start.
     // Owns the objects that use client.
     absl::flat_hash_map<const void*, std::shared_ptr<void>> objects;
 

@@ -16,6 +16,7 @@ class StreamAppender {
   [[nodiscard]] Lsn get_end_lsn() const { return saved_lsn_; }
   // Returns false during a call and after an error.
   [[nodiscard]] bool is_ready() const { return status_.has_value(); }
+  [[nodiscard]] bool has_failed() const { return writer_ == nullptr; }
 
   // Takes a stream that is cut anywhere, and returns when all whole records are saved. With
   // end_lsn, a record must end there, and the next call starts at get_end_lsn().

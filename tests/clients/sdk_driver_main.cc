@@ -52,6 +52,9 @@ void run_command(sdk::Database& database, std::optional<sdk::Writer>& writer,
     sdk::Lsn end_lsn = 0;
     print_result(fields >> end_lsn ? writer->append_until(bytes, end_lsn) : writer->append(bytes),
                  print_lsn);
+  } else if (command == "close_writer") {
+    writer.reset();
+    std::cout << "ok\n" << std::flush;
   } else if (command == "get_commit_lsn") {
     print_result(database.get_commit_lsn(), print_lsn);
   } else if (command == "get_pages") {

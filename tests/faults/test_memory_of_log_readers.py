@@ -65,7 +65,8 @@ def test_readers_of_a_large_record_fit_the_budget(start_cluster, create_client):
     cluster.run("database", "create", "db", "--shards=1")
     database, wal = create_client(cluster, 120).open_database("db"), WalGenerator()
     wal.append_main_data(XLOG_MANAGER, XLOG_NOOP, random.Random(1).randbytes(record_bytes))
-    database.open_writer().append(wal.take_chunk())
+    writer = database.open_writer()  # Its close would be the last entry.
+    writer.append(wal.take_chunk())
     route, index = database.get_route(), database.get_log_status().commit_position.index
     address = cluster.get_node(route.log.leader_name).address
     pool = ConnectionPool(Credentials.load_directory(cluster.directory / "credentials"))
@@ -92,7 +93,8 @@ def test_slow_reader_of_a_large_record_does_not_block_other_databases(start_clus
     client.open_database(other_name).open_writer().append(WalGenerator().make_chunk(1700))
     database, wal = client.open_database(name), WalGenerator()
     wal.append_main_data(XLOG_MANAGER, XLOG_NOOP, random.Random(1).randbytes(60 << 20))
-    database.open_writer().append(wal.take_chunk())
+    writer = database.open_writer()  # Its close would be the last entry.
+    writer.append(wal.take_chunk())
     route, index = database.get_route(), database.get_log_status().commit_position.index
     token = cluster.run_json("token", "create", "--scope=read", f"--database={name}")["token"]
     pool = ConnectionPool(Credentials(cluster.directory / "credentials/ca.crt", token))
