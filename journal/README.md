@@ -175,6 +175,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [An independent test of the core of 0.3.0](independent-test-of-core.md)
 - [A second independent test of the core](independent-test-of-core-2.md)
 - [A third independent test of the core](independent-test-of-core-3.md)
+- [A fourth independent test of the core](independent-test-of-core-4.md)
 - [An independent test of the operator's tools of 0.3.0](independent-test-of-operations.md)
 - [A second independent test of the operator's tools](independent-test-of-operations-2.md)
 - [A third independent test of the operator's tools](independent-test-of-operations-3.md)

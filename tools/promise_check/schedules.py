@@ -147,7 +147,8 @@ class FaultInjector:
         return result.returncode == 0
 
     def wait_for_repair(self, host: str, needs_scrub: bool) -> None:
-        for _ in range(4):
+        deadline = time.monotonic() + 120  # A scrub fails while another fault stops a server.
+        while time.monotonic() < deadline:
             if (not needs_scrub or self.run_cli("scrub", "--rate-mib", "200")) and self.run_cli(
                 "node", "wait", host, "--timeout", "30"
             ):
