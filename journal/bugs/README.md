@@ -95,6 +95,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 - [After a revert, archive objects of the abandoned history passed as present ones](bug-abandoned-archive-objects-are-trusted.md)
 - [A recovery gives an abandoned database the name of one in use](bug-abandoned-database-takes-name.md)
+- [An abandoned successor replaces a database that is back in use](bug-abandoned-successor-returns.md)
 - [The documented cleanup after `--abandon` destroyed the branches of that database](bug-abandoned-parent-takes-branch-data.md)
 - [`--from-archive` gave no warning if the store lacked the end of an archive](bug-archive-ends-below-layers.md)
 - [`--from-archive` changed `pd_lsn` of pages of release 0.1.0](bug-archive-recovery-changes-old-pages.md)
@@ -136,6 +137,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [An outdated marker in a copy of the store made a recovery erase a database](bug-outdated-copy-marker-erases-successor.md)
 - [After `--from-archive`, a branch served a page that its parent had quarantined](bug-recovered-branch-misses-finding.md)
 - [A recovered branch takes the WAL that it has undone](bug-recovered-branch-takes-undone-wal.md)
+- [A branch with the name of an erased database takes the WAL that it has undone](bug-erased-name-ends-branch-guard.md)
 - [The first compute of a recovered database skips the checks of a move-in](bug-recovered-database-skips-move-in-checks.md)
 - [With nodes of 0.3.0, a recovered database is not a copy](bug-recovered-database-is-no-copy-before-upgrade.md)
 - [Recoveries from two copies of one store gave their databases the same IDs](bug-recoveries-repeat-database-ids.md)

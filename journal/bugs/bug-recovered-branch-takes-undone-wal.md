@@ -6,7 +6,7 @@ Fixed. Reproduced on real processes by [an independent test of the operator's to
 
 A database is replaced by its earlier branch, and the cluster is recovered with `--from-archive` before that branch has WAL of its own.
 `wal append` then needs no `--database-id`, exits with 0, and appends the undone commits. Without the recovery it [is refused](bug-wal-follow-moves-to-renamed-branch.md).
-By reading, `wal follow` and the `follower` service do the same.
+`wal follow` and the `follower` service did the same in one run each.
 
 ## Cause
 

@@ -1,0 +1,15 @@
+# A branch with the name of an erased database takes the WAL that it has undone
+
+Open. It remains of [an earlier fix](bug-wal-follow-moves-to-renamed-branch.md). Reproduced in 2 of 2 runs by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
+
+## How it shows
+
+The branch `shop` gets its source's WAL, is deleted, and is created again from its parent. `wal append shop` is refused for about a minute, and then appends the undone WAL with exit status 0.
+
+## Cause
+
+The controller computes `may_have_reused_name` from its present catalog, which loses the deleted database's record at the end of its erasure. The branch's record does not store that result.
+
+## Test
+
+None, because the erasure takes over a minute on real processes. No fix was attempted.
