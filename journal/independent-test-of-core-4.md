@@ -54,6 +54,5 @@ Seen or read:
 - Twice, an FSM read at an old LSN timed out among faults, and its last refusal said that the shard had replayed to a *higher* LSN and "did not reach" the read's.
   `ShardReplica::has_replayed` is also false while the pointer's map version is above the known one, and the message reads the position after a further wait. The cause was not established.
 - `move_to_larger_caches` compares only the files of the manifest. It does not ask whether the target reaches etcd, or can replay the unflushed log without the object store.
-- `database create` and `rename` seem to accept a name that ends with `-lost-ID` for the database's own ID. That database would take no commits, and the guard of `node mark-lost` would ignore it.
 - If the last archive object of an idle database is lost after the journals have recycled, `archive_up_to_lsn` fails, and retention waits for the next append.
 - Each recovery extends a long lease, but `find_last_recorded_time` subtracts only one extension. After several recoveries, a wall clock that is ahead could advance the cluster's time by the others.
