@@ -55,9 +55,10 @@ class OverloadTest : public SmallClusterFixture {
     simulator.run_task(append_once(kKiB));
     tasks.spawn(append_repeatedly());
     tasks.spawn(read_repeatedly());
-    // Under this load the p99 of a new store rises for 15 s, from 0.8 to about 1.3 ms.
-    measure_load(kNormalLoad, 16s);
-    // The p99 of one second then varies from 0.5 to 2.3 ms, so the reference needs many of them.
+    measure_load(kNormalLoad, 1s);
+    initial = measure_load(kNormalLoad, 5s);
+    measure_load(kNormalLoad, 10s);
+    // Its p99 varies from 0.8 to 1.6 ms with the seed, so that quantile needs a longer reference.
     normal = measure_load(kNormalLoad, 30s);
   }
 
@@ -127,6 +128,9 @@ class OverloadTest : public SmallClusterFixture {
     EXPECT_GT(recovered.completed.log_bytes_per_second,
               0.98 * normal.completed.log_bytes_per_second);
     EXPECT_LT(recovered.get_read_quantile(0.99), normal.get_read_quantile(0.99) * 3 / 2);
+    for (const double fraction : {0.5, 0.95}) {
+      EXPECT_LT(recovered.get_read_quantile(fraction), initial.get_read_quantile(fraction) * 3 / 2);
+    }
   }
 
   generator::Compute compute{{.page_count = 100, .mix = generator::kTpcbMix}};
@@ -141,6 +145,7 @@ class OverloadTest : public SmallClusterFixture {
   std::vector<generator::Probe> probes;
   TimePoint start_time;
   Measurement current;
+  Measurement initial;
   Measurement normal;
   TaskGroup tasks;
 };
@@ -201,6 +206,17 @@ TEST_F(OverloadTest, ExcessAppendsSlowTheWriterAndNotTheReads) {
   EXPECT_EQ(overload.failed_read_count, 0);
   EXPECT_LT(overload.get_read_quantile(0.5), 50ms);
   expect_recovery();
+}
+
+TEST_F(OverloadTest, ExcessAppendsFailNoFsmRead) {
+  constexpr double kReadRate = 150;
+  read_timeout = 5s;
+  probe_kind = generator::ProbeKind::kFsmPage;
+  measure_load({kNormalLoad.log_bytes_per_second, 1}, 2s);  // Ends the reads of heap pages.
+  measure_load({kNormalLoad.log_bytes_per_second, kReadRate}, 5s);
+  const Measurement overload = measure_load({5 * kLogCapacity, kReadRate}, 15s);
+  EXPECT_EQ(overload.failed_read_count, 0);
+  EXPECT_GT(overload.completed.reads_per_second, 0.9 * kReadRate);
 }
 
 TEST_F(OverloadTest, ReadsAndAppendsBothKeepAShare) {
