@@ -28,7 +28,7 @@ It omits three that concern only speed. "Expected failure" means that the bug is
 | What happened | Outcome | Source |
 |---|---|---|
 | Large transactions and a library's large chunk exceed the budget | Expected failures | [bug](bugs/bug-large-record-exceeds-memory-budget.md), [bug](bugs/bug-chunk-in-parts-has-no-decoded-limit.md) |
-| Queued reads took 1.3 times the budget | Not seen in 72 runs since a change of the allocator. A test requires at most 1.2 | [bug](bugs/bug-queued-reads-exhaust-memory.md) |
+| Queued reads took 1.3 times the budget | Not seen in 80 runs since a change of the allocator. A test requires at most 1.2 | [bug](bugs/bug-queued-reads-exhaust-memory.md) |
 | History and FSM requests were limited for each connection | Fixed with a test. **Unresolved:** one key's history is built whole | [bug](bugs/bug-connections-exceed-memory-budget.md) |
 | With data larger than memory, faults gave 1.4 times the budget | **Unresolved;** not reproduced | [attempt](unexplained-stalls.md#attempts-to-reproduce-them) |
 | Connections, stream frames and early frames were not charged | Fixed with a test for connections. **Unresolved** for the frames | [bug](bugs/bug-connections-exceed-memory-budget.md) |
@@ -45,7 +45,7 @@ It omits three that concern only speed. "Expected failure" means that the bug is
 | Restarts of a dense fleet fail reads | Expected failure | [bug](bugs/bug-dense-restart-fails-reads.md) |
 | A planned stop promoted a secondary that had replayed nothing; both replicas stop within one flush | The first is fixed with a test. Expected failure for the second | [bug](bugs/bug-stop-promotes-waiting-secondary.md), [design](rolling-restarts.md#open) |
 | A rolling upgrade delayed reads by 11 s | **Unresolved;** not reproduced | [attempt](unexplained-stalls.md#attempts-to-reproduce-them) |
-| FSM reads kept failing after a failover, with or without an outage of the store | Reproduced in the simulator, which has the test for an outage. **Unresolved** without one | [bug](bugs/bug-queued-reads-exhaust-memory.md), [bug](bugs/bug-slow-recovery-after-overload.md#after-a-failover) |
+| FSM reads kept failing after a failover, with or without an outage of the store | Fixed with a test in the simulator. The workload without an outage was not repeated | [bug](bugs/bug-queued-reads-exhaust-memory.md), [bug](bugs/bug-slow-recovery-after-overload.md#after-a-failover) |
 | A shard without a warm replica stalls for 2 s; reads wait above millions of drops | Stated limits | [manual](../docs/limits.md) |
 | Commits take seconds while log servers restart, with the whole load on one shard, or with 30,000 databases | No call fails, so only targets of speed are missed | [manual](../docs/performance.md) |
 | A primary that cannot flush falls behind; slow publications prolong its lag | Expected failures | [bug](bugs/bug-unflushable-primary-falls-behind.md), [bug](bugs/bug-slow-publications-prolong-lag.md) |
@@ -55,10 +55,10 @@ It omits three that concern only speed. "Expected failure" means that the bug is
 | A share of `SlowDown` answers throttled a worker | Fixed with a test | [bug](bugs/bug-rate-limit-never-expires.md) |
 | A new primary with some of its layers kept the shard in an outage | Fixed with tests. Expected failure for a failover before version 8 | [bug](bugs/bug-degraded-successor-stays-primary.md) |
 | In an outage of the store, a replay stopped after the loss of all caches, and an upgrade from 0.2.0 served no cached layer | **Unresolved** | [leads](suspected-bugs.md) |
-| Reads stayed slow after an overload | Fixed with a test. Two other seeds still failed afterwards | [bug](bugs/bug-slow-reads-after-overload-with-branch.md), [bug](bugs/bug-two-seeds-recover-slowly.md) |
-| Appends above a server's capacity fail reads, also on a machine that lacks CPU time | **Unresolved** for page reads. The simulator reproduces it for FSM reads | [bug](bugs/bug-excess-appends-fail-reads.md) |
+| Reads stayed slow after an overload | Fixed with a test. Expected failure for a backlog of old reads | [bug](bugs/bug-slow-reads-after-overload-with-branch.md), [bug](bugs/bug-two-seeds-recover-slowly.md) |
+| Appends above a server's capacity fail reads, also on a machine that lacks CPU time | Fixed with a test for FSM reads. **Unresolved** for other pages | [bug](bugs/bug-excess-appends-fail-reads.md) |
 | FSM reads waited for an unrelated shard | Fixed with a test | [bug](bugs/bug-fsm-reads-wait-for-unrelated-shard.md) |
-| FSM reads timed out during moves, and took 6.5 s after the loss of all caches | **Unresolved.** The timeouts recurred under concurrent faults | [attempt](unexplained-stalls.md#attempts-to-reproduce-them) |
+| FSM reads timed out during moves, and took 6.5 s after the loss of all caches | Probably ended by the fix of FSM images: the timeouts recurred in two runs before it, and in none of two after it | [attempt](unexplained-stalls.md#attempts-to-reproduce-them) |
 | Stalled replays held all permits; a long chain waits behind others | The first is fixed with a test. The second is **unresolved** | [bug](bugs/bug-fsm-reads-wait-in-store-outage.md) |
 | Waiting appends and stalled clients cause refusals for others; a lookup of spilled barriers blocks the event loop | **Unresolved** | [leads](suspected-bugs.md) |
 | Lost sizes fail later relations; a sealed shard reads every finding; merged ranges refuse healthy pages | Expected failures | [bug](bugs/bug-lost-size-block-fails-new-relations.md), [bug](bugs/bug-sealed-shard-reads-every-finding.md), [bug](bugs/bug-merged-quarantine-ranges.md) |
@@ -73,7 +73,7 @@ It omits three that concern only speed. "Expected failure" means that the bug is
 | Removed log servers delayed a relay | Fixed with a test | [bug](bugs/bug-relay-tries-removed-log-servers.md) |
 | Without etcd or a controller, elections, failovers and openings by name wait | Expected failures. **Unresolved:** an obsolete failover can commit afterwards, and one read took 7.5 s to fail | [bug](bugs/bug-control-plane-outage-blocks-calls.md) |
 | `scrub` repeated its pass after each split | Fixed with a test | [bug](bugs/bug-scrub-repeats-after-each-split.md) |
-| Retention lags, or stops | Fixed with a test for FSM reads, and tested for merges. **Unresolved** on saturated servers | [bug](bugs/bug-fsm-reads-stall-retention.md), [design](reconciler.md#lag-of-retention) |
+| Retention lags, or stops | Fixed with a test for FSM reads. Expected failure for merges on a slow store. **Unresolved** on saturated servers | [bug](bugs/bug-fsm-reads-stall-retention.md), [design](reconciler.md#lag-of-retention) |
 | A split or a timeout aborts a merge; a failing read-back retains the log | The first is a stated limit. The second is **unresolved** | [bug](bugs/bug-merge-outlasts-its-command.md) |
 | A replica's query waited for minutes | Probably a deadlock of stock PostgreSQL with `max_standby_streaming_delay = -1`, which is a stated limit | [test](independent-test-of-connectors-3.md#behavior-of-postgresql) |
 | A half evicted page fails its checksum | Expected failure | [bug](bugs/bug-half-cached-page-fails-checksum.md) |
@@ -98,7 +98,7 @@ It omits three that concern only speed. "Expected failure" means that the bug is
 | Three kinds of valid input were refused | Fixed with tests. A repacked archive needs its manifest | [bug](bugs/bug-valid-backups-and-archives-refused.md) |
 | The default scrub and audit are too slow for 10^10 pages | **Unresolved.** The rate is an option | [manual](../src/integrity/behavior.md#scrub) |
 | A source's slot stays after a killed import or a removed follower | A stated limit | [manual](../docs/postgresql.md) |
-| `database delete` missed a paused writer | Fixed with a test for computes; the link has the state for libraries | [bug](bugs/bug-delete-guard-misses-idle-writer.md) |
+| `database delete` missed a paused writer | Fixed with tests; for libraries from version 8 on | [bug](bugs/bug-delete-guard-misses-idle-writer.md) |
 | `--local-data-mib` is enforced late | Expected failure | [bug](bugs/bug-local-quota-is-enforced-late.md) |
 | SIGTERM unmounted a mount under its server | Fixed with a test | [bug](bugs/bug-signal-unmounts-under-server.md) |
 | The tail spool kept its files | Fixed with a test | [bug](bugs/bug-tail-spool-keeps-disk-space.md) |

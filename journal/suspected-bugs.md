@@ -29,8 +29,8 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 
 | What happens | Evidence | Source |
 |---|---|---|
-| Reads that queue during a failover in an S3 outage took a starved server to 1.3 times its budget, before the allocator had its settings for small budgets. | seen once; not in 68 later runs, nor in 4 with half the budget and 20 times the FSM reads | journal/bugs/bug-queued-reads-exhaust-memory.md |
-| With data larger than memory, four concurrent faults took a shard server of 128 MiB to 1.4 times its budget. | seen once; not in 5 later runs | journal/unexplained-stalls.md |
+| Reads that queue during a failover in an S3 outage took a starved server to 1.3 times its budget, before the allocator had its settings for small budgets. | seen once; not in 76 later runs, nor in 4 with half the budget and 20 times the FSM reads | journal/bugs/bug-queued-reads-exhaust-memory.md |
+| With data larger than memory, four concurrent faults took a shard server of 128 MiB to 1.4 times its budget. | seen once; not in 7 later runs | journal/unexplained-stalls.md |
 | The history of one key is built whole, outside the budget. | by reading | journal/bugs/bug-history-request-exhausts-memory.md |
 | Received stream frames are not charged, and the early frames of stalled logs (16 MiB for each replica) have no limit in sum. | by reading | journal/bugs/bug-excess-appends-exceed-memory-budget.md, journal/early-frames.md |
 
@@ -54,6 +54,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | A query on a read replica waited for over three minutes under truncations and `VACUUM FULL`, in one of two runs. A deadlock of stock PostgreSQL with `max_standby_streaming_delay = -1` has that symptom. | seen once | journal/compute-replicas.md (Independent test), journal/independent-test-of-connectors-3.md |
 | A rewrite of a system catalog fails with `No space left on device` while slots need over 512 KiB of mappings. Residuals that exceed the quota by 4 GiB, as after a large index build, replace the server, which ends every connection. | by reading | docs/compute.md, src/compute/behavior.md |
 | **Capacity.** On 48 saturated servers, 6 of 144 writers got no acknowledgement for 30 s. Above a worker's capacity, appends lose a third of their throughput. | seen once | journal/scale-out.md, docs/limits.md |
+| FSM reads of a database three times the size of a worker's 128 MiB timed out during moves and restarts. | reproduced; not in 2 runs since the fix of FSM images | journal/unexplained-stalls.md |
 | An FSM read took 6.5 s after all shard servers had lost their disks. | seen once; not in 3 later losses | journal/unexplained-stalls.md |
 | A rolling upgrade delayed reads by up to 11 s on a loaded machine. | seen once; not in 2 later runs | journal/unexplained-stalls.md |
 | Under the main job, a branch took 8.6 s instead of under 1 s. | seen once | docs/performance.md (Branches) |

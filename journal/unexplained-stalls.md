@@ -23,5 +23,5 @@ The small load is 32 MiB with 1 MB/s of log and 200 reads/s. The large one is 38
 | A first `scrub` stalls | One after each run | The longest took 7 s |
 | [FSM reads time out](build-pacing.md#independent-test) during moves and restarts | Three runs of the large load, with a split, a kill, a planned restart and three moves | No read failed; the longest took 4.1 s |
 | [An FSM read takes 6.5 s](promise-check.md#after-the-last-fix-of-021) after the loss of all caches | The small load, with three such losses | The longest took 3.1 s, like other reads |
-| [Concurrent faults](independent-tests.md) take a server to 1.4 times its budget | Two runs of the large load, each twice with a kill, a lost cache, a paused log server and a split at once | Peaks of 0.95 and 1.11. **136 and 340 reads failed,** and those that the reports name are timeouts of FSM reads |
+| [Concurrent faults](independent-tests.md) take a server to 1.4 times its budget | Two runs of the large load, each twice with a kill, a lost cache, a paused log server and a split at once | Peaks of 0.95 and 1.11. **136 and 340 reads failed,** and those that the reports name are timeouts of FSM reads. After [the fix of FSM images](bugs/bug-queued-reads-exhaust-memory.md#fsm-images-that-never-caught-up), two runs at a load average of 240 instead of 370 failed none, and peaked at 0.98 and 1.11 |
 | [A rolling upgrade](promise-check.md#runs) delays reads by 11 s | Two upgrades from 0.3.0 under the small load | No read failed; the longest took 1.9 s |

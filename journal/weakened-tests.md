@@ -98,7 +98,7 @@ For each change, a model that had not written it compared the test with its form
 | `bounded_work_test.cc` | Reads a leaf without the new check of its evidence, which has a test of its own | **Weaker, and restored:** random histories bound a client's read of a leaf again, with the former limits on pieces and blocks. It reads 10 keys instead of 6, after the short history and after the long one |
 | `backpressure_test.cc` | The writer's window is 256 KiB again, instead of 120 KiB, since a commit takes two writes again | As strict: about the same load. With one write, a window of 128 KiB or a latency of 20 ms each failed one case, which was not recorded. With two writes, either halves the writer to 5 MB/s, and two or three cases fail because their fault then slows nothing: the standby keeps up, or no pressure arises in time. 120 or 128 KiB at 5 ms, and 288 or 320 KiB at 10 ms, pass |
 | `model_test.cc` | Branches under object damage, and fails on a primary's `corruption` | Stricter. Between a merge and the next backup, only the runs with object loss damage the merged manifest, and they accept `corruption` |
-| The simulator's check that a deletion erases everything | Exempts the objects that a recovery has listed as [inherited by an omitted branch](bugs/bug-omitted-branch-loses-shared-layers.md), and then their owner's record | The former check required that loss, in seeds 5, 540 and 700. As strict in runs without such a branch. **Weaker** in the others: it trusts the recovery's list. **Restored:** a listed object is now exempt only if a stored manifest of a database without a record names it. `test_deletion_keeps_only_the_layers_that_an_abandoned_branch_has_inherited` does not read that list either |
+| The simulator's check that a deletion erases everything | Exempts the objects that a recovery has listed as [inherited by an omitted branch](bugs/bug-omitted-branch-loses-shared-layers.md), and then their owner's record | The former check required that loss, in seeds 5, 540 and 700. As strict in runs without such a branch. **Weaker** in the others: it trusts the recovery's list. **Restored:** a listed object is now exempt only if a stored manifest of a database without a record names it. Seeds 15 and 280 needed the exemption, and passed. `test_deletion_keeps_only_the_layers_that_an_abandoned_branch_has_inherited` does not read that list either |
 | `test_abandoned_branch_survives_the_deletion_of_its_parent`, `test_abandoned_history_is_not_recovered_without_a_warning` | Were expected failures. The first waits for the erasure instead of 30 s, and reads the branch; the second waits for the leader's upload, and has a case without it | Stricter |
 | `test_manual.py` | Finds the known issues in the README | As strict |
 | `simulated_seeds` | Omitted [seed 268](bugs/bug-slow-reads-after-overload-with-branch.md#seed-268) | Restored |
@@ -211,6 +211,7 @@ A model that wrote none of them read these, and made the restorations, which hav
 | `test_excess_appends.py` | Stricter. The workload and the cap are the same, and a timeout of the preload fails instead of skipping |
 | `test_promotions_in_one_segment.py` | Stricter. The first follower must succeed, where a second one was allowed, and one case is new |
 | `not found` in `TRANSIENT_PATTERN` | **Weaker, and restored.** It is no transient error, and hid a lease of the wrong database in every test. Only `test_running_mount_refuses_pages_of_a_replaced_cluster` now permits `lease_failed` for it |
+| `OverloadTest` | The former reference is wrong for the p99, and **restored** for the median and the p95. In six seeds, the p99 of the 5 s after the first was 0.79 to 1.57 ms; the seed with 0.79 later had 1.48 without any overload. Its p95 was 0.49 to 0.51 ms, and at most 0.60 after an overload |
 | The comparison in `newest_source.cc` | The former check was wrong, and no stricter one is true. Two tests of `RouterTest` require that a drop reaches either every shard or only the owners, so either side can have the barrier of an absent key. All other fields are compared |
 | The promise check's limit on a replica's lag | **Weaker, and replaced.** It added the whole time of the replica's queries, and its script is not in the repository. `test_replica_lag.py` permits 10 s plus `max_standby_streaming_delay` for 12 conflicts in sum, and fails with a delay of -1. The former 10 s alone were wrong, because replay waits for that delay by design |
 | `FleetTest.DISABLED_ShardsOfLostZoneArePlacedAtFullScale` | A measurement of speed with 30,000 databases, which CI does not run. The other cases of `FleetTest` check the placement |

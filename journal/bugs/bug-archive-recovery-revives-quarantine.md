@@ -17,6 +17,7 @@ Only the released entries of active shards are passed on. Every finding reaches 
 ## What remains
 
 Without a branch, a recovery about 10 s after the upgrade revived the entry in one of two runs. That case has no fix and no test.
+Of four later runs, one with a recovery after 5 s revived it, and one after 9 s did not. Two with `hold.storage.flush` did not either, so that hook does not force the race.
 
 ## Rejected
 

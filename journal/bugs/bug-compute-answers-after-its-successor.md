@@ -46,7 +46,7 @@ Each start and each clean stop commit one more entry.
 
 ## What remains
 
-- A compute of release 0.3.0 saves no record, so its successor waits as that release did.
+- A compute of release 0.3.0 saves no record, so its successor waits as that release did. `tests/compute/test_released_predecessor.py` removes the record of a present compute, and is expected to fail.
 - If the watchdog is frozen together with PostgreSQL, as in a paused or suspended virtual machine, a query can be answered between the
   thaw and the termination. Unmodified PostgreSQL answers from its buffers without a call that could be refused.
   `test_resumed_machine_answers_no_query_from_before_its_successor` in `tests/compute/test_paused_predecessors.py` pauses the compute and its watchdog, and is expected to fail.

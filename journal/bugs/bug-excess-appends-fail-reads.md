@@ -21,6 +21,9 @@ Not established. The thread pool fell behind, so the FSM resolver's queue overfl
 | That buffer, a cache of 1 MiB and a disk latency of 5 ms | 349 |
 | That buffer and a disk latency of 50 ms | 789 |
 
+With 150 FSM reads/s instead, the server answered 48 a second, and 845 failed in 15 s. [The fix of FSM images](bug-queued-reads-exhaust-memory.md#fsm-images-that-never-caught-up) ends that,
+and `OverloadTest.ExcessAppendsFailNoFsmRead` fails without it. The benchmark reads no FSM page, so its failures have another cause.
+
 The simulator's cost model does not charge for flushes, compactions or redo on outlines, which are the suspected cause. The benchmark needs an idle machine, and has
 not been repeated since [cache misses were bounded](bug-unbounded-cache-misses.md).
 

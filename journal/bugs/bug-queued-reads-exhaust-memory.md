@@ -72,7 +72,7 @@ In three further runs, MinIO was not ready within 60 s of its pause.
 
 ### Deterministic tests
 
-The test of real processes passed or failed by the machine's load, so it could show neither a fix nor a regression. It now only requires a peak of at most 1.2 times the budget, and passed 12 of 12 runs at a load average of about 250.
+The test of real processes passed or failed by the machine's load, so it could show neither a fix nor a regression. It now only requires a peak of at most 1.2 times the budget, and passed 20 of 20 runs at a load average of about 250, 8 of them with the fix below.
 
 - **The excess of memory did not recur.** With 128 MiB and 1,000 FSM reads/s, four runs on a loaded machine peaked at 0.98 to 1.12. It is now [a suspected bug](../suspected-bugs.md).
 - **The failed reads reproduce in the simulator.** A server with the cost model carries 2.5 MB/s of log and 150 FSM reads/s with a p99 of 7 ms. After a restart in an outage of 20 s, it answers
@@ -98,7 +98,7 @@ Now a read requests an image only if its key has none pending, and four images o
 | Both, with 8 or 16 images | No failed read, and 150 reads/s after 19 and 24 s |
 
 The runs differ from the first append on, so the last two rows do not show that 4 is better. While the builder lags, an image replays up to four times as many pieces, and holds them in memory.
-This was not run on real processes.
+On real processes, [two runs](../unexplained-stalls.md#attempts-to-reproduce-them) failed FSM reads before this fix, and two after it failed none.
 
 ## Cost and limits
 
