@@ -337,17 +337,20 @@ Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, D
 }
 
 // Returns true if a rename has ended the replacement of former_id. A successor with the same name
-// shows that an interrupted run has replaced it again.
+// shows that an interrupted run has replaced it again, unless a later recovery has abandoned that
+// successor.
 bool is_back_in_use(const ClusterInventory& inventory, DatabaseId former_id,
-                    const std::string& successor_name) {
+                    const DatabaseRecord& successor) {
   const auto sources = inventory.databases.find(former_id);
   if (sources == inventory.databases.end() || !sources->second.backup) return false;
   const Result<DatabaseRecord> former = sources->second.backup->decode_database();
   const auto is_replaced = [&](const std::string& name) {
     return is_replaced_name(name, former_id);
   };
-  return former && former->name != successor_name && !is_replaced(former->name) &&
-         std::ranges::any_of(*former->former_names, is_replaced);
+  return former && !is_replaced(former->name) &&
+         std::ranges::any_of(*former->former_names, is_replaced) &&
+         (former->name != successor.name ||
+          get_backup_generation_base(*former) > get_backup_generation_base(successor));
 }
 
 // The successor's backup comes first: without it, the former database must keep its name.
@@ -435,6 +438,10 @@ std::string make_replaced_name(const DatabaseRecord& record) {
          make_replaced_suffix(record.id);
 }
 
+uint64_t get_backup_generation_base(const DatabaseRecord& record) {
+  return get_generation_base(std::max(record.log.epoch, static_cast<uint64_t>(record.id)));
+}
+
 std::set<DatabaseId> list_replaced_ids(const ClusterInventory& inventory) {
   std::set<DatabaseId> ids;
   for (const auto& [id, sources] : inventory.databases) {
@@ -442,7 +449,7 @@ std::set<DatabaseId> list_replaced_ids(const ClusterInventory& inventory) {
     const Result<DatabaseRecord> record = sources.backup->decode_database();
     if (record && !record->is_deleted && *record->archive_end) {
       for (const DatabaseId former_id : (*record->archive_end)->list_replaced_ids()) {
-        if (!is_back_in_use(inventory, former_id, record->name)) ids.insert(former_id);
+        if (!is_back_in_use(inventory, former_id, *record)) ids.insert(former_id);
       }
     }
   }

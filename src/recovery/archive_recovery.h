@@ -9,6 +9,10 @@ namespace pagestore::recovery {
 
 [[nodiscard]] std::string make_replaced_name(const DatabaseRecord& record);
 
+// Returns the last generation in which the database of a backup's record has existed. Each recovery
+// raises the epoch in the backups of the databases that it keeps.
+[[nodiscard]] uint64_t get_backup_generation_base(const DatabaseRecord& record);
+
 // Returns the databases that an earlier recovery has replaced, except those that a rename has put
 // back in use.
 [[nodiscard]] std::set<DatabaseId> list_replaced_ids(const ClusterInventory& inventory);

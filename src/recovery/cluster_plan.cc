@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/quote.h"
-#include "metadata/history.h"
 #include "metadata/replaced_name.h"
 #include "recovery/archive_recovery.h"
 
@@ -127,12 +126,9 @@ Status assign_adopted_names(std::vector<DatabasePlan>& plans, const ClusterInven
                     kDatabaseBackupPrefix, missing_options);
 }
 
-// Each recovery raises the epoch in the backups of the databases that it keeps, and later IDs.
-uint64_t get_backup_generation_base(const DatabaseSources& sources) {
-  if (!sources.backup) return UINT64_MAX;
-  const Result<DatabaseRecord> record = sources.backup->decode_database();
-  if (!record) return 0;
-  return get_generation_base(std::max(record->log.epoch, static_cast<uint64_t>(record->id)));
+uint64_t get_name_priority(const DatabaseSources& sources) {
+  if (!sources.backup) return UINT64_MAX;  // --adopt has named it.
+  return get_backup_generation_base(sources.backup->decode_database().value_or(DatabaseRecord{}));
 }
 
 // Of databases with one name, the one that the latest recovery has kept retains it, and then the
@@ -142,7 +138,7 @@ void assign_unique_names(std::vector<DatabasePlan>& plans, const ClusterInventor
   std::map<std::pair<uint64_t, DatabaseId>, DatabasePlan*, std::greater<>> ranked_plans;
   for (DatabasePlan& plan : plans) {
     const DatabaseId id = plan.record.id;
-    ranked_plans[{get_backup_generation_base(inventory.databases.at(id)), id}] = &plan;
+    ranked_plans[{get_name_priority(inventory.databases.at(id)), id}] = &plan;
   }
   std::set<std::string> names;
   for (const auto& [rank, plan] : ranked_plans) {
