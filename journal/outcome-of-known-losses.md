@@ -17,7 +17,7 @@ A stated limit follows from an option that the user passes, or from a compute's 
 | Known | A replay error without evidence is served | Impossible with one implementation of redo | [bug](bugs/bug-replay-errors-without-evidence.md) |
 | Known | A compute logged almost no evidence, and reported no mismatch | Fixed with a test at a clean stop, and by full-page writes. Open after an attempt while the server runs, and after a kill | [bug](bugs/bug-compute-reports-no-replay-mismatch.md) |
 | Known | A parent's deletion dropped its unchecked evidence | Fixed with a test, from version 8 on. Open without a log leader, where a refusal failed and a check of the surviving entries was not tried; impossible for a finding that only lost disks had | [bug](bugs/bug-deletion-drops-unchecked-evidence.md), [regression](bugs/bug-deletion-ignores-incomplete-check.md) |
-| Known | `wal append` of a diverged source exited with 0 | Fixed with a test. [A sibling](bugs/bug-diverged-wal-accepted-after-switch.md) is partly open | [bug](bugs/bug-append-accepts-uncompared-source.md) |
+| Known | `wal append` of a diverged source exited with 0 | Fixed with a test. [A sibling](bugs/bug-diverged-wal-accepted-after-switch.md) is open after an attempt, and impossible without refusing intact sources | [bug](bugs/bug-append-accepts-uncompared-source.md) |
 | Known | `wal append` followed a test restore's timeline | Fixed with a test | [bug](bugs/bug-append-follows-test-restore.md) |
 | Known | `--until-lsn` on a rewound standby stores abandoned records; a library call without `end_lsn` accepts a zeroed end | Impossible: both inputs equal valid ones. The first is now refused if a commit is older than the promotion | [bug](bugs/bug-until-lsn-of-primary-takes-abandoned-records.md), [design](proven-wal-end.md) |
 | Known | Damage to a layer after its log's release loses its pages | Impossible as a class; the reads fail. A second copy would cover one damaged object, and is not built | [bug](bugs/bug-single-copy-after-release.md) |
@@ -26,10 +26,10 @@ A stated limit follows from an option that the user passes, or from a compute's 
 | Known | A controller's fast clock expired history | Fixed with a test, from version 8 on | [bug](bugs/bug-fast-clock-expires-history.md) |
 | Known | `--assume-complete` imports an incomplete backup | A stated limit | [design](database-validation.md) |
 | Known | Three kinds of damage by 0.2.0 or earlier count as valid | Impossible for two. Not tried for the lost findings of audits | [bug](bugs/bug-damaged-early-import-is-valid.md) |
-| Known | Earlier imports without a manifest get no checks of their catalogs | Not tried; impossible for mixed histories | [bug](bugs/bug-damaged-early-import-is-valid.md) |
+| Known | Earlier imports without a manifest get no checks of their catalogs | Fixed with a test for a missing tablespace with later writes, which `restore`, a new overlay and `compute` refuse; raw page reads and existing overlays do not. Other missing directories fail on access. Impossible for mixed histories | [bug](bugs/bug-damaged-early-import-is-valid.md) |
 | Known | After a kill of 0.2.1, the upgraded sealed shard served a failed page | Fixed with a test, from version 8 on. Open before the activation; its options were only read | [bug](bugs/bug-upgrade-serves-page-failed-before-kill.md) |
 | Known | After `database accept`, an import of 0.1.0 can differ from stock recovery | A stated limit | [design](ended-losses.md) |
-| Known | A cut-off or paused compute answered from the state before its successor | Fixed with a test. Open after an attempt for a paused virtual machine, and for a compute of 0.3.0 | [bug](bugs/bug-compute-answers-after-its-successor.md) |
+| Known | A cut-off or paused compute answered from the state before its successor | Fixed with a test. Impossible for a paused virtual machine, without a round trip for each query. Open after an attempt for a compute of 0.3.0 | [bug](bugs/bug-compute-answers-after-its-successor.md) |
 | Known | A direct stream from a compute kept WAL that the log contradicts | Fixed with a test | [bug](bugs/bug-direct-stream-contradicts-log.md) |
 | Known | A bit flip between two checksums gives a wrong page | Impossible as a class; narrowing it further was not tried | [bug](bugs/bug-heap-outline-without-checksum.md) |
 | Known | A suspended machine, or a slow clock, kept a read lease | Fixed with a test for a suspension. Impossible for a slow clock, without a round trip for each read | [bug](bugs/bug-read-lease-outlasts-suspension.md) |
@@ -39,7 +39,7 @@ A stated limit follows from an option that the user passes, or from a compute's 
 | Known | `scrub` passed with an outdated backup | Fixed with a test | [bug](bugs/bug-scrub-passes-with-outdated-backup.md) |
 | Known | After a failed rename on a mount, the kernel kept the old names | Fixed with a test | [bug](bugs/bug-failed-rename-keeps-old-names.md) |
 | Known | A compute's start empties unlogged tables, and `--from-archive` drops its settings and slots | A stated limit | [manual](../docs/compute.md#what-a-replacement-keeps) |
-| Known | An unmounted overlay loses its unfetched pages; `syncfs` misses shared mappings | Impossible for the first, whose reads fail. Not tried for the second | [bug](bugs/bug-unmounted-overlay-loses-pages.md), [bug](bugs/bug-syncfs-on-mount.md) |
+| Known | An unmounted overlay loses its unfetched pages; `syncfs` misses shared mappings | Impossible for the first, whose reads fail. Open after an attempt for the second | [bug](bugs/bug-unmounted-overlay-loses-pages.md), [bug](bugs/bug-syncfs-on-mount.md) |
 | Known | After a revert with a controller's memory, database IDs repeated | Fixed with a test, up to a small probability. Open in the first 10 minutes of a new cluster's term, by the choice to number its databases from 1 | [bug](bugs/bug-reverted-cluster-repeats-ids.md) |
 | Known | `restore --time` returned later commits after a stalled checkpointer | Fixed with a test | [bug](bugs/bug-time-before-backup.md) |
 | Known | An S3 listing that mixes two stores is believed | Impossible if the server may cut any page, as S3 documents. Not tried for one that cuts only at long runs of delete markers | [bug](bugs/bug-upload-to-foreign-s3-server.md) |

@@ -1,6 +1,6 @@
 # An abandoned successor replaces a database that is back in use
 
-Open. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
+Fixed. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
 
 ## How it shows
 
@@ -11,6 +11,10 @@ The next `--from-archive` renames it to `db-lost-1` again, although its log is i
 
 `list_replaced_ids` trusts the backup of the abandoned successor, and `is_back_in_use` takes the equal names for an interrupted run. [The fix for other abandoned databases](bug-abandoned-database-takes-name.md) changes neither.
 
+## Fix
+
+An interrupted run leaves the former database's backup in an earlier generation than its successor's. So if it is in a later one, that database is back in use, and the successor becomes `recovered-N`.
+
 ## Test
 
-`test_recovery_keeps_a_replaced_database_that_is_back_in_use` in `tests/faults/test_abandoned_name.py`, an expected failure whose control deletes the successor instead. No fix was attempted.
+`test_recovery_keeps_a_replaced_database_that_is_back_in_use` in `tests/faults/test_abandoned_name.py`, whose control deletes the successor instead.

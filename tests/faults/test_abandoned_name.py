@@ -7,7 +7,7 @@ import pytest
 from tests.faults.recovering import SMALL_CLUSTER, append_pages, create_loaded_database
 from tests.faults.test_recovery_outcomes import archive_logs
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.postgres import parse_lsn
 
 
@@ -27,9 +27,7 @@ def test_recovery_keeps_a_rename_to_a_freed_name(start_cluster, is_abandoned):
     check_promise(ids["db"] == old_id, f"the databases are {report['databases']}")
 
 
-@pytest.mark.parametrize(
-    "is_abandoned", [False, pytest.param(True, marks=open_bug("bug-abandoned-successor-returns"))]
-)
+@pytest.mark.parametrize("is_abandoned", [False, True])
 def test_recovery_keeps_a_replaced_database_that_is_back_in_use(
     start_cluster, tmp_path, is_abandoned
 ):

@@ -1,5 +1,7 @@
 """A follower and a slot stay with their database when another one takes its name."""
 
+from contextlib import suppress
+
 import pytest
 
 from tests.oracle.sources import (
@@ -13,6 +15,7 @@ from tests.oracle.sources import (
 )
 from tests.support.cluster import wait_until
 from tests.support.follower import FollowerService
+from tests.support.open_bugs import check_promise, open_bug
 
 SLOT_QUERY = "SELECT restart_lsn FROM pg_replication_slots"
 
@@ -163,3 +166,24 @@ def test_import_refuses_the_slot_of_a_renamed_database(sources, is_slot_active):
     assert primary.run_sql(SLOT_QUERY)
     databases = sources.cluster.run_json("database", "list")["databases"]
     assert [database["name"] for database in databases] == ["old"]
+
+
+@open_bug("bug-erased-name-ends-branch-guard")
+def test_branch_with_the_name_of_an_erased_database_needs_its_id(sources):
+    primary, cluster = sources.start_primary(), sources.cluster
+    sources.import_server(primary)
+    cluster.run("database", "branch", "reused", f"--from={DATABASE_NAME}")
+    cluster.run("database", "delete", "reused", "--force")
+    cluster.run("database", "branch", "reused", f"--from={DATABASE_NAME}")
+    options = [f"--wal-directory={primary.wal_directory}"]
+    options.append(f"--until-lsn={insert_note(primary, 'undone')}")
+
+    def is_appended():
+        result = cluster.run("wal", "append", "reused", *options, check=False)
+        assert result.returncode == 0 or b"--database-id" in result.stderr
+        return result.returncode == 0
+
+    # The erasure of the deleted database takes about 70 s.
+    with suppress(TimeoutError):
+        wait_until(is_appended, "the guard has ended", 300)
+        check_promise(False, "the branch has received the source's WAL without --database-id")
