@@ -1,11 +1,11 @@
 # A fourth independent test of the core
 
-A model tested the unchanged programs of e480a3d9, as separate processes on 12 shared cores. The load average was 160 to 420 on 32 cores, so no timing is a measurement.
+A model tested the unchanged programs of e480a3d9, as separate processes on 12 shared cores. The load average was 120 to 420 on 32 cores, so no timing is a measurement.
 **It found no bug.** It added six profiles to [`tools/promise_check`](../tools/promise_check/README.md#profiles).
 
 ## Recorded load
 
-19 runs of 14 profiles had 294 faults and 8.8 million checked answers, and no wrong answer or lost append. In three runs the checkers were given planted events, and reported all 32 each time.
+20 runs of 14 profiles had 319 faults and 10.1 million checked answers, and no wrong answer or lost append. In four runs the checkers were given planted events, and reported all 32 each time.
 
 | Profiles | Runs | Result |
 |---|---|---|
@@ -14,7 +14,7 @@ A model tested the unchanged programs of e480a3d9, as separate processes on 12 s
 | `drained_recovery`, `branches`, `bit_rot`, `ambiguous`, `short_timeouts`, `dense_barriers` | 6 | No violation. The first had two recoveries during a drain |
 | `identity` | 2 | The first ended early: a replacement exited because the former server had resumed and answered its probe. That is intended, and the harness now starts it again |
 | `damaged_disks` | 1 | Ended early: four scrubs in a row met servers that other faults had stopped. The harness now retries for 120 s |
-| `loaded`, `loaded_upgrade` | 4 | Below |
+| `loaded`, `loaded_upgrade` | 5 | Below |
 
 A cluster on IPv6 with TLS created, split and scrubbed an empty database.
 
@@ -22,12 +22,13 @@ A cluster on IPv6 with TLS created, split and scrubbed an empty database.
 
 **None held half of the main job's load,** so they do not show availability at that load. The profile changed between them.
 
-| Seed | Offered log MB/s | Held MB/s | Held reads/s | Answers for real WAL | Reported |
+| Seed | Offered MB/s of the fast databases | Held MB/s | Held reads/s | Answers for real WAL | Reported |
 |---|---|---|---|---|---|
 | 1 | 94 | 25; 54 in the first phase | 3,234; 6,955 in the first phase | 2,980,290 | 7 failed reads, slow FSM reads, lagging retention. Four scrubs under load took over 90 s each, which ended the run. Its synthetic record was not checked |
 | 2 | 17 | 15 | 2,141 | 1,243,023 | 15 failed calls, lagging retention |
 | 3, with the upgrade from 0.3.0 | 11 | 8.5 | 1,373 | 1,317,848 | 6 failed calls, lagging retention, an audit of over 60 s |
 | 4 | 44 | 18 | 1,373 | 633,247 | 24 failed calls, reads of up to 22 s without a recent fault, lagging retention, four audits of over 60 s |
+| 5, with the upgrade | 5.5 | 5.8 | 1,333 | 1,108,283 | Nothing but the low load |
 
 The probable cause is the lack of CPU time, above all for the background threads; no run on an idle machine confirms that.
 In seed 2, merges took over 30 s and held retention back, and two damaged manifests were rebuilt from the log only after over 80 s, with two further faults between.
