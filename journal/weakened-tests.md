@@ -156,6 +156,7 @@ By a model that wrote none of them.
 | Test | Cause | Change |
 |---|---|---|
 | `test_dropped_relation_stays_dropped` | It repairs a layer from log that retention has passed. Since retention archives the log, a release can follow at once, and the read then rightly fails. It failed once in CI, and always with a pause of 3 s before the damage | It holds the release at a hook. It passes with that pause, and fails without the fix of its bug |
+| `test_layer_that_fails_the_checksum_of_minio_is_repaired` | It damaged the first stored layer, which by reading can be unpublished, or the orphan of a fenced flush. It failed in 4 of 19 runs with 12 runnable threads for each core; one of those had an unfinished repair instead, which is unexplained | It waits for the publication, and damages every layer |
 
 ## Restorations
 

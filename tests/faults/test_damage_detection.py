@@ -8,6 +8,7 @@ import pytest
 from pagestore import ForkId, PagestoreError, Relation
 
 from tests.faults.minio import CREDENTIALS
+from tests.faults.test_recovery_with_damage import flush_shard
 from tests.support.cluster import wait_until
 from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import format_lsn
@@ -136,9 +137,9 @@ def test_layer_that_fails_the_checksum_of_minio_is_repaired(
     cluster.run("database", "create", "db", "--shards=1")
     generator, database = WalGenerator(), create_client(cluster).open_database("db")
     lsn = database.open_writer().append(generator.make_chunk(200, 200))
-    cluster.run("shard", "migrate", "db", "--shard=1")  # Causes a flush.
-    paths = wait_until(lambda: minio.find_paths("**/*.layer/*/part.1"), "a layer is stored")
-    flip_bit(paths[0], 100)
+    flush_shard(cluster, lsn)
+    for path in minio.find_paths("**/*.layer/*/part.1"):  # A fenced flush can have left one too.
+        flip_bit(path, 100)
 
     report = run_scrub(cluster)
     assert report["findings"] and report["unrepaired_count"] == 0, report

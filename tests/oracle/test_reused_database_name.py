@@ -171,7 +171,8 @@ def test_import_refuses_the_slot_of_a_renamed_database(sources, is_slot_active):
 @open_bug("bug-erased-name-ends-branch-guard")
 def test_branch_with_the_name_of_an_erased_database_needs_its_id(sources):
     primary, cluster = sources.start_primary(), sources.cluster
-    sources.import_server(primary)
+    sources.import_backup(sources.take_backup(primary))
+    sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'kept')}")
     cluster.run("database", "branch", "reused", f"--from={DATABASE_NAME}")
     cluster.run("database", "delete", "reused", "--force")
     cluster.run("database", "branch", "reused", f"--from={DATABASE_NAME}")
