@@ -27,6 +27,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | The guards of `mark-lost` and of names, controllers in the backup, `fork`, tokens after a rename | 5, of which 1 regression | A rolling upgrade from 0.3.0 under checked reads and appends, with rollback, activation and both recoveries; a recovery by 0.3.0 after a rollback; replacements of disks and machines; `mark-lost` during a drain; a database's token on all 15 routes of other databases, also after renames |
 | Hedged reads, FSM permits, the lag limit, scrubs during splits, `verify`, the links of findings | 1 regression: [a scrub deleted a last copy](bugs/bug-scrub-evicts-copies-of-new-shards.md) | 30,000 reads of long chains on a slow store, within 1.2 times the memory budget; 1,600 beside contradicting images; 55 scrubs of a damaged layer during splits, merges and moves; 33 findings across an upgrade from 0.3.0, a rollback, the activation and new leaders; 3 runs of appends with a small shard disk in a store outage; `verify` of a quarantined FSM size |
 | Omitted copies of moves, two promotions, valid backups, deferred unmounts, planned stops, branch attempts, drains, lookups, the warning of a gap | 5, of which 3 regressions: [a draining server's new disk](bugs/bug-draining-server-leaves-new-disk-empty.md), [a zeroed archive](bugs/bug-zeroed-tar-without-checksums-is-imported.md) and [an unlisted tablespace](bugs/bug-unlisted-tablespace-is-skipped.md). Also [a fork](bugs/bug-fork-during-first-lookup-blocks-child.md), and [single-user mode](bugs/bug-signal-unmounts-single-user-server.md) | 40 random chains of 2 to 4 promotions, and 6 refusals of diverged logs; 180 random steps of cancelled moves, copies and restarts, with a replica; 2 real runs of `pg_upgrade` with a shared archive, followed by computes; 7 kinds of stops of a mount; 8 planned stops beside a restarting secondary, under checked reads; a branch of a paused shard; 6 recoveries from the archive without a false warning; 32 commands in a removed directory |
+| The mark of a library's writer, forks during a lookup, the unmount under a single-user server | No regression; 2 missed siblings, which are open: [a paused `wal append`, and a follower without a record](bugs/bug-delete-guard-misses-idle-writer.md) | 45,000 checked appends between opens and closes, under kills, stops and pauses of log servers; a paused writer through 10 kinds of change, among them a drain, a split and a recovery; an upgrade from 0.3.0 with rollback and activation; computes after a marked writer; 216 forks beside lookups |
 
 The corrections of the finds from the row of stale computes on have had no independent test, except for those that the row of omitted copies names.
 
@@ -73,3 +74,4 @@ What repeated:
 - The corrections for `oauth` rules, exports during the validation, scrubs that omit shards, failbacks to a superset, the log check of copies, the backup after an activation, HTTP keepalives and silent addresses were only read.
 - By the code, a stopping shard server flushes before its wait for secondaries, so its other shards can have up to 15 s more log to replay. A failback tries only the first worker with a superset, even if that is draining.
 - By the code, a relation that gets the number of a file in an omitted copy, after a wraparound of OIDs, inherits that file's pages. `cluster up` and `metadata recover` fail with etcd's error if their directory is relative to a removed one.
+- The mark of a writer beside a library of 0.3.0, under a network partition, and with a static C++ writer at `exit`. By the code, a leader that lacks the mark when the writer's last append arrives keeps it after that writer's exit; 4 attempts did not produce such a leader.

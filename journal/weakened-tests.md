@@ -118,7 +118,8 @@ For each change, a model that had not written it compared the test with its form
 | `test_verify_after_quarantine.py`, `test_copy_of_repaired_page.py`, `test_blocked_evidence.py` | No longer expect their bugs. The first two wait for the release of the log, and the last requires `corruption` | Stricter, by a second reader: each former promise is an assertion, and the first two assert their preconditions. Each has failed without its fix |
 | `test_mount_repeats_no_value_of_a_restored_sequence` | No longer an expected failure. It accepted a failed read or a repaired page, and now requires the first, also after a remount, and the second in a new overlay | Stricter, by a second reader |
 | `test_lsn_of_the_primary_takes_no_abandoned_record_from_a_lagging_standby` | Its former input must pass. A second one, without the promotion's segment, is the expected failure | Stricter |
-| `test_memory_of_log_readers.py` | Two tests keep their writer open, because its close is now the last entry of the log | As strict, by its author; no second reader yet |
+| `test_memory_of_log_readers.py` | Two tests keep their writer open, because its close is now the last entry of the log | As strict, by a second reader: the same budgets and assertions, and the requested index is still that of the large record |
+| `test_paused_writer_is_found_after_a_restart_of_the_leader` | No longer an expected failure, and requires the message `has a live writer` instead of exit status 1 | Stricter after the restart, by a second reader. It had lost the assertion of a refusal before the restart, which is **restored** |
 
 ### Second readings of earlier changes
 

@@ -105,3 +105,7 @@ Two tests in `test_memory_of_log_readers.py` took the log's last entry for their
 
 A library of 0.3.0 sends no request at the close, and before the activation a leader may be of 0.3.0. Such writers get no mark, and are missed as before. So are a follower that has appended nothing,
 and programs on the asynchronous client that do not ask for the mark. `test_paused_writer_is_found_before_the_activation` is expected to fail.
+
+An independent test of this fix, by a model, showed that `wal append` is such a program. If it is paused after its first commits, a deletion without `--force` is refused, and succeeds after a restart of the leader, as in 0.3.0.
+It also reproduced the case of the follower. `tests/admin/test_delete_guard_of_commands.py` has an expected failure for each. Imports and `--initdb` open the same kind of writer, and were not run.
+No fix was tried. `wal append` could ask for the mark, since its exit closes its connection. It would also have to announce itself, or a command that exits unseen by a new leader would leave the mark behind.

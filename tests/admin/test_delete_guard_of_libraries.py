@@ -50,6 +50,7 @@ def test_paused_writer_is_found_after_a_restart_of_the_leader(cluster):
         for _ in range(2):  # The second one closes the first.
             driver.run_command("open_writer")
         pause_driver(driver)
+        assert_deletion_is_refused(cluster)
         restart_leader(cluster)
         assert_deletion_is_refused(cluster)
 
