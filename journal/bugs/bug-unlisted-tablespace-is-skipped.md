@@ -7,7 +7,7 @@ and the restore failed a query with `could not open file`. No real tool is known
 
 **Cause.** The import assumed that the WAL creates each linked tablespace of which the manifest lists no file. It stored that tablespace as present, and requested no check.
 
-**Fix.** If such a tablespace has files, the import stores it as absent, and the validation fails unless the WAL creates or drops it. An empty one is imported like any other.
+**Fix.** If such a tablespace has files or [cannot be listed](bug-dangling-tablespace-link-is-refused.md), the import stores it as absent, and the validation fails unless the WAL creates or drops it. An empty one is imported like any other.
 
 **Test.** `test_earlier_tablespace_that_the_manifest_omits_must_be_empty` in `tests/oracle/test_tablespace_created_during_backup.py`.
 

@@ -24,13 +24,14 @@ std::string get_link_path(uint32_t tablespace_oid) {
   return fmt::format("pg_tblspc/{}", tablespace_oid);
 }
 
-bool contains_file(const fs::path& directory) {
+// Returns false also if directory is missing or unreadable.
+bool is_without_files(const fs::path& directory) {
   std::error_code error;
   for (fs::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (std::error_code ignored_error; entry->is_regular_file(ignored_error)) return true;
+    if (std::error_code ignored_error; entry->is_regular_file(ignored_error)) return false;
   }
-  return false;
+  return !error;
 }
 
 // Follows links, as those of tablespaces.
@@ -91,7 +92,7 @@ Result<std::vector<uint32_t>> list_uncopied_tablespaces(const fs::path& director
     std::error_code error;
     return !fs::is_symlink(directory / get_link_path(oid), error) ||
            (file != manifest.files.end() && file->first.starts_with(prefix)) ||
-           !contains_file(directory / prefix);
+           is_without_files(directory / prefix);
   });
   return oids;
 }

@@ -7,8 +7,8 @@
 
 namespace pagestore::postgres {
 
-// Returns the linked tablespaces that have files, of which manifest lists none. If a tablespace is
-// created during a plain backup, the backup has only its link, which names the source's live
+// Returns the linked tablespaces that may have files, of which manifest lists none. If a tablespace
+// is created during a plain backup, the backup has only its link, which names the source's live
 // directory.
 Result<std::vector<uint32_t>> list_uncopied_tablespaces(const std::filesystem::path& directory,
                                                         const BackupManifest& manifest);

@@ -8,7 +8,8 @@ from tests.oracle.sources import insert_note
 from tests.support.postgres import grant_to_server_user
 
 
-def test_import_ignores_the_live_directory_of_a_new_tablespace(sources):
+@pytest.mark.parametrize("has_dangling_link", [False, True])
+def test_import_ignores_the_live_directory_of_a_new_tablespace(sources, has_dangling_link):
     server = sources.start_primary()
     early_location, early_copy = sources.create_directory(), sources.create_directory()
     # The server sends this tablespace first, so the proxy pauses it before it lists pg_tblspc.
@@ -30,6 +31,12 @@ def test_import_ignores_the_live_directory_of_a_new_tablespace(sources):
     proxy.may_resume.set()
     assert backup.wait(60) == 0
     assert len(list(backup_directory.glob("pg_tblspc/*"))) == 2
+    if has_dangling_link:  # As on another machine.
+        links = backup_directory.glob("pg_tblspc/*")
+        [link] = [link for link in links if link.readlink() != early_copy]
+        link.unlink()
+        link.symlink_to(sources.make_path())
+        grant_to_server_user(backup_directory)
     first_lsn = insert_note(server, "first")
     server.run_sql("INSERT INTO item VALUES (8); CREATE DATABASE other TABLESPACE late; CHECKPOINT")
 
