@@ -139,6 +139,8 @@ By a model that wrote none of them.
 | The `pg_receivewal` case of `test_wal_end.py`, `ReadBackTest` | Read only in their current form | They can fail: the first requires the refusal and then the exact rows, and each case of a repair reads all values after the removal of the log and a restart |
 | `MigratedShardFetchesItsBlocksFromPeer` | None. It had failed for 1 of 20 other seeds | Seeds 1 to 40 pass now |
 | `FaultInjector::fail_disk`, `AbridgedChunkTest`, `slow_database_test.cc` | Their restorations in e5790d1b | Confirmed. The chosen server always fails, the retained size may grow only by the raw WAL and 1%, and the expected failure counts every request |
+| `test_restore_commits_a_prepared_transaction_after_a_start_without_the_tracking` | The expected failure became a passing case of a stopped server, and an expected failure of a running one | Stricter. The former steps must now pass with the same assertions. The new case is strict, and its IDs are always in different segments |
+| `test_successor_starts_with_more_slots_than_origins` | Accepted `max_replication_slots` of at least 50, instead of 50 | **Weaker, and made exact** since. It hid that the compute still replaces the file's value, and it loosened the control too. The control requires 50 again, and the case with `config_file` the 1,035 of [the fix](bugs/bug-config-file-drops-logged-settings.md) |
 
 ### Expected failures that passed either way
 

@@ -11,6 +11,8 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [With `config_file`, a compute drops the settings that the WAL records](bug-config-file-drops-logged-settings.md)
 - [A source with `config_file` on its command line moves in with an inactive `postgresql.conf`](bug-import-stores-inactive-configuration.md)
 - [After `ALTER SYSTEM RESET ALL`, a compute needs the source's certificate](bug-reset-all-enables-ssl.md)
+- [`ALTER SYSTEM RESET ssl` left TLS off on a restore with a usable certificate](bug-reset-keeps-ssl-off.md)
+- [With `config_file`, a successor lacks the raised limit of replication origins after `ALTER SYSTEM`](bug-config-file-lacks-origin-limit.md)
 - [Moving a Debian server in dropped its configuration](bug-move-in-drops-debian-configuration.md)
 - [A compute on a branch consumed its parent's subscription](bug-branch-consumes-parent-subscription.md)
 - [A branch kept its parent's timeline, so a WAL archive mixed two histories](bug-branch-keeps-parent-timeline.md)
@@ -319,6 +321,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [Three kinds of valid backups and archives were refused](bug-valid-backups-and-archives-refused.md)
 - [A tar archive with a zeroed end was imported if its manifest had no checksums](bug-zeroed-tar-without-checksums-is-imported.md)
 - [An import skipped a tablespace that the manifest omitted](bug-unlisted-tablespace-is-skipped.md)
+- [A backup that spans `CREATE TABLESPACE` was refused on another machine](bug-dangling-tablespace-link-is-refused.md)
 - [`verify` reports corruption while the retention LSN is within the base backup](bug-verify-starts-within-backup.md)
 - [A restarted `wal follow` appends undone WAL to the branch that has its database's name](bug-wal-follow-moves-to-renamed-branch.md)
 - [Zeros in a later header ended a tablespace's archive](bug-zeroed-header-ends-tablespace-archive.md)

@@ -15,6 +15,6 @@ With 11 replication origins and 12 slots, no successor starts, although the file
 Writing all logged values was rejected: the first compute of a database from `--initdb` would ignore its file's `max_connections`. Omitting the limit of origins was too, because `config_file=/dev/null` needs it.
 So a file's value still applies while the logged one is the default, and a replica whose file has a lower limit than that fails with PostgreSQL's error.
 
-**Cost.** Once such a setting is not the default, an edit of the file no longer changes it; `ALTER SYSTEM` or an option does.
+**Cost.** Once such a setting is not the default, an edit of the file no longer changes it; `ALTER SYSTEM` or an option does. With over 10 origins, the raised limit also replaces a sufficient value of the file.
 
 **Tests.** The last three in `tests/compute/test_external_configuration.py`.

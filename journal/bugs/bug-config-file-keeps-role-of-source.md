@@ -19,7 +19,7 @@ The same file in the data directory has none of these effects.
 with one among those options. Each start of a primary puts back the restore's overrides that the saved `postgresql.auto.conf` lacks. With `config_file`, they include `synchronized_standby_slots`.
 
 A generated `config_file` that includes the user's would also cover a reload after `RESET ALL`, which applies the file's `synchronous_standby_names` until the next start, as on a stock server.
-It was rejected, because base backups of the compute would then include a file outside their directory. A replica still takes `promote_trigger_file` and `sync_replication_slots` from the file; neither was tried.
+It was rejected, because base backups of the compute would then include a file outside their directory. A replica still takes `promote_trigger_file` and `sync_replication_slots` from the file. In an independent test, the trigger file ended the replica's server, which was replaced, and the latter did not stop its replay.
 
 **Cost.** These settings no longer work in a user's own `config_file`, and need an option.
 

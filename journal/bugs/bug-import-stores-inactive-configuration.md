@@ -11,5 +11,7 @@ The first compute starts without an error or a warning, with another `timezone` 
 A backup directory, or a role that may not read that setting, cannot show it, [as for `hba_file`](bug-import-stores-inactive-hba.md).
 
 **Cost.** The paths are compared as text, so a source whose `data_directory` setting names its directory by another path than `-D` also needs `config_file` for its computes.
+The same holds if `config_file` leads to that `postgresql.conf` through a link, or includes it. An independent test showed that a restore then has the defaults, where release 0.3.0 kept the settings; the import logs `files_not_imported`.
+That stays: a replication connection cannot show which files the server has read, and the inactive file of a container gave wrong settings without any warning.
 
 **Test.** `test_first_compute_does_not_run_with_an_inactive_configuration` in `tests/compute/test_imported_settings.py`.

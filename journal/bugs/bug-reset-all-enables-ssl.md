@@ -7,6 +7,6 @@ Found by an independent test of the connectors, by a model. Fixed.
 **Cause.** The import appends `ssl = off` only to `postgresql.auto.conf`. [The overrides that a restore repeats in `postgresql.conf`](bug-reset-all-restores-source-archive.md) have that line only for
 `ssl_passphrase_command`. By the code, restores and mounts fail likewise.
 
-**Fix.** If the imported `postgresql.auto.conf` has `ssl = off`, a restore repeats it in `postgresql.conf`. Doing that in the import would have missed the stored ones.
+**Fix.** The override is in `postgresql.conf` too. A first version [also repeated the source's own `ssl = off`](bug-reset-keeps-ssl-off.md).
 
 **Test.** `test_ssl_stays_off_without_its_certificate` in `tests/compute/test_imported_settings.py`.

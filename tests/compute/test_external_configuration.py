@@ -97,7 +97,7 @@ def test_successor_keeps_the_commit_timestamps(move_source_in, start_compute):
     check_promise(rows == expected_rows, f"the commit timestamp is {rows}, not {expected_rows}")
 
 
-def test_successor_starts_with_more_slots_than_origins(move_source_in, start_compute):
+def test_successor_starts_with_more_slots_than_origins(move_source_in, start_compute, is_external):
     settings = move_source_in({"wal_level": "logical", "max_replication_slots": 50})
     primary = start_compute(**settings)
     primary.run_sql(
@@ -111,4 +111,5 @@ def test_successor_starts_with_more_slots_than_origins(move_source_in, start_com
     except RuntimeError as error:
         check_promise("max_replication_slots=11 is too low" not in str(error), str(error))
         raise
-    assert int(successor.run_sql("SHOW max_replication_slots")[0][0]) >= 50
+    # The compute does not read config_file, so it raises the limit of the origins by 1,024.
+    assert successor.run_sql("SHOW max_replication_slots") == [("1035" if is_external else "50",)]

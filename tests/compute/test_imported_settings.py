@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support import postgres
 from tests.support.open_bugs import check_promise
 
 
@@ -51,3 +52,24 @@ def test_ssl_stays_off_without_its_certificate(cluster, start_server, start_comp
         check_promise("could not load server certificate" not in str(error), str(error))
         raise
     assert successor.run_sql("SHOW ssl") == [("off",)]
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_reset_enables_ssl_unless_the_import_has_omitted_its_files(
+    cluster, start_server, scratch_directory, is_in_backup
+):
+    source = start_server()
+    path = (source.data_directory if is_in_backup else scratch_directory) / "site.pem"
+    path.touch()
+    postgres.grant_to_server_user(path)
+    source.add_settings({"ssl": "on", "ssl_cert_file": path, "ssl_key_file": path})
+    source.run_sql("ALTER SYSTEM SET ssl = off")
+    move_source_in(cluster, source)
+    directory = scratch_directory / "restored"
+    cluster.run("restore", "db", f"--output-directory={directory}")
+    postgres.grant_to_server_user(directory)
+    with postgres.PostgresServer(directory) as restored:
+        restored.start()
+        restored.run_sql("ALTER SYSTEM RESET ssl")
+    value = postgres.run_program("postgres", "-D", directory, "-C", "ssl")[0]
+    assert value.strip() == ("off" if is_in_backup else "on")

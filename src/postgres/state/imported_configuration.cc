@@ -40,6 +40,8 @@ constexpr const char* kUnconfirmedRulesName = "pg_hba.unconfirmed.conf";
 // An empty file, which imports of release 0.3.0 and earlier lack. It is not restored.
 constexpr const char* kFilterMarkerName = "pagestore_filtered_configuration";
 constexpr std::string_view kOmissionPrefix = "# pagestore has not imported the value of ";
+// Starts the comment before the `ssl = off` that an import of any release has added.
+constexpr std::string_view kSslOverridePrefix = "# pagestore does not store ";
 
 // The files are those of a base backup, or those that release 0.3.0 or earlier has stored.
 enum class InputKind : uint8_t { kBackup, kStoredImport };
@@ -86,6 +88,7 @@ class ConfigurationReader {
   [[nodiscard]] RuleFile find_rule_file(const std::string& setting_name,
                                         const char* default_name) const;
   [[nodiscard]] bool needs_omitted_ssl_file() const;
+  void disable_ssl();
   Status log_omissions() const;
 
   const fs::path directory_;
@@ -97,6 +100,8 @@ class ConfigurationReader {
   std::set<std::string> omitted_setting_names_;  // Their last assignment is omitted.
   std::set<std::string> uncertain_path_names_;   // A file that the backup lacks may set them last.
   bool lacks_optional_rules_ = false;  // A server would start without an omitted file of rules.
+  bool enables_ssl_ = false;           // In any assignment, since ALTER SYSTEM can remove the last.
+  bool has_ssl_override_ = false;
 };
 
 Result<std::optional<Bytes>> ConfigurationReader::read_new_file(const fs::path& source_path,
@@ -132,6 +137,9 @@ Status ConfigurationReader::add_settings(const fs::path& path, int depth) {
       omitted_setting_names_.insert(name);
       assignments_.push_back({path, name});
     }
+    has_ssl_override_ |=
+        input_kind_ == InputKind::kStoredImport && line.text.starts_with(kSslOverridePrefix);
+    enables_ssl_ |= line.name == "ssl" && line.value != "off";
     if (line.name.empty()) continue;
     if (!is_imported_setting(line)) {
       omitted_setting_names_.insert(line.name);
@@ -301,6 +309,19 @@ bool ConfigurationReader::needs_omitted_ssl_file() const {
   return omitted_setting_names_.contains("ssl_passphrase_command");
 }
 
+void ConfigurationReader::disable_ssl() {
+  if (values_["ssl"] != "off") {
+    log_warning("ssl_disabled", {{"cause",
+                                  "keys, certificates and ssl_passphrase_command are not imported, "
+                                  "so restores have ssl=off"}});
+  }
+  const std::string text =
+      fmt::format("\n{}keys or certificates.\nssl = off\n", kSslOverridePrefix);
+  contents_[kAutomaticConfigurationName] += text;
+  // ALTER SYSTEM RESET ALL empties postgresql.auto.conf.
+  if (contents_.contains("postgresql.conf")) contents_["postgresql.conf"] += text;
+}
+
 Status ConfigurationReader::log_omissions() const {
   if (!omitted_setting_names_.empty()) {
     log_warning("settings_not_imported",
@@ -343,13 +364,7 @@ Result<std::vector<BackupFile>> ConfigurationReader::read_files(
   if (const fs::path path = values_["log_directory"]; !leaves_directory(path)) {
     directories_.insert(path.lexically_normal());
   }
-  if (values_.contains("ssl") && values_["ssl"] != "off" && needs_omitted_ssl_file()) {
-    log_warning("ssl_disabled", {{"cause",
-                                  "keys, certificates and ssl_passphrase_command are not imported, "
-                                  "so restores have ssl=off"}});
-    contents_[kAutomaticConfigurationName] +=
-        "\n# pagestore does not store keys or certificates.\nssl = off\n";
-  }
+  if (has_ssl_override_ || (enables_ssl_ && needs_omitted_ssl_file())) disable_ssl();
   RETURN_IF_ERROR(log_omissions());
   std::vector<BackupFile> files;
   for (const fs::path& path : directories_) {

@@ -90,16 +90,6 @@ std::string format_overrides(const DetachedSettings& settings, const RequiredSet
   return text;
 }
 
-// An import without the source's certificate has this line only in postgresql.auto.conf.
-Result<std::string> format_ssl_override(const DataDirectoryWriter& writer) {
-  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(writer.get_directory() / kAutomaticName));
-  bool is_disabled = false;
-  for (const ConfigurationLine& line : parse_configuration_lines(to_text(content))) {
-    if (line.name == "ssl") is_disabled = line.value == "off";
-  }
-  return is_disabled ? "ssl = off\n" : "";
-}
-
 Status write_if_missing(const DataDirectoryWriter& writer, std::string_view name,
                         std::string_view content) {
   if (std::error_code error; exists(writer.get_directory() / name, error)) return {};
@@ -133,8 +123,7 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
   ASSIGN_OR_RETURN(const DetachedSettings settings, detach_configuration(writer));
   // ALTER SYSTEM RESET ALL empties postgresql.auto.conf, and config_file replaces postgresql.conf.
   const std::string overrides = format_overrides(settings, required, writer.get_major_version());
-  ASSIGN_OR_RETURN(const std::string ssl_override, format_ssl_override(writer));
-  RETURN_IF_ERROR(append_settings(writer, kMainName, overrides + ssl_override));
+  RETURN_IF_ERROR(append_settings(writer, kMainName, overrides));
   return append_settings(
       writer, kAutomaticName,
       overrides + format_missing_parameters(settings.values, required.parameters));
