@@ -148,6 +148,10 @@ Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInv
   co_return {};
 }
 
+std::string make_fallback_name(DatabaseId database_id) {
+  return fmt::format("recovered-{}", database_id);
+}
+
 Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRecord& recovered,
                                     bool has_backup) {
   CO_ASSIGN_OR_RETURN(auto previous, co_await list_backups(
@@ -164,7 +168,11 @@ Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRec
                            database.is_deleted ? "the deletion" : "a backup", recovered.id);
     }
     database.log.epoch = recovered.log.epoch;  // For derive_from_databases.
-    if (is_replaced_name(recovered.name, recovered.id)) database.name = recovered.name;
+    // With the raised epoch, the former name would compete with its holder in the next run.
+    if (is_replaced_name(recovered.name, recovered.id) ||
+        recovered.name.starts_with(make_fallback_name(recovered.id))) {
+      database.name = recovered.name;
+    }
     database.leases = recovered.leases;
     database.retention.window_seconds = recovered.retention.window_seconds;
   }

@@ -25,10 +25,13 @@ Task<Status> advance_backup_generation(Runtime& runtime, ObjectStore& object_sto
 // Adds what the object store has of each database, without the manifests.
 Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInventory& inventory);
 
+// Returns the name of a database whose own name another one has, before any numeric suffix.
+[[nodiscard]] std::string make_fallback_name(DatabaseId database_id);
+
 // Stores the backup of a database that is not deleted under a name of the generation of recovered.
 // A former controller's delayed backup, such as that of an unacknowledged deletion, then neither
-// supersedes nor removes it. If has_backup, only the leases, the window and the name of a replaced
-// database come from recovered.
+// supersedes nor removes it. If has_backup, only the leases, the window and a replaced or fallback
+// name come from recovered.
 Task<Status> store_recovered_backup(ObjectStore& object_store, const DatabaseRecord& recovered,
                                     bool has_backup);
 

@@ -9,6 +9,7 @@
 #include "base/quote.h"
 #include "metadata/replaced_name.h"
 #include "recovery/archive_recovery.h"
+#include "recovery/backup_sources.h"
 
 namespace pagestore::recovery {
 namespace {
@@ -155,7 +156,7 @@ void assign_unique_names(std::vector<DatabasePlan>& plans, const ClusterInventor
   for (DatabasePlan& plan : plans) {
     DatabaseRecord& record = plan.record;
     for (int number = 1; record.name.empty(); ++number) {
-      std::string name = fmt::format("recovered-{}", record.id);
+      std::string name = make_fallback_name(record.id);
       if (number > 1) name += fmt::format("-{}", number);
       if (names.insert(name).second) record.name = name;
     }

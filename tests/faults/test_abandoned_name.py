@@ -22,9 +22,10 @@ def test_recovery_keeps_a_rename_to_a_freed_name(start_cluster, is_abandoned):
     else:
         cluster.run("database", "delete", "db", "--force")
     cluster.run("database", "rename", "old", "db")
-    report = cluster.run_json("metadata", "recover", "--force")
-    ids = {entry["name"]: entry["id"] for entry in report["databases"]}
-    check_promise(ids["db"] == old_id, f"the databases are {report['databases']}")
+    for _ in range(2):  # The first recovery also stores a new backup of the abandoned database.
+        report = cluster.run_json("metadata", "recover", "--force")
+        ids = {entry["name"]: entry["id"] for entry in report["databases"]}
+        check_promise(ids["db"] == old_id, f"the databases are {report['databases']}")
 
 
 @pytest.mark.parametrize("is_abandoned", [False, True])
