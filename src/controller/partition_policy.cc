@@ -93,8 +93,11 @@ bool PartitionPolicy::examine_shard(ShardKey key, ShardHistory& history) {
   const bool is_below_limits =
       partitions.size() < max_count && database.map.shards.size() < kMaxMapPartitionCount;
   history.is_divisible &= is_below_limits && !database.merge;
-  // A rejoin can be aborted after more than its retry delay.
-  if (database.merge) history.postpone_rejoin(now);
+  // A rejoin can be aborted after more than its retry delay. Other shards are not postponed,
+  // because their delays would grow with each rejoin of the database.
+  if (database.merge &&
+      std::ranges::count(partitions, database.merge->stage.left_id, &Partition::id) > 0)
+    history.postpone_rejoin(now);
   if (database.split || database.merge || changing_ids_.contains(key.first)) return true;
   if (!is_stable(key)) {
     history = {.settle_time = now + kReportDelay};

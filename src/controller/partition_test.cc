@@ -104,6 +104,25 @@ TEST_F(PartitionTest, RetryDelayOfRejoinStartsAtItsAbort) {
   verify_pages();
 }
 
+TEST_F(PartitionTest, RejoinDoesNotPostponeThatOfAnotherShard) {
+  options_.controller.rejoin_delay = 160s;  // So the retry delay is at least 20 s.
+  options_.controller.max_partition_count = 2;
+  shard_worker_count_ = 4;
+  start_cluster();
+  create_database(2);
+  for (const uint32_t id : {1U, 2U}) start_reads(list_keys(id, 200), 0.3);
+  for (const uint32_t id : {1U, 2U}) wait_for_partitions(ShardId{id}, 2);
+  readers_.cancel_all();
+  {
+    const ScopedTestHook hold(
+        fmt::format("hold.shard.replay.{}", read_database().map.get_next_shard_id()));
+    wait_until([&] { return read_database().merge.has_value(); }, 200s);
+    simulator_.run_for(2s);
+  }
+  for (const uint32_t id : {1U, 2U}) EXPECT_LT(wait_for_partitions(ShardId{id}, 1), 10s);
+  verify_pages();
+}
+
 TEST_F(PartitionTest, ColdReplicaThatHasCaughtUpTakesOverBeforeTheCatchUpTimeout) {
   options_.controller.catch_up_timeout = 2s;
   options_.controller.warm_up_timeout = 20s;
