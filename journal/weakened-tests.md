@@ -219,3 +219,11 @@ A model that wrote none of them read these, and made the restorations, which hav
 | The comparison in `newest_source.cc` | The former check was wrong, and no stricter one is true. Two tests of `RouterTest` require that a drop reaches either every shard or only the owners, so either side can have the barrier of an absent key. All other fields are compared |
 | The promise check's limit on a replica's lag | **Weaker, and replaced.** It added the whole time of the replica's queries, and its script is not in the repository. `test_replica_lag.py` permits 10 s plus `max_standby_streaming_delay` for 12 conflicts in sum, and fails with a delay of -1. The former 10 s alone were wrong, because replay waits for that delay by design |
 | `FleetTest.DISABLED_ShardsOfLostZoneArePlacedAtFullScale` | A measurement of speed with 30,000 databases, which CI does not run. The other cases of `FleetTest` check the placement |
+
+A model that wrote none of them read 4c69033e, and the changes of `OverloadTest` in 469e40b6 and c5792491:
+
+| Test | Verdict |
+|---|---|
+| `test_dropped_relation_stays_dropped` | As strict. The steps and assertions are the same, and the hook only holds the release of the log that the repair needs. Without the fix of its bug, the merged and damaged case failed 3 of 3 runs with the dropped relation's page, and the two controls passed. It now runs `pagestore_testing` |
+| `FsmReadsRecoverAfterARestartInAnOutageOfTheStore` | Stricter. With the same load and times, it requires no failed read instead of expecting one, and 98% of the offered reads |
+| `expect_recovery` | Stricter. It adds limits on the median and the p95, and the reference of the p99 still starts after 16 s |

@@ -98,6 +98,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After a revert, archive objects of the abandoned history passed as present ones](bug-abandoned-archive-objects-are-trusted.md)
 - [A recovery gives an abandoned database the name of one in use](bug-abandoned-database-takes-name.md)
 - [An abandoned successor replaces a database that is back in use](bug-abandoned-successor-returns.md)
+- [A second recovery gave an abandoned database its name back](bug-second-recovery-returns-abandoned-name.md)
 - [The documented cleanup after `--abandon` destroyed the branches of that database](bug-abandoned-parent-takes-branch-data.md)
 - [`--from-archive` gave no warning if the store lacked the end of an archive](bug-archive-ends-below-layers.md)
 - [`--from-archive` changed `pd_lsn` of pages of release 0.1.0](bug-archive-recovery-changes-old-pages.md)
@@ -619,6 +620,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 ## Shards, placement and failover
 
 - [Two simulated clusters do not settle in time after their faults](bug-two-seeds-recover-slowly.md)
+- [Each rejoin postponed the rejoins of all shards of its database](bug-rejoin-postpones-other-shards.md)
 - [The tail spool kept its files on a full disk](bug-tail-spool-keeps-disk-space.md)
 - [Automatic splits stop at 1,024 entries of a map](bug-automatic-splits-stop-at-map-limit.md)
 - [Brief common outages made a standby take the term](bug-brief-outages-cause-takeover.md)

@@ -12,7 +12,7 @@ Log statements that leave the traces' hashes unchanged showed the causes. The fi
 | The controller waits for a warm cache until `warm_up_timeout`. The seed's was above its `catch_up_timeout`, so a replica that had caught up was abandoned for being cold. The defaults, 20 s and 10 minutes, do not have that effect | The wait for a warm cache ends after half of `catch_up_timeout` at the latest | `ColdReplicaThatHasCaughtUpTakesOverBeforeTheCatchUpTimeout` |
 | The retry delay of a rejoin started with the attempt, so a long attempt was repeated at once, and the delay never grew. That also holds under the defaults | It starts at the end of the attempt | `RetryDelayOfRejoinStartsAtItsAbort` |
 
-**Cost.** After any merge or rejoin, the database's next rejoin waits for an eighth of the time for which its partitions have been cold.
+**Cost.** After a rejoin, [that shard's](bug-rejoin-postpones-other-shards.md) next one waits for an eighth of the time for which its partitions have been cold.
 
 ## Seed 7011363: a backlog takes all hedges
 
