@@ -207,7 +207,7 @@ Another model read a5675929, e6ca5c5e and 23c8d00d, and ran nothing:
 | `test_successors.py`, `test_partial_outage.py` | As strict. The cause of the first one's single failure is inferred |
 | `TRANSIENT_PATTERN` in `tests/support/events.py` | It ignored two events with any error, and now does so only with a transient one. `not found` was added afterwards; see below |
 
-A model that wrote none of them read these, and made the restorations, which have had no second reader:
+A model that wrote none of them read these, and made the restorations:
 
 | Test | Verdict |
 |---|---|
@@ -227,3 +227,16 @@ A model that wrote none of them read 4c69033e, and the changes of `OverloadTest`
 | `test_dropped_relation_stays_dropped` | As strict. The steps and assertions are the same, and the hook only holds the release of the log that the repair needs. Without the fix of its bug, the merged and damaged case failed 3 of 3 runs with the dropped relation's page, and the two controls passed. It now runs `pagestore_testing` |
 | `FsmReadsRecoverAfterARestartInAnOutageOfTheStore` | Stricter. With the same load and times, it requires no failed read instead of expecting one, and 98% of the offered reads |
 | `expect_recovery` | Stricter. It adds limits on the median and the p95, and the reference of the p99 still starts after 16 s |
+Another model read those restorations (979cc75e, ff9ae338, 0996adf7) and four relaxed rules of `check_record.py` (d9800110, a3ae6892), and ran none of them:
+
+| Test or rule | Verdict |
+|---|---|
+| The simulator's check of erasure | Stricter. An exempt object must be in the recovery's list and in a stored manifest or backup of another database |
+| `log_fault_test.cc` | As strict as before the change. The former seeds stay, and twice as many give the former number of undetected rollbacks |
+| `test_queued_reads.py` | Stricter: 1.2 instead of 2, with the same workload and faults. Its peak depends on the machine's load |
+| `test_replica_lag.py` | Stricter than the rule that it replaces: a delay for each conflict would take 36 s against its 13 s. That limit is real time |
+| `not found` in `TRANSIENT_PATTERN` | Stricter. Of 13 deletions in the tests of computes, followers and mounts, none is under a running holder of a lease |
+| Retention may stand still for an hour after `metadata recover` | Permitted by [the recovery reference](../src/recovery/troubleshooting.md#effects). It ends that check for the run's existing databases |
+| A branch of a branch may be refused below the latter's branch point, also under a lease | Permitted by [the limits of branches](../src/controller/branches.md#limits) once the ancestor is deleted, as each parent of this load is. The rule does not check that it was |
+| A node may exit with status 2 during a replacement | [Permitted](../docs/operations.md#replace-a-disk-or-a-server) only for a process with the replaced server's name. **Too wide, and narrowed** to that server |
+| A split, merge or migration may outlast the load by 40 s if a fault was recent | **Weaker, and restored.** The manual has no limit of 40 s, but promises that these complete. The recorder kills the command, so under continuous faults a permanent hang passed. Three such calls in one run, at a loss of etcd, have an unknown outcome. A true rule would wait for 40 s without a fault |

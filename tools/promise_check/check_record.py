@@ -378,11 +378,7 @@ class Checker:
             is_future = operation == "read" and event["lsn"] > acknowledged.get_value(
                 event["start"] + 0.01
             )
-            # A split, merge or migration has no time limit, and faults can restart it.
-            if operation == "hung_worker" and not (
-                event["result"].startswith("operator")
-                and any(f["start"] < event["start"] < f["end"] + 40 for f in self.faults)
-            ):
+            if operation == "hung_worker":
                 self.add_violation("call still running 40 s after the end of the load", event)
             if (
                 error == "LSN_TOO_OLD"
@@ -457,6 +453,7 @@ class Checker:
                     )
                 elif not (number == 9 and status == 137) and not any(
                     fault["name"].startswith(FAULTS_BY_EXIT_STATUS.get(status, ()))
+                    and (status != 2 or fault["target"] == path.stem)
                     and fault["start"] < exit_time < fault["end"] + 1
                     for fault in self.faults
                 ):
