@@ -29,9 +29,9 @@ It omits three that concern only speed. "Expected failure" means that the bug is
 |---|---|---|
 | Large transactions and a library's large chunk exceed the budget | Expected failures | [bug](bugs/bug-large-record-exceeds-memory-budget.md), [bug](bugs/bug-chunk-in-parts-has-no-decoded-limit.md) |
 | Queued reads took 1.3 times the budget | Not seen in 80 runs since a change of the allocator. A test requires at most 1.2 | [bug](bugs/bug-queued-reads-exhaust-memory.md) |
-| History and FSM requests were limited for each connection | Fixed with a test. **Unresolved:** one key's history is built whole | [bug](bugs/bug-connections-exceed-memory-budget.md) |
+| History and FSM requests were limited for each connection | Fixed with a test. **Unresolved:** one key's history is built whole, which is reproduced and a known issue, but has no deterministic test | [bug](bugs/bug-connections-exceed-memory-budget.md), [bug](bugs/bug-fsm-history-exceeds-memory-budget.md) |
 | With data larger than memory, faults gave 1.4 times the budget | **Unresolved;** not reproduced | [attempt](unexplained-stalls.md#attempts-to-reproduce-them) |
-| Connections, stream frames and early frames were not charged | Fixed with a test for connections. **Unresolved** for the frames | [bug](bugs/bug-connections-exceed-memory-budget.md) |
+| Connections, stream frames and early frames were not charged | Fixed with a test for connections. **Unresolved** for the frames. When 24 logs of 0.8 MB/s lost their majority, a server of 128 MiB got 17 more early frames, and stayed at 0.79 times its budget. Bursts were not tried | [bug](bugs/bug-connections-exceed-memory-budget.md) |
 | A damaged spill file aborted the server | Fixed with a test | [bug](bugs/bug-damaged-spill-file-aborts-server.md) |
 | A replaced store ended a new uploader | Fixed with a test | [bug](bugs/bug-replaced-store-stops-new-uploader.md) |
 | `verify` needed twice its largest relation | Fixed with a test. The memory for large records is a stated limit | [bug](bugs/bug-verify-exceeds-memory-for-large-relation.md) |
@@ -88,7 +88,7 @@ It omits three that concern only speed. "Expected failure" means that the bug is
 |---|---|---|
 | A standby could not pass a record above 16 MiB | Fixed with a test up to 256 MiB. Expected failure beyond | [bug](bugs/bug-standby-cannot-pass-large-record.md) |
 | A read waits 30 s instead of 5 | Expected failure | [bug](bugs/bug-read-waits-for-retry-timeout.md) |
-| Barriers go to shards without a page of them | **Unresolved.** The manual states it, but the brief says "exactly the shards" | [manual](../docs/limits.md#scale) |
+| Barriers go to shards without a page of them | Expected failure | [bug](bugs/bug-barriers-reach-every-shard.md) |
 | Automatic splits stop at 1,024 shards | Expected failure | [bug](bugs/bug-automatic-splits-stop-at-map-limit.md) |
 | An unrelated empty disk, or an unacknowledged creation or deletion, needs an operator in a recovery | Expected failures | [bug](bugs/bug-former-disks-block-recovery.md), [bug](bugs/bug-unacknowledged-changes-need-operator-after-recovery.md) |
 | A short retention window left no recoverable LSN; a cluster's scrub fails beside `NAME-lost-ID` | The first is fixed with a test. The manual's procedure scrubs by name | [bug](bugs/bug-retention-passes-archive.md) |
@@ -96,17 +96,17 @@ It omits three that concern only speed. "Expected failure" means that the bug is
 | A log with a damaged timeline refuses intact WAL; a standby's backup is refused after an SLRU's truncation | Expected failures | [bug](bugs/bug-damaged-page-timeline.md), [bug](bugs/bug-slru-truncation-after-min-recovery-point.md) |
 | `wal follow` stopped at two promotions in one segment | Fixed with a test | [bug](bugs/bug-two-promotions-in-one-segment.md) |
 | Three kinds of valid input were refused | Fixed with tests. A repacked archive needs its manifest | [bug](bugs/bug-valid-backups-and-archives-refused.md) |
-| The default scrub and audit are too slow for 10^10 pages | **Unresolved.** The rate is an option | [manual](../src/integrity/behavior.md#scrub) |
+| The default scrub and audit are too slow for 10^10 pages | Stated limits, by calculation: no promise bounds the time to a finding, each read verifies its checksums, and the scrub's rate is an option. Expected failure for errors that no check finds | [manual](../src/integrity/behavior.md#scrub), [bug](bugs/bug-replay-errors-without-evidence.md) |
 | A source's slot stays after a killed import or a removed follower | A stated limit | [manual](../docs/postgresql.md) |
 | `database delete` missed a paused writer | Fixed with tests; for libraries from version 8 on | [bug](bugs/bug-delete-guard-misses-idle-writer.md) |
 | `--local-data-mib` is enforced late | Expected failure | [bug](bugs/bug-local-quota-is-enforced-late.md) |
 | SIGTERM unmounted a mount under its server | Fixed with a test | [bug](bugs/bug-signal-unmounts-under-server.md) |
 | The tail spool kept its files | Fixed with a test | [bug](bugs/bug-tail-spool-keeps-disk-space.md) |
-| Alerts missed failing backups, a lost server, and timeouts of whole requests | Two are fixed with tests. The third is **unresolved** | [bug](bugs/bug-alerts-miss-backups-and-lost-server.md) |
-| A stopped log keeps its servers unready, which stops a rolling restart | **Unresolved.** A test requires the first half | [bug](bugs/bug-stopped-log-is-not-reported.md) |
+| Alerts missed failing backups, a lost server, and timeouts of whole requests | Two are fixed with tests. Expected failure for the third | [bug](bugs/bug-alerts-miss-backups-and-lost-server.md), [bug](bugs/bug-failed-requests-raise-no-alert.md) |
+| A stopped log keeps its servers unready, which stops a rolling restart | A stated limit: `node wait` promises complete logs. In a run, it failed on all three servers, naming the database, and passed after its deletion | [bug](bugs/bug-stopped-log-is-not-reported.md), [manual](../docs/operations.md#restart-or-upgrade-nodes-one-at-a-time) |
 | Usage is understated | A stated limit | [manual](../docs/operations.md#usage-and-limits) |
-| `shard migrate` is refused during another move, or ended elsewhere; `node` commands report an error without the store | The second is fixed with a test, and the third a stated limit. The first is **unresolved** | [bug](bugs/bug-migration-ends-on-another-server.md), [manual](../src/controller/behavior.md) |
-| The Python client needed its credential files again; an error names a standby | The first is fixed with a test. The second is **unresolved** | [bug](bugs/bug-python-client-needs-credential-files.md), [bug](bugs/bug-controller-without-object-store.md) |
-| A mount gives `ESTALE`, or keeps its root closed after a failed writeback | The first is a stated limit. The second is **unresolved** | [bug](bugs/bug-listing-consumes-writeback-error.md) |
+| `shard migrate` is refused during another move, or ended elsewhere; `node` commands report an error without the store | The first is refuted: with a right child's move held before and after its promotion, and with a warm replica as the target during another migration, the command waited and ended with the primary on its target. The second is fixed with a test, and the third a stated limit | [bug](bugs/bug-migration-ends-on-another-server.md), [manual](../src/controller/behavior.md) |
+| The Python client needed its credential files again; an error names a standby | The first is fixed with a test. Expected failure for the second | [bug](bugs/bug-python-client-needs-credential-files.md), [bug](bugs/bug-error-names-standby.md) |
+| A mount gives `ESTALE`, or keeps its root closed after a failed writeback | Stated limits. In a run, another program's failed writeback gave `EIO` for the root and an error at the unmount; a file stayed readable, and the next mount opened | [bug](bugs/bug-listing-consumes-writeback-error.md), [manual](../src/mount/behavior.md#limits) |
 | The brief's scale is not shown on this code | **Unresolved;** it needs other machines | [manual](../docs/performance.md#figures-of-earlier-code) |
 | Two pages of the manual were outdated | Both are corrected | [manual](../docs/limits.md#durability-and-availability) |

@@ -31,7 +31,6 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 |---|---|---|
 | Reads that queue during a failover in an S3 outage took a starved server to 1.3 times its budget, before the allocator had its settings for small budgets. | seen once; not in 76 later runs, nor in 4 with half the budget and 20 times the FSM reads | journal/bugs/bug-queued-reads-exhaust-memory.md |
 | With data larger than memory, four concurrent faults took a shard server of 128 MiB to 1.4 times its budget. | seen once; not in 7 later runs | journal/unexplained-stalls.md |
-| The history of one key is built whole, outside the budget. | by reading | journal/bugs/bug-history-request-exhausts-memory.md |
 | Received stream frames are not charged, and the early frames of stalled logs (16 MiB for each replica) have no limit in sum. | by reading | journal/bugs/bug-excess-appends-exceed-memory-budget.md, journal/early-frames.md |
 
 ## Hangs and failed calls
@@ -68,12 +67,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 
 | What happens | Evidence | Source |
 |---|---|---|
-| Barriers of drops, truncations and database copies go to shards that own no page of them, where the brief says "exactly the shards". An independent reader judged that a breach; P6 got an exception. | by reading | journal/gaps-and-contradictions.md (gap 2), docs/architecture.md |
 | After `--from-archive`, a scrub of the cluster fails until each `NAME-lost-ID` is deleted. | by reading | journal/recovery-from-archive.md, docs/operations.md |
-| The periodic scrub reads 8 MiB/s, so a worker's daily pass over 2 TB takes three days. The background audit samples 16 pages in 5.5 s and no state pages; the brief asks that rot and replay bugs be caught across 10^10 pages. | by reading | src/integrity/behavior.md (Scrub, Audit) |
 | A source's replication slot stays, and retains WAL until its disk is full, after a killed import, a deleted database or a follower's removal. A warning or a manual step stands in place of a fix. | by reading | docs/postgresql.md, journal/tenants.md (Follower) |
-| `PagestoreReadsFailing` misses timeouts of whole requests. | by reading | journal/independent-tests.md, deploy/alerts.yml |
-| One stopped log keeps its three servers unready until it resumes or is deleted, so the documented rolling restart cannot proceed on `/health/ready`. | by reading | journal/bugs/bug-stopped-log-is-not-reported.md |
 | Usage is understated: layers that a branch shares count for no database after their writer's deletion, and a change of the controller loses up to 10 minutes of reads. | by reading | docs/operations.md (Usage and limits) |
 | Without the object store, `node drain`, `undrain`, `mark-lost` and `remove` take effect but report an error. | by reading | src/controller/behavior.md |
-| On a mount, a path through a symbolic link fails with `ESTALE` while other processes replace that link. One failed writeback anywhere on the overlay's file system keeps the root from opening until the next mount. | by reading | src/mount/behavior.md, journal/one-fuse-layer.md, journal/bugs/bug-listing-consumes-writeback-error.md |

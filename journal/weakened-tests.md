@@ -227,7 +227,8 @@ A model that wrote none of them read 4c69033e, and the changes of `OverloadTest`
 | `test_dropped_relation_stays_dropped` | As strict. The steps and assertions are the same, and the hook only holds the release of the log that the repair needs. Without the fix of its bug, the merged and damaged case failed 3 of 3 runs with the dropped relation's page, and the two controls passed. It now runs `pagestore_testing` |
 | `FsmReadsRecoverAfterARestartInAnOutageOfTheStore` | Stricter. With the same load and times, it requires no failed read instead of expecting one, and 98% of the offered reads |
 | `expect_recovery` | Stricter. It adds limits on the median and the p95, and the reference of the p99 still starts after 16 s |
-Another model read those restorations (979cc75e, ff9ae338, 0996adf7) and four relaxed rules of `check_record.py` (d9800110, a3ae6892), and ran none of them:
+
+Another model read the restorations of 979cc75e, ff9ae338 and 0996adf7, and four relaxed rules of `check_record.py` (d9800110, a3ae6892), and ran none of them:
 
 | Test or rule | Verdict |
 |---|---|

@@ -509,6 +509,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [Excess appends took servers of 128 MiB beyond their budget](bug-excess-appends-exceed-memory-budget.md)
 - [Appends above a shard server's capacity fail reads](bug-excess-appends-fail-reads.md)
 - [One read request takes gigabytes](bug-history-request-exhausts-memory.md)
+- [The history of one FSM slot group takes a server above its budget](bug-fsm-history-exceeds-memory-budget.md)
 - [One valid record can exceed any memory budget](bug-large-record-exceeds-memory-budget.md)
 - [Copies of layers starve reads on a slow link](bug-layer-copies-starve-reads.md)
 - [Queued reads exhaust a shard server's memory](bug-queued-reads-exhaust-memory.md)
@@ -619,6 +620,9 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Shards, placement and failover
 
+- [Barriers reach shards that own no page of them](bug-barriers-reach-every-shard.md)
+- [A command that times out at the active controller reports the standby's refusal](bug-error-names-standby.md)
+- [`PagestoreReadsFailing` misses requests that fail as a whole](bug-failed-requests-raise-no-alert.md)
 - [Two simulated clusters do not settle in time after their faults](bug-two-seeds-recover-slowly.md)
 - [Each rejoin postponed the rejoins of all shards of its database](bug-rejoin-postpones-other-shards.md)
 - [The tail spool kept its files on a full disk](bug-tail-spool-keeps-disk-space.md)

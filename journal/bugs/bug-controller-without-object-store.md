@@ -35,5 +35,5 @@ A standby reads one more key twice a second. An active controller that stores ba
 
 ## Limits
 
-A controller that reaches one server of each role keeps its term. While no controller reaches the store, a command's error can still be
-`controller NAME is a standby`: `ControllerCall::record_error` ranks an expired attempt equal to a standby's refusal.
+A controller that reaches one server of each role keeps its term. While no controller reaches the store, a command's error can still
+[name the standby](bug-error-names-standby.md).
