@@ -28,7 +28,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | Hedged reads, FSM permits, the lag limit, scrubs during splits, `verify`, the links of findings | 1 regression: [a scrub deleted a last copy](bugs/bug-scrub-evicts-copies-of-new-shards.md) | 30,000 reads of long chains on a slow store, within 1.2 times the memory budget; 1,600 beside contradicting images; 55 scrubs of a damaged layer during splits, merges and moves; 33 findings across an upgrade from 0.3.0, a rollback, the activation and new leaders; 3 runs of appends with a small shard disk in a store outage; `verify` of a quarantined FSM size |
 | Omitted copies of moves, two promotions, valid backups, deferred unmounts, planned stops, branch attempts, drains, lookups, the warning of a gap | 5, of which 3 regressions: [a draining server's new disk](bugs/bug-draining-server-leaves-new-disk-empty.md), [a zeroed archive](bugs/bug-zeroed-tar-without-checksums-is-imported.md) and [an unlisted tablespace](bugs/bug-unlisted-tablespace-is-skipped.md). Also [a fork](bugs/bug-fork-during-first-lookup-blocks-child.md), and [single-user mode](bugs/bug-signal-unmounts-single-user-server.md) | 40 random chains of 2 to 4 promotions, and 6 refusals of diverged logs; 180 random steps of cancelled moves, copies and restarts, with a replica; 2 real runs of `pg_upgrade` with a shared archive, followed by computes; 7 kinds of stops of a mount; 8 planned stops beside a restarting secondary, under checked reads; a branch of a paused shard; 6 recoveries from the archive without a false warning; 32 commands in a removed directory |
 | The mark of a library's writer, forks during a lookup, the unmount under a single-user server | No regression; 2 missed siblings, which are open: [a paused `wal append`, and a follower without a record](bugs/bug-delete-guard-misses-idle-writer.md) | 45,000 checked appends between opens and closes, under kills, stops and pauses of log servers; a paused writer through 10 kinds of change, among them a drain, a split and a recovery; an upgrade from 0.3.0 with rollback and activation; computes after a marked writer; 216 forks beside lookups |
-| `config_file`, `ssl`, missing and unlisted tablespaces, the next ID beside prepared transactions | 4, of which 3 regressions: [a dangling link](bugs/bug-dangling-tablespace-link-is-refused.md), [`RESET ssl`](bugs/bug-reset-keeps-ssl-off.md), and [a linked `config_file`](bugs/bug-import-stores-inactive-configuration.md), which stays as a cost. [The limit of origins](bugs/bug-config-file-lacks-origin-limit.md) is open | No refusal of a restore, replica, compute or branch after 22 imports with linked, in-place, empty and dropped tablespaces, on PostgreSQL 15 to 18, 7 of them by 0.3.0, nor of a restore or compute after 7 by 0.1.0 to 0.2.1. 16 restores and 16 mounts with a prepared transaction of 900 subtransactions, also from a standby's backup; recovery targets and delays as options of a replica; logged settings through `RESET`; branches of a source with `config_file` |
+| `config_file`, `ssl`, missing and unlisted tablespaces, the next ID beside prepared transactions | 4, of which 3 regressions: [a dangling link](bugs/bug-dangling-tablespace-link-is-refused.md), [`RESET ssl`](bugs/bug-reset-keeps-ssl-off.md), and [a linked `config_file`](bugs/bug-import-stores-inactive-configuration.md). [The limit of origins](bugs/bug-config-file-lacks-origin-limit.md) was a sibling. All are fixed | No refusal of a restore, replica, compute or branch after 22 imports with linked, in-place, empty and dropped tablespaces, on PostgreSQL 15 to 18, 7 of them by 0.3.0, nor of a restore or compute after 7 by 0.1.0 to 0.2.1. 16 restores and 16 mounts with a prepared transaction of 900 subtransactions, also from a standby's backup; recovery targets and delays as options of a replica; logged settings through `RESET`; branches of a source with `config_file` |
 | Names after recoveries, the guard of a recovered branch, leases of unreadable LSNs, FSM images, rejoins, a draining server's new disk | 2: [a second or interrupted recovery](bugs/bug-second-recovery-returns-abandoned-name.md), and the regression of [postponed rejoins](bugs/bug-rejoin-postpones-other-shards.md) | The guard after two recoveries, a later rename, a branch inside a record and a nested branch; an abandoned successor through two losses of all disks; a draining server with two new disks, its former disk, and other draining servers; no wrong FSM page in three runs with 9 kills and pauses each. Those runs were overloaded: one failed 4,565 of about 21,000 FSM reads, against 12,300 before the fix and 6,854 with 0.3.0 |
 
 The corrections of the finds from the row of stale computes on have had no independent test, except for those that the row of omitted copies names.

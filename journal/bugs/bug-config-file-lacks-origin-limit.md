@@ -1,6 +1,6 @@
 # With `config_file`, a successor lacks the raised limit of replication origins after `ALTER SYSTEM`
 
-Found by an independent test of [the fix for logged settings](bug-config-file-drops-logged-settings.md), by a model. **Open.**
+Found by an independent test of [the fix for logged settings](bug-config-file-drops-logged-settings.md), by a model. Fixed.
 
 **Symptom.** A compute has `config_file`, and an option that raises the limit of origins. It uses 11 origins, and runs any `ALTER SYSTEM`. A successor without that option panics with `could not find free replication state`,
 on PostgreSQL 15 to 18. It starts without `config_file`, or without the `ALTER SYSTEM`. No data is lost; pass the option again, or set the limit in the file.
@@ -9,6 +9,6 @@ on PostgreSQL 15 to 18. It starts without `config_file`, or without the `ALTER S
 
 **Siblings.** By the code, `min_wal_size`, `max_wal_size` and `allow_in_place_tablespaces` after `RESET ALL`.
 
-**Fix.** None has been attempted. Putting back these names would also put back the source's own values of `ALTER SYSTEM`, so it needs to tell them from the restore's.
+**Fix.** Each start puts back all lines after the restore's heading, which tells them from the source's own values of `ALTER SYSTEM`. `ssl` is exempt, so that a `RESET` can enable the certificate of a `config_file`.
 
-**Test.** `tests/compute/test_required_settings.py`, of which one case is expected to fail.
+**Test.** `tests/compute/test_required_settings.py`.

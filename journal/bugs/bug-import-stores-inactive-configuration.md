@@ -7,11 +7,12 @@ The first compute starts without an error or a warning, with another `timezone` 
 
 **Cause.** `read_source_paths` in `src/wal_source/server_backup.cc` does not ask the server for `config_file`. The import stores the inactive file, so the compute's check finds no generated one.
 
-**Fix.** The import asks for `config_file`, and omits `postgresql.conf` if that is another file. The source then counts as one of Debian.
+**Fix.** The import asks for `config_file`. If that has another path, it logs a warning and marks `postgresql.conf`, and the first compute treats the source as one of Debian.
 A backup directory, or a role that may not read that setting, cannot show it, [as for `hba_file`](bug-import-stores-inactive-hba.md).
 
-**Cost.** The paths are compared as text, so a source whose `data_directory` setting names its directory by another path than `-D` also needs `config_file` for its computes.
-The same holds if `config_file` leads to that `postgresql.conf` through a link, or includes it. An independent test showed that a restore then has the defaults, where release 0.3.0 kept the settings; the import logs `files_not_imported`.
-That stays: a replication connection cannot show which files the server has read, and the inactive file of a container gave wrong settings without any warning.
+My first fix omitted the file. An independent test showed that restores then lost all settings if `config_file` includes that file, or leads to it through a link; release 0.3.0 kept them.
+A replication connection cannot show which files the server has read, so a restore still gets the file, which says in its first line that it may be inactive.
 
-**Test.** `test_first_compute_does_not_run_with_an_inactive_configuration` in `tests/compute/test_imported_settings.py`.
+**Cost.** The computes of such a source need `config_file`, also if the file was active.
+
+**Tests.** `test_first_compute_does_not_run_with_an_inactive_configuration` and `test_restore_has_the_file_that_config_file_includes` in `tests/compute/test_imported_settings.py`.

@@ -79,9 +79,10 @@ std::string AutomaticSettings::make_initial_content(std::string_view restored_co
       }
     }
     // postgresql.conf has these overrides too, but a config_file after -- replaces that file.
-    for (const auto& line : postgres::parse_configuration_lines(restored_content)) {
-      if (postgres::is_role_of_source(line.name) && !find_value(content, line.name))
-        set_value(content, line.name, line.value);
+    for (const auto& [name, value] : postgres::list_overrides(restored_content)) {
+      // That file can have a usable certificate.
+      if (name != "ssl" && !logged_values.contains(name) && !find_value(content, name))
+        set_value(content, name, value);
     }
     if (constexpr std::string_view kName = postgres::kSubscriptionWorkerSetting;
         is_copy && !find_value(content, kName)) {

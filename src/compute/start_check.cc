@@ -76,10 +76,11 @@ Status check_source_configuration(const std::filesystem::path& config_file,
   // The paths are compared as text, because this thread serves the mount.
   const auto default_file = std::filesystem::absolute(mount_point) / "postgresql.conf";
   if (config_file.lexically_normal() != default_file.lexically_normal()) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the import has no postgresql.conf, because its source kept that outside its "
-                    "data directory, as on Debian. Give every compute and replica the source's "
-                    "files with `-- -c config_file=FILE`, or FILE=/dev/null for the defaults");
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the import has no postgresql.conf of its source, which had another config_file "
+      "than that of its data directory, as on Debian. Give every compute and replica the source's "
+      "files with `-- -c config_file=FILE`, or FILE=/dev/null for the defaults");
 }
 
 }  // namespace
@@ -149,7 +150,7 @@ Task<Status> check_configuration(const ComputeContext& context,
   const auto prepared_count = static_cast<size_t>(std::distance(
       std::filesystem::directory_iterator(writer.get_directory() / "pg_twophase", error), {}));
   CO_ASSIGN_OR_RETURN(const bool lacks_main_file,
-                      postgres::has_generated_main_file(writer.get_directory()));
+                      postgres::lacks_main_file_of_source(writer.get_directory()));
   CO_RETURN_IF_ERROR(write_hba_check_directory(writer, state.control_file));
   std::vector<ChildProcess> queries;  // Their destructors block, so the mount must end first.
   ReceivedWal wal(context.runtime, context.database, cursor, cursor.end_lsn);

@@ -37,6 +37,21 @@ def test_first_compute_does_not_run_with_an_inactive_configuration(
     check_promise(timezone == "Asia/Tokyo", f"the compute has timezone={timezone}")
 
 
+def test_restore_has_the_file_that_config_file_includes(cluster, start_server, scratch_directory):
+    source = start_server({"timezone": "Asia/Tokyo"})
+    source.stop()
+    path = scratch_directory / "main.conf"
+    path.write_text(f"include '{source.data_directory}/postgresql.conf'\n")
+    source.start(f"--config_file={path}")
+    move_source_in(cluster, source)
+    output_directory = scratch_directory / "restored"
+    cluster.run("restore", "db", f"--output-directory={output_directory}")
+    postgres.grant_to_server_user(output_directory)
+    with postgres.PostgresServer(output_directory) as restored:
+        restored.start()
+        assert restored.run_sql("SHOW timezone") == "Asia/Tokyo"
+
+
 @pytest.mark.parametrize(
     "action",
     ["RESET work_mem", "RESET ALL"],

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support import postgres
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
 @pytest.mark.parametrize(
@@ -11,7 +11,7 @@ from tests.support.open_bugs import check_promise, open_bug
     [
         (False, True),
         (True, False),
-        pytest.param(True, True, marks=open_bug("bug-config-file-lacks-origin-limit")),
+        (True, True),
     ],
 )
 def test_successor_has_enough_replication_origins(

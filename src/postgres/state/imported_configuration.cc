@@ -8,6 +8,7 @@
 #include "postgres/backup_paths.h"
 #include "postgres/state/detached_configuration.h"
 #include "postgres/state/imported_settings.h"
+#include "postgres/state/restored_settings.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -351,8 +352,13 @@ Status ConfigurationReader::log_omissions() const {
 Result<std::vector<BackupFile>> ConfigurationReader::read_files(
     uint16_t major_version, const BaseBackupReader::SourcePaths& source_paths) {
   contents_["PG_VERSION"] = format_version_file(major_version);
-  if (!has_other_main_file(source_paths)) RETURN_IF_ERROR(add_settings("postgresql.conf", 0));
+  RETURN_IF_ERROR(add_settings("postgresql.conf", 0));
   RETURN_IF_ERROR(add_settings(kAutomaticConfigurationName, 0));
+  // The file is kept, because config_file can include it, or lead to it through a link.
+  if (contents_.contains("postgresql.conf") && has_other_main_file(source_paths)) {
+    log_warning("configuration_unconfirmed", {{"config_file", source_paths.at("config_file")}});
+    contents_["postgresql.conf"] = kUnconfirmedMainHeading;
+  }
   write_assignments();
   // The server's values include those of its command line.
   for (const auto& [name, value] : source_paths) {

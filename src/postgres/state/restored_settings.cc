@@ -136,9 +136,21 @@ std::string format_config_file_overrides(const ServerParameters& parameters,
   return text;
 }
 
-Result<bool> has_generated_main_file(const std::filesystem::path& directory) {
+SettingValues list_overrides(std::string_view automatic_content) {
+  const size_t offset = automatic_content.rfind(kOverridesHeading);
+  if (offset == std::string_view::npos) return {};
+  SettingValues values;
+  for (const ConfigurationLine& line :
+       parse_configuration_lines(automatic_content.substr(offset))) {
+    if (!line.name.empty()) values[line.name] = line.value;
+  }
+  return values;
+}
+
+Result<bool> lacks_main_file_of_source(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const Bytes content, read_whole_file(directory / kMainName));
-  return to_text(content).starts_with(kGeneratedHeading);
+  const std::string_view text = to_text(content);
+  return text.starts_with(kGeneratedHeading) || text.starts_with(kUnconfirmedMainHeading);
 }
 
 Status add_missing_overrides(const std::filesystem::path& directory) {

@@ -14,6 +14,10 @@ constexpr std::string_view kSubscriptionWorkerSetting = "max_logical_replication
 // source's limit, which can be in a config_file, and which also applies to slots before release 18.
 constexpr size_t kSpareOriginCount = 1024;
 
+// Starts an imported postgresql.conf that the source may not have read.
+constexpr std::string_view kUnconfirmedMainHeading =
+    "# The source had another config_file, so these may not be its settings.\n";
+
 // What the restored data requires of the configuration.
 struct RequiredSettings {
   ServerParameters parameters;
@@ -36,8 +40,13 @@ Status write_restored_settings(const DataDirectoryWriter& writer, const Required
 [[nodiscard]] std::string format_config_file_overrides(const ServerParameters& parameters,
                                                        uint16_t major_version);
 
-// Returns true if write_restored_settings has had to create postgresql.conf in directory.
-Result<bool> has_generated_main_file(const std::filesystem::path& directory);
+// Returns the values that write_restored_settings has appended to automatic_content, which is that
+// of postgresql.auto.conf, and any later ones.
+[[nodiscard]] SettingValues list_overrides(std::string_view automatic_content);
+
+// Returns true if write_restored_settings has had to create postgresql.conf in directory, or if
+// that has kUnconfirmedMainHeading.
+Result<bool> lacks_main_file_of_source(const std::filesystem::path& directory);
 
 // For a data directory of release 0.3.0 or earlier, whose overrides ALTER SYSTEM RESET ALL removes.
 // Appends to postgresql.conf those whose settings postgresql.auto.conf still has, which changes no
