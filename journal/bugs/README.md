@@ -551,6 +551,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [No alert covered a store that refuses the log's archive](bug-no-alert-for-read-only-store.md)
 - [`node` commands timed out on a slow object store](bug-node-commands-time-out-on-slow-store.md)
 - [Nodes could run on two copies of the object store](bug-nodes-on-two-copies-of-the-store.md)
+- [A replaced controller took the object store for an outdated copy](bug-replaced-controller-reports-outdated-store.md)
 - [After a rollback of its disk, a worker accepted an outdated copy of the store](bug-outdated-marker-file.md)
 - [A node started with an `etcd-client.key` that all users could read](bug-readable-etcd-key.md)
 - [A store that refused all uploads moved a shard from server to server](bug-refused-uploads-move-shards.md)

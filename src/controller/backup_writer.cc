@@ -99,6 +99,21 @@ Task<Status> check_generation(ObjectStore& object_store, uint64_t term) {
                        position.term);
 }
 
+// Like check_cluster_backup, and refuses a copy of the store, which has the cluster's identity, but
+// not the backups of later terms.
+Task<Result<std::vector<ObjectInfo>>> list_current_backups(const TermContext& context,
+                                                           ListingMethod list) {
+  MetadataStore& store = context.metadata_store;
+  // This precedes the listing, because a successor can store and record a backup after it.
+  CO_ASSIGN_OR_RETURN(const auto stored,
+                      co_await load_record<BackupNameRecord>(store, kBackupNameKey));
+  CO_ASSIGN_OR_RETURN(auto backups,
+                      co_await check_cluster_backup(store, context.object_store, list));
+  const std::string& name = stored.record.object_name;
+  if (backups.empty() || name <= backups.back().name) co_return backups;
+  co_return make_outdated_store_error(ErrorCode::kFenced, "object=" + name);
+}
+
 void count_backup(const char* kind, const Status& status) {
   kBackups.get_counter({{"kind", kind}, {"outcome", status ? "stored" : "failed"}}).Increment();
 }
@@ -156,8 +171,9 @@ Task<Status> BackupWriter::store_cluster() {
                         co_await load_record<ClusterRecord>(store, kClusterKey));
     cluster_uuid_ = cluster.record.uuid;
   }
-  CO_ASSIGN_OR_RETURN(auto previous, co_await check_cluster_backup(store, context_.object_store));
-  if (!has_recorded_backup_name_) CO_RETURN_IF_ERROR(co_await check_store_is_current(previous));
+  auto listing = has_recorded_backup_name_ ? check_cluster_backup(store, context_.object_store)
+                                           : list_current_backups(context_, &ObjectStore::list);
+  CO_ASSIGN_OR_RETURN(auto previous, co_await listing);
   const uint64_t removal_count = controller_removal_count_;  // The next read reflects these.
   CO_RETURN_IF_ERROR(co_await refresh_controllers());
   const size_t server_digest = compute_server_digest(context_.catalog, removal_count);
@@ -189,15 +205,6 @@ Task<Status> BackupWriter::store_cluster() {
                                             {{kBackupNameKey, encode_record(record)}}}));
   has_recorded_backup_name_ = true;
   co_return {};
-}
-
-// A copy of the store has the cluster's identity, but not the backups of later terms.
-Task<Status> BackupWriter::check_store_is_current(std::vector<ObjectInfo> backups) const {
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await load_record<BackupNameRecord>(
-                                             context_.metadata_store, kBackupNameKey));
-  const std::string& name = stored.record.object_name;
-  if (backups.empty() || name <= backups.back().name) co_return {};
-  co_return make_outdated_store_error(ErrorCode::kFenced, "object=" + name);
 }
 
 // One at a time for a database, so that a higher name never has older pointers.
@@ -395,13 +402,11 @@ Task<Status> BackupWriter::remove_database(DatabaseId database_id, ListingMethod
 
 Task<Status> BackupWriter::discard_database(DatabaseId database_id) {
   constexpr ListingMethod kList = &ObjectStore::list_unconfirmed;
-  CO_ASSIGN_OR_RETURN(auto backups, co_await check_cluster_backup(context_.metadata_store,
-                                                                  context_.object_store, kList));
+  CO_ASSIGN_OR_RETURN(const auto backups, co_await list_current_backups(context_, kList));
   // Only the presence of the current backup shows that the cluster's store has answered.
   if (backups.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "prefix={} has no backup", kClusterBackupPrefix);
   }
-  CO_RETURN_IF_ERROR(co_await check_store_is_current(std::move(backups)));
   CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
   co_return co_await remove_database(database_id, kList);
 }

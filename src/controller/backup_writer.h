@@ -78,7 +78,6 @@ class BackupWriter {
   Task<Status> save_cluster();
   Task<Status> store_cluster();
   Task<Status> refresh_controllers();
-  Task<Status> check_store_is_current(std::vector<ObjectInfo> backups) const;
   Task<Result<std::vector<ShardPointer>>> save_current_state(DatabaseId database_id);
   [[nodiscard]] Result<DatabaseRecord> copy_record(DatabaseId database_id) const;
   Task<Status> store_database(std::string name, DatabaseRecord database,

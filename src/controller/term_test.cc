@@ -52,6 +52,25 @@ TEST_F(TermTest, StandbyTakesOverFromPausedControllerWithinTwoSeconds) {
   EXPECT_EQ(read_term(), 2);
 }
 
+// The pause falls on each step of the first backup of a term in turn.
+TEST_F(TermTest, ControllerThatIsReplacedDuringItsFirstBackupStaysAStandby) {
+  simulator_.get_metadata_store_state().faults.max_latency = 30ms;
+  for (Duration delay{}; delay < 200ms; delay += 1ms) {
+    SCOPED_TRACE(delay / 1ms);
+    kill_node("c1");
+    wait_until([&] { return is_controller_active("c2"); });
+    simulator_.run_for(delay);
+    get_server("c2").get_node().pause();
+    get_server("c1").start();
+    ASSERT_TRUE(simulator_.run_until([&] { return is_controller_active("c1"); }, 10s));
+    simulator_.run_for(2s);
+    get_server("c2").get_node().resume();
+    simulator_.run_for(5s);
+    ASSERT_FALSE(get_server("c2").get_stop_cause()) << get_server("c2").get_stop_cause()->message;
+    ASSERT_FALSE(is_controller_active("c2"));
+  }
+}
+
 TEST_F(TermTest, ControllerThatReachesNoServerIsReplacedAndMovesNothing) {
   create_database(3);
   const std::string record = encode_record(read_database());
