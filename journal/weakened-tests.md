@@ -241,3 +241,11 @@ Another model read the restorations of 979cc75e, ff9ae338 and 0996adf7, and four
 | A branch of a branch may be refused below the latter's branch point, also under a lease | Permitted by [the limits of branches](../src/controller/branches.md#limits) once the ancestor is deleted, as each parent of this load is. The rule does not check that it was |
 | A node may exit with status 2 during a replacement | [Permitted](../docs/operations.md#replace-a-disk-or-a-server) only for a process with the replaced server's name. **Too wide, and narrowed** to that server |
 | A split, merge or migration may outlast the load by 40 s if a fault was recent | **Weaker, and restored.** The manual has no limit of 40 s, but promises that these complete. The recorder kills the command, so under continuous faults a permanent hang passed. Three such calls in one run, at a loss of etcd, have an unknown outcome. A true rule would wait for 40 s without a fault |
+
+Another model read and ran three tests that 52b1bed2, 300fc93a and 394d9907 have changed:
+
+| Test | Verdict |
+|---|---|
+| `test_layer_that_fails_the_checksum_of_minio_is_repaired` | As strict. It has the same workload and assertions, damages every layer instead of one, and fails without a finding. It no longer damages a layer before its publication, which was a race. The change does not explain the one unfinished repair |
+| `test_recovery_keeps_a_rename_to_a_freed_name` | Stricter. It makes the former check after each of two recoveries, and fails with a build from before the fix |
+| `test_successor_starts_with_more_slots_than_origins` | Stricter than before 394d9907, and the control is as it first was. The case with `config_file` requires the override of 1,035, so it does not show that the file's 50 is kept. [Such an override can also lower a value](bugs/bug-override-replaces-config-file.md) |

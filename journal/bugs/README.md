@@ -13,6 +13,9 @@ The [known issues](../../README.md#known-issues) list the open ones.
 - [After `ALTER SYSTEM RESET ALL`, a compute needs the source's certificate](bug-reset-all-enables-ssl.md)
 - [`ALTER SYSTEM RESET ssl` left TLS off on a restore with a usable certificate](bug-reset-keeps-ssl-off.md)
 - [With `config_file`, a successor lacks the raised limit of replication origins after `ALTER SYSTEM`](bug-config-file-lacks-origin-limit.md)
+- [An inactive `postgresql.conf` turns off the TLS of a compute with `config_file`](bug-inactive-file-disables-ssl.md)
+- [A restore's `min_wal_size` replaces the higher one of `config_file`](bug-override-replaces-config-file.md)
+- [A compute can still lack the WAL size or the limit of origins that its data requires](bug-required-override-is-missing.md)
 - [Moving a Debian server in dropped its configuration](bug-move-in-drops-debian-configuration.md)
 - [A compute on a branch consumed its parent's subscription](bug-branch-consumes-parent-subscription.md)
 - [A branch kept its parent's timeline, so a WAL archive mixed two histories](bug-branch-keeps-parent-timeline.md)
