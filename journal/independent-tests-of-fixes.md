@@ -30,7 +30,7 @@ Each find is in the file of its bug. The machine was overloaded throughout, so n
 | The mark of a library's writer, forks during a lookup, the unmount under a single-user server | No regression; 2 missed siblings, which are open: [a paused `wal append`, and a follower without a record](bugs/bug-delete-guard-misses-idle-writer.md) | 45,000 checked appends between opens and closes, under kills, stops and pauses of log servers; a paused writer through 10 kinds of change, among them a drain, a split and a recovery; an upgrade from 0.3.0 with rollback and activation; computes after a marked writer; 216 forks beside lookups |
 | `config_file`, `ssl`, missing and unlisted tablespaces, the next ID beside prepared transactions | 4, of which 3 regressions: [a dangling link](bugs/bug-dangling-tablespace-link-is-refused.md), [`RESET ssl`](bugs/bug-reset-keeps-ssl-off.md), and [a linked `config_file`](bugs/bug-import-stores-inactive-configuration.md). [The limit of origins](bugs/bug-config-file-lacks-origin-limit.md) was a sibling. All are fixed | No refusal of a restore, replica, compute or branch after 22 imports with linked, in-place, empty and dropped tablespaces, on PostgreSQL 15 to 18, 7 of them by 0.3.0, nor of a restore or compute after 7 by 0.1.0 to 0.2.1. 16 restores and 16 mounts with a prepared transaction of 900 subtransactions, also from a standby's backup; recovery targets and delays as options of a replica; logged settings through `RESET`; branches of a source with `config_file` |
 | Names after recoveries, the guard of a recovered branch, leases of unreadable LSNs, FSM images, rejoins, a draining server's new disk | 2: [a second or interrupted recovery](bugs/bug-second-recovery-returns-abandoned-name.md), and the regression of [postponed rejoins](bugs/bug-rejoin-postpones-other-shards.md) | The guard after two recoveries, a later rename, a branch inside a record and a nested branch; an abandoned successor through two losses of all disks; a draining server with two new disks, its former disk, and other draining servers; no wrong FSM page in three runs with 9 kills and pauses each. Those runs were overloaded: one failed 4,565 of about 21,000 FSM reads, against 12,300 before the fix and 6,854 with 0.3.0 |
-| The corrections of the previous two rows, briefly | 3, which are open: the regressions of [`ssl`](bugs/bug-inactive-file-disables-ssl.md) and [`min_wal_size`](bugs/bug-override-replaces-config-file.md) with `config_file`, and [two missing overrides](bugs/bug-required-override-is-missing.md) | Names after 5 killed recoveries, a swap of names, and the abandonment of a name's holder; the rerun of a killed recovery omits the warning about the name. A new tablespace whose link dangles, loops, or leads to a file or an empty directory; an earlier one with a dangling link is refused. 16 rejoins of 8 shards in 12 s. The subscription workers of successors and branches. Only PostgreSQL 15 was used |
+| The corrections of the previous two rows, briefly | 3, of which the first is fixed: the regressions of [`ssl`](bugs/bug-inactive-file-disables-ssl.md) and [`min_wal_size`](bugs/bug-override-replaces-config-file.md) with `config_file`, and [two missing overrides](bugs/bug-required-override-is-missing.md) | Names after 5 killed recoveries, a swap of names, and the abandonment of a name's holder; the rerun of a killed recovery omits the warning about the name. A new tablespace whose link dangles, loops, or leads to a file or an empty directory; an earlier one with a dangling link is refused. 16 rejoins of 8 shards in 12 s. The subscription workers of successors and branches. Only PostgreSQL 15 was used |
 
 The corrections of the finds from the row of stale computes on have had no independent test, except for those that the row of omitted copies names.
 

@@ -34,7 +34,7 @@ def check_compute_starts(start_compute, error_text, **settings):
 
 
 @pytest.mark.skipif(not shutil.which("openssl"), reason="the program openssl is missing")
-@pytest.mark.parametrize("has_inactive_ssl", list_cases(open_bug("bug-inactive-file-disables-ssl")))
+@pytest.mark.parametrize("has_inactive_ssl", [False, True])
 def test_compute_has_the_ssl_of_its_config_file(
     cluster, start_server, start_compute, scratch_directory, has_inactive_ssl
 ):

@@ -311,14 +311,14 @@ bool ConfigurationReader::needs_omitted_ssl_file() const {
 }
 
 void ConfigurationReader::disable_ssl() {
+  const std::string text =
+      fmt::format("\n{}keys or certificates.\nssl = off\n", kSslOverridePrefix);
   if (values_["ssl"] != "off") {
+    contents_[kAutomaticConfigurationName] += text;
     log_warning("ssl_disabled", {{"cause",
                                   "keys, certificates and ssl_passphrase_command are not imported, "
                                   "so restores have ssl=off"}});
   }
-  const std::string text =
-      fmt::format("\n{}keys or certificates.\nssl = off\n", kSslOverridePrefix);
-  contents_[kAutomaticConfigurationName] += text;
   // ALTER SYSTEM RESET ALL empties postgresql.auto.conf.
   if (contents_.contains("postgresql.conf")) contents_["postgresql.conf"] += text;
 }
