@@ -33,6 +33,7 @@ DATABASE_REQUESTS = {
     130: ("log-server", {"admin"}),
     131: ("log-server", {"write"}),
     132: ("log-server", {"write"}),
+    **{frame_type: ("log-server", {"write"}) for frame_type in range(133, 136)},
     139: ("log-server", {"write"}),
     233: ("log-server", {"read", "write"}),
     234: ("controller", {"admin"}),
