@@ -265,8 +265,11 @@ class GroupSearch {
 
 // Implements FsmUpdateFilter::checks_evidence_only for one slot group.
 Task<Status> check_slot_evidence(StoreState& state, PageKey group, Lsn history_start_lsn, Lsn lsn) {
-  if (!state.get_layers()->is_loaded && !has_verified_mark(state.get_pointer()))
-    CO_RETURN_IF_ERROR(co_await state.load_layers());
+  if (!state.get_layers()->is_loaded && !has_verified_mark(state.get_pointer())) {
+    // Unlike load_layers, this waits for the repair of a damaged manifest.
+    CO_RETURN_IF_ERROR(co_await state.read_layers<void>(
+        [](const LayerSet& /*layers*/) -> Task<Status> { co_return {}; }));
+  }
   if (Verifier* const verifier = state.find_verifier()) {
     CO_RETURN_IF_ERROR(co_await verifier->finish_scan());
     const Lsn after_lsn = std::max(history_start_lsn, state.retention_lsn);

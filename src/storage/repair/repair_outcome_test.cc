@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "storage/format/manifest.h"
+#include "storage/testing/image_factory.h"
 #include "storage/testing/store_fixture.h"
 #include "tests/hooks/hooks.h"
 
@@ -74,6 +75,29 @@ TEST_F(RepairOutcomeTest, LostLayerMakesNoOutageOfAnotherRepairFinal) {
     EXPECT_EQ(try_read(primary, make_key(1), get_last_lsn()).error().code, ErrorCode::kUnavailable);
   }
   EXPECT_FALSE(scrub());
+}
+
+TEST_F(RepairOutcomeTest, CheckOfFsmEvidenceWaitsForTheRepairOfTheManifest) {
+  {
+    const ScopedTestHook verification_hook("hold.storage.verification");
+    write_layer(make_base(make_key(0), 1));
+    append({make_delta(make_key(0), 2)});
+    write_layer(make_image(make_key(0), 3));
+    ASSERT_FALSE(has_verified_mark(get_pointer()));
+    flip_bit(get_pointer().object_name);
+    restart(primary);
+  }
+  const auto check_evidence = [&] {
+    return cluster.simulator.run_task(primary.store->find_fsm_updates(
+        make_key(0), {.checks_evidence_only = true}, get_last_lsn()));
+  };
+  cluster.fails_log_reads = true;
+  const auto result = check_evidence();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable) << result.error().message;
+  cluster.fails_log_reads = false;
+  run_for(1min);
+  EXPECT_TRUE(check_evidence());
 }
 
 TEST_F(RepairOutcomeTest, DamagedOutputOfAManifestRepairIsTransient) {
