@@ -392,6 +392,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Corruption, scrub and repair
 
+- [An FSM read got `corruption` while a manifest was being repaired](bug-fsm-read-ignores-manifest-repair.md)
 - [Bit rot on the disk of MinIO counted as an outage](bug-bit-rot-in-s3-server.md)
 - [The repair of a branch's manifest without its backup never ends](bug-branch-manifest-repair-never-ends.md)
 - [A damaged manifest that the controller found was not repaired](bug-controller-finds-damaged-manifest.md)
@@ -580,6 +581,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## The log
 
+- [The search for a branch point aborted a log server](bug-branch-point-search-aborts-log-server.md)
 - [One flipped bit in an archive object ended an idle database](bug-archive-is-only-copy-of-tail.md)
 - [An upload for retention reported an intact archive as damaged](bug-archiving-for-retention-reports-damage.md)
 - [A mount took bits whose sync had failed as durable](bug-cached-bits-taken-as-durable.md)

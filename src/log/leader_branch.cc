@@ -81,7 +81,8 @@ Task<Result<EntryPrefix>> load_prefix(ReplicaPtr replica, LogEntryPtr entry, Lsn
 Task<Result<postgres::RecordIdentity>> find_last_timed_record(ReplicaPtr replica,
                                                               uint64_t first_index,
                                                               uint64_t last_index, Lsn lsn) {
-  if (last_index >= replica->get_base_index()) {
+  // The replica can have dropped its log since the caller has read an entry.
+  if (last_index >= replica->get_base_index() && last_index <= replica->get_commit_index()) {
     co_return replica->get_state(last_index).tail.last_timed_record;
   }
   for (uint64_t index = last_index;

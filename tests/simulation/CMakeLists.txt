@@ -12,7 +12,7 @@ add_test(NAME simulated_seeds COMMAND simulate_cluster --seed-count 1000 --jobs 
 set_tests_properties(simulated_seeds PROPERTIES PROCESSORS 8)
 
 # These seeds have exposed bugs. Their traces change with the code, so they replace no directed test.
-foreach(seed 3773 9872 34403 42619 64767 66083)
+foreach(seed 3773 9872 34403 42619 64767 66083 11009675)
   add_test(NAME simulated_seed.${seed} COMMAND simulate_cluster --first-seed ${seed} --seed-count 1)
 endforeach()
 
