@@ -61,6 +61,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 | One read across a power loss of all log servers took 20.6 s, and a cutover of 268 million pages 1.9 s. A migration stalled in seed 131 of `CorruptionTest`, and one run with the allocator's hooks failed with an unrecorded error. | seen once | journal/unreleased-work.md (Delays), journal/read-leases.md, journal/extent-hooks.md |
 | With a small disk cache and little CPU, merges took over two minutes, and a branch timed out after 120 s. Two FSM reads of deep branches timed out after 30 s. | seen once | journal/independent-test-of-core-3.md |
 | A new `follower` service appended nothing for 60 s in `test_restarted_follower_finds_a_later_database_of_its_name`, on a machine with 12 runnable threads for each core. Its log was not kept. | seen once; not in 40 runs with varied timing | This row |
+| In `test_silent_servers_are_passed_over`, 20 reads beside a paused primary and controller took 2.4 s instead of 0.03 s, on a machine with 4 runnable threads for each core. | seen once; at most 0.41 s in 160 runs, half of them on two busy cores | This row |
 | Without a controller, a lookup of a renamed database can fail, and a sealed shard asks no warm replica of its successor. | by reading | journal/independent-test-of-core-3.md |
 
 ## Other promises
