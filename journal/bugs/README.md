@@ -501,6 +501,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Memory and overload
 
+- [Seeds of the simulator that fail after the last fix](bug-seeds-after-last-fix.md)
 - [Drop barriers took 860 MiB of a server with 256 MiB](bug-barriers-exceed-memory-budget.md)
 - [One writer could keep a worker's bulk permit for ever](bug-bulk-permit-starvation.md)
 - [A shard server's failover takes all log servers above their memory budgets](bug-catch-up-exceeds-memory-budget.md)
