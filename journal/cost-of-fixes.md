@@ -155,3 +155,8 @@ The comparison includes every fix since that release, so it does not show which 
 
 The commit p99 of `failover.toml` is worse in all three pairs. The second durable write and [the bound on a shard's lag](bugs/bug-slow-publications-prolong-lag.md) are the suspects; neither was traced.
 The errors of the failed reads were not kept. Earlier commits had such runs too, so one run in three neither shows nor excludes a regression. The disk's write latency was not recorded, and `fleet-restart.toml` was not run.
+
+## After the last fix
+
+`main.toml` and `whole_log.toml` ran again at commit a1e11f8b; [the manual](../docs/performance.md#against-release-030) has every run. The read of 908 ms came during a split, in a run whose concurrent floor of reads was 152 ms.
+`failover.toml`, `larger_than_memory.toml` and `fleet-restart.toml` were not run on that commit.

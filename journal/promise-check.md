@@ -476,3 +476,25 @@ The script's verdict was nevertheless "incomplete": its self-test missed one of 
 123 s into the run, so a real fault excused the event. On the same record, with a database that had started before the first fault, all 20 events of that kind of self-test were reported.
 
 `bench.compute_failover` also passed at feb4559a, in 146 s beside 32 simulator processes: no transaction failed, and it wrote 87 to 106 MB/s of WAL. An earlier attempt had been ended after 130 s.
+
+## After the last fix of version 8
+
+Three programs of `tools/promise_check` ran, each written by a model that had written none of the system. `loaded_upgrade` had 32 idle cores, disks in memory and MinIO.
+It has branches, a rolling upgrade from release 0.3.0 with a rollback, single and overlapping faults, bit rot, and two losses of etcd with `metadata recover`. Its load is the sum of six databases.
+
+| Seed | Commit | Log, MB/s | Reads/s | Faults | Answers | Longest log call; read, s | Violations | Planted events reported |
+|---|---|---|---|---|---|---|---|---|
+| 41 | 90620854 | 104 | 23,858 | 77 | 16.6 million | 6.7; 10.5 | **One:** [`corruption` for a repairable manifest](bugs/bug-fsm-read-ignores-manifest-repair.md), fixed since | 32 of 32 |
+| 43 | a1e11f8b | 103 | 24,081 | 84 | 16.5 million | 13.5; 10.6 | None | **31 of 32** |
+
+The missed event of seed 43 was a probe that names the shard of the first split. By the code, that ID need not be one of a partition that ended below the probe's LSN. The event now takes a sealed partition
+from a map, and an LSN above its end. With that change, which nobody else has read, both records report all of them.
+
+The checks of computes and of `--from-archive` have their own, lighter loads, and ran beside other work. Neither found a violation, and each reported its 14 planted events.
+
+| Program | 90620854, seed 41, 300 s | a1e11f8b, seed 43, 240 s |
+|---|---|---|
+| `check_computes` | 60 faults, 37 computes, 51,826 commits | COMPUTES |
+| `archive_recovery` | 6 recoveries, 67 successors | ARCHIVE |
+
+Each of the seven fuzzers ran for 10 minutes at 90620854 without a failure. Later changes concern only that manifest and [a branch's creation](bugs/bug-branch-point-search-aborts-log-server.md).

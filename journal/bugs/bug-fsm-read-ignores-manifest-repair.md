@@ -1,6 +1,6 @@
 # An FSM read got `corruption` while a manifest was being repaired
 
-Found by [the promise check under load](../promise-check.md), in 1 of 16 million reads. Fixed. The check of evidence that caused it is not in any release.
+Found by [the promise check under load](../promise-check.md#after-the-last-fix-of-version-8), in 1 of 16 million reads. Fixed. The check of evidence that caused it is not in any release.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found by the seeds from 11,000,000 on, with the last change of a server before v
 
 | Seed | Failure | What is known |
 |---|---|---|
-| 11015727, 11033530 | After an overload, a read of the newest LSN fails, because its shard has not replayed that far | The shard servers still run 16 times slower, and the shard is 179 and 55 kB behind the writer. So the writer was not slowed enough; why was not traced |
+| 11015727, 11033530 | After an overload, a read of the newest LSN fails, because its shard has not replayed that far | The shard servers still run 16 times slower, and the shard is 179 and 56 kB behind the writer. So the writer was not slowed enough; why was not traced |
 | 11036266 | After an overload, reading every key succeeds, but takes 6.6 s against a limit of 5 | The symptom of [a backlog that takes all hedges](bug-two-seeds-recover-slowly.md#seed-7011363-a-backlog-takes-all-hedges). Not traced |
 | 11029930 | The tests' comparison of the newest-version cache with the layers aborts | Both have the same VM page, from one delta at `0/1112A88`. Only the cache knows of a barrier at `0/1106918`, so their `history_start_lsn` differ |
 

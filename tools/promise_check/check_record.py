@@ -538,12 +538,14 @@ def plant_violations(events: list[JsonObject], faults: list[JsonObject]) -> list
         "map", result=lambda e: [[*shard[:3], shard[3] - 1, *shard[4:]] for shard in e["result"]]
     )
     plant_event("probe", shard_id=lambda e: e["shard_id"] + 1)
-    plant_event(
-        "probe",
-        shard_id=next(e for e in events if e["operation"] == "split" and "result" in e)[
-            "arguments"
-        ][1],
+    sealed_partition = next(
+        partition
+        for e in originals
+        if e["operation"] == "map"
+        for partition in e.get("result", [])
+        if partition[4] == SEALED
     )
+    plant_event("probe", shard_id=sealed_partition[0], lsn=sealed_partition[6] + 8)
     plant_event(
         "split",
         lambda e: any(
