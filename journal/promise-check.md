@@ -494,7 +494,7 @@ The checks of computes and of `--from-archive` have their own, lighter loads, an
 
 | Program | 90620854, seed 41, 300 s | a1e11f8b, seed 43, 240 s |
 |---|---|---|
-| `check_computes` | 60 faults, 37 computes, 51,826 commits | COMPUTES |
-| `archive_recovery` | 6 recoveries, 67 successors | ARCHIVE |
+| `check_computes` | 60 faults, 37 computes, 51,826 commits | 58 faults, 54 computes, 43,203 commits |
+| `archive_recovery` | 6 recoveries, 67 successors | 4 recoveries, 43 successors; three IDs with objects but no backup were named as not recovered |
 
-Each of the seven fuzzers ran for 10 minutes at 90620854 without a failure. Later changes concern only that manifest and [a branch's creation](bugs/bug-branch-point-search-aborts-log-server.md).
+[Nine of about 51,000 new seeds](bugs/bug-seeds-after-last-fix.md) fail. Each of the seven fuzzers ran for 10 minutes at 90620854 without a failure. Later changes concern only that manifest and [a branch's creation](bugs/bug-branch-point-search-aborts-log-server.md).

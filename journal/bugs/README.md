@@ -98,6 +98,7 @@ The [known issues](../../README.md#known-issues) list the open ones.
 
 ## Recovery of metadata
 
+- [A repeated recovery omits the warning that a database has lost its name](bug-repeated-recovery-omits-name-warning.md)
 - [After a revert, archive objects of the abandoned history passed as present ones](bug-abandoned-archive-objects-are-trusted.md)
 - [A recovery gives an abandoned database the name of one in use](bug-abandoned-database-takes-name.md)
 - [An abandoned successor replaces a database that is back in use](bug-abandoned-successor-returns.md)

@@ -7,7 +7,7 @@ import pytest
 from tests.faults.recovering import SMALL_CLUSTER, append_pages, create_loaded_database
 from tests.faults.test_recovery_outcomes import archive_logs
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import parse_lsn
 
 
@@ -60,3 +60,17 @@ def test_recovery_keeps_a_replaced_database_that_is_back_in_use(
     report = cluster.run_json("metadata", "recover", "--force", "--from-archive")
     commit_lsn = parse_lsn(cluster.show_database("db")["commit_lsn"])
     check_promise(commit_lsn == wal.end_lsn, f"the databases are {report['databases']}")
+
+
+@open_bug("bug-repeated-recovery-omits-name-warning")
+def test_repeated_recovery_repeats_the_warning_of_a_lost_name(start_cluster):
+    def recover_warning(*options):
+        report = cluster.run_json("metadata", "recover", "--force", *options)
+        return "".join(entry["warning"] for entry in report["databases"])
+
+    cluster = start_cluster(*SMALL_CLUSTER)
+    database_id = cluster.run_json("database", "create", "db", "--shards=1")["id"]
+    recover_warning(f"--abandon={database_id}")
+    cluster.run("database", "create", "db", "--shards=1")
+    assert "a newer database has its name" in recover_warning()
+    check_promise("has its name" in recover_warning(), "the second recovery has no such warning")

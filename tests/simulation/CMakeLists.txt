@@ -18,7 +18,7 @@ endforeach()
 
 # Expected failures of the open bugs in journal/bugs/bug-seeds-after-last-fix.md. A change of a
 # server can shift their traces. The second seed of each run moves the first into a child process.
-foreach(seed 11015727 11029930 11033530 11036266)
+foreach(seed 11015727 11029930 11033530 11036266 11042821 11044683 11048920 11051447)
   add_test(NAME simulated_open_seed.${seed}
            COMMAND simulate_cluster --first-seed ${seed} --seed-count 2 --jobs 2)
   set_tests_properties(simulated_open_seed.${seed} PROPERTIES
