@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(pagestore VERSION 0.3.0 LANGUAGES CXX)
+project(pagestore VERSION 0.5.0 LANGUAGES CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   message(FATAL_ERROR "pagestore requires clang-19, because g++ 12 miscompiles coroutines")
@@ -19,7 +19,8 @@ add_compile_options(-O${PAGESTORE_OPTIMIZATION_LEVEL} -fno-omit-frame-pointer -W
                     -Wno-missing-field-initializers -Wno-missing-designated-field-initializers)
 add_link_options(-fuse-ld=mold)
 if(PAGESTORE_LINE_TABLES)
-  add_compile_options(-gline-tables-only -gdwarf-4)
+  # In the other order, these flags emit full debug information.
+  add_compile_options(-gdwarf-4 -gline-tables-only)
 endif()
 if(PAGESTORE_SANITIZERS)
   add_compile_options(-fsanitize=${PAGESTORE_SANITIZERS} -fno-sanitize-recover=all)

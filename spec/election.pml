@@ -183,7 +183,7 @@ inline fence(self, voter) {
   (IS_MAJORITY(current_set[self]) || HAS_ALL_VOTES(self)) && \
   RANK(best_replica[self]) == best_rank[self])
 
-inline take_office(self) {
+inline become_leader(self) {
 #ifndef NO_BEST_LOG
   for (offset : 0 .. MAX_LENGTH - 1) {
     if
@@ -329,7 +329,7 @@ end:
   :: d_step { etcd_epoch < MAX_EPOCH -> accept_appointment(_pid) }
   :: d_step { CAN_FENCE(_pid, NEXT) -> fence(_pid, NEXT) }
   :: d_step { CAN_FENCE(_pid, PREVIOUS) -> fence(_pid, PREVIOUS) }
-  :: d_step { CAN_TAKE_OFFICE(_pid) -> take_office(_pid) }
+  :: d_step { CAN_TAKE_OFFICE(_pid) -> become_leader(_pid) }
   :: d_step { IS_ACTIVE(_pid, leader) && length[_pid] < MAX_LENGTH -> append_entry(_pid) }
   :: d_step { IS_ACTIVE(_pid, leader) && ACCEPTS(NEXT, _pid) -> replicate(_pid, NEXT) }
   :: d_step { IS_ACTIVE(_pid, leader) && ACCEPTS(PREVIOUS, _pid) -> replicate(_pid, PREVIOUS) }

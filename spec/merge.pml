@@ -1,5 +1,5 @@
 /*
- * The merge of two shards (src/controller/merge_coordinator.cc,
+ * The merge of two shards (src/controller/resharding/merge_coordinator.cc,
  * src/storage/compaction/merged_shard_builder.cc, src/recovery).
  *
  * Each log entry adds one to the LSN and has a piece for both ranges. The content of a range is a

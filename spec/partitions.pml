@@ -1,6 +1,6 @@
 /*
  * A shard of two partitions: a move between workers, and a split between the partitions
- * (src/sharding/shard_map.cc, src/controller/worker_mover.cc, src/client/database.cc).
+ * (src/sharding/shard_map.cc, src/controller/placement/worker_mover.cc, src/client/database.cc).
  *
  * A division and a rejoin are the protocols of split.pml, inheritance.pml and merge.pml. Here the
  * division has been committed, and a rejoin may be staged and committed. Two controllers act at

@@ -1,5 +1,5 @@
 /*
- * Read leases and findings (src/shard/read_lease.h, src/shard/finding_reporter.h).
+ * Read leases and findings (src/shard/findings/read_lease.h, src/shard/findings/finding_reporter.h).
  *
  * One shard replica, the finder, appends a finding to the log, and later answers `corruption`. From
  * then on another replica, the holder, must not return the failed page. Meanwhile the log replaces

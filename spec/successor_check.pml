@@ -1,5 +1,5 @@
 /*
- * The read lease of a sealed shard (src/shard/successor_check.h).
+ * The read lease of a sealed shard (src/shard/findings/successor_check.h).
  *
  * The log commits evidence against a version of a sealed shard, the holder. Only its successor can
  * check that evidence, and need not do so unless it is asked. One lease after the commit, the holder

@@ -16,3 +16,8 @@ The last resembles [a drop that only one replay has received](bug-absent-key-dif
 2,443 reads are right. The scrub of the cache uses the same comparison, so by the code it would log `newest_cache_mismatch`. Ignoring the field was not kept, because a quarantine depends on it.
 
 **Tests.** `simulated_open_seed.*` expect these failures, except that of 11036553, which takes 120 s of CPU time to fail. A change of a server shifts their traces, so a pass does not show a fix.
+
+## The seeds are no longer expected failures
+
+One more etcd request at a node's start made seven of the eight seeds pass, and version 9 alone two of them. Neither change
+touches an overload, so a seed shows these bugs only for one commit. They reproduce at ef6f69b9, and their causes need directed tests.

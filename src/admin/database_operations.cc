@@ -17,18 +17,6 @@ namespace {
 constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kWriterCheckDuration = 1s;
 
-// The request changes nothing that is stored, so it needs no activation. A controller of an earlier
-// release lacks it, and does not wait before a deletion.
-Task<Result<bool>> can_request_idle_deletion(AdminSession session) {
-  constexpr uint32_t kVersion = DeleteIdleDatabaseRequest::kFirstVersion;
-  if (get_cluster_version(session.endpoint) >= kVersion) co_return true;
-  const auto versions = co_await session.client.call_controller(GetVersionsRequest{});
-  if (!versions && versions.error().code == ErrorCode::kPermissionDenied) co_return false;
-  CO_RETURN_IF_ERROR(versions);
-  co_return std::ranges::all_of(
-      versions->controllers, [](const auto& controller) { return controller.version >= kVersion; });
-}
-
 Json list_member_names(const std::vector<LogMember>& members) {
   Json names = Json::array();
   for (const LogMember& member : members) names.push_back(member.location.node_name);
@@ -248,9 +236,7 @@ Task<Json> describe_replicas(AdminSession session, DatabaseRoute route) {
 Task<Result<Json>> delete_database(AdminSession session, Database& database, bool is_forced) {
   const DatabaseRoute route = database.get_route();
   Result<std::optional<Lsn>> idle_lsn;
-  bool states_idle_lsn = false;
   if (!is_forced) {
-    CO_ASSIGN_OR_RETURN(states_idle_lsn, co_await can_request_idle_deletion(session));
     idle_lsn = co_await find_idle_lsn(session, database);
     if (!idle_lsn) {
       co_return wrap_error(
@@ -265,7 +251,7 @@ Task<Result<Json>> delete_database(AdminSession session, Database& database, boo
     }
   }
   Client& client = session.client;
-  if (!states_idle_lsn) {
+  if (is_forced) {
     CO_RETURN_IF_ERROR(co_await client.call_controller(DeleteDatabaseRequest{route.database_id}));
   } else {
     CO_RETURN_IF_ERROR(

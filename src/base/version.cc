@@ -16,7 +16,7 @@ uint32_t get_program_version() { return kCurrentVersion; }
 uint32_t get_active_version() { return active_version; }
 
 void set_active_version(uint32_t version) {
-  CHECK(version >= kFirstRollingVersion && version <= kCurrentVersion, "version={}", version);
+  CHECK(version >= kMinActiveVersion && version <= kCurrentVersion, "version={}", version);
   active_version = version;
 }
 

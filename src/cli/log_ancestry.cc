@@ -20,18 +20,11 @@ Task<Result<RecordCursors>> request_cursors(ClientContext& context, Database& da
       ListRecordCursorsRequest{database.get_route().database_id, index, lsn}, kRequestTimeout);
 }
 
-// Before ListRecordCursorsRequest is active, this needs the scope `read`.
 Task<Result<RecordCursors>> read_cursors(ClientContext& context, Database& database, uint64_t index,
                                          Lsn lsn) {
-  if (get_cluster_version(context.endpoint) >= ListRecordCursorsRequest::kFirstVersion) {
-    co_return co_await retry(context.runtime,
-                             {10ms, 500ms, context.runtime.get_time() + kRetryTimeout},
-                             [&] { return request_cursors(context, database, index, lsn); });
-  }
-  CO_ASSIGN_OR_RETURN(const auto entries, co_await database.read_log(index, 1));
-  if (entries.empty())
-    co_return make_error(ErrorCode::kUnavailable, "the log has no entry with index={}", index);
-  co_return list_record_cursors(entries.front(), lsn);
+  co_return co_await retry(context.runtime,
+                           {10ms, 500ms, context.runtime.get_time() + kRetryTimeout},
+                           [&] { return request_cursors(context, database, index, lsn); });
 }
 
 // Returns the cursors of the first entry that ends at or above lsn; none if there is no such entry.

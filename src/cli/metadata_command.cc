@@ -13,7 +13,7 @@
 #include "cli/client_command.h"
 #include "cli/print_text.h"
 #include "cli/text_table.h"
-#include "controller/database_lifecycle.h"
+#include "controller/databases/database_lifecycle.h"
 #include "metadata/etcd_store.h"
 #include "metadata/node_registration.h"
 #include "metadata/position_file.h"

@@ -73,7 +73,7 @@ void compare_sizes(const ReferenceReplayer& replayer, std::span<const ForkListin
   }
 }
 
-// Before version 8 is active, a commit with an origin but no origin timestamp stores the time 0.
+// Before version 8, a commit with an origin but no origin timestamp stored the time 0.
 void adopt_zero_timestamps(const PageKey& key, ByteSpan actual, Page& expected) {
   constexpr const postgres::Slru& kSlru = postgres::kCommitTimestampSlru;
   if (key != postgres::make_state_key(kSlru.kind, key.block) || actual.size() != kPageSize) return;

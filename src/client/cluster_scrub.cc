@@ -143,9 +143,8 @@ Task<Status> plan_skipped_shards(RpcEndpoint& endpoint, const ScrubOwners& owner
                                  WorkerScrubResult& result, std::vector<RepeatedPasses>& plan) {
   if (!result.report || !result.report->error.empty()) co_return {};
   std::vector<ListSkippedDatabasesRequest> requests;
-  const bool includes_logs = get_cluster_version(endpoint) >= 8;
   for (const auto& [id, owner] : owners) {
-    if ((id.second == ShardId::kNone && !includes_logs) || owner.worker != result.worker) continue;
+    if (owner.worker != result.worker) continue;
     if (requests.empty() ||
         requests.back().shards.size() == ListSkippedDatabasesRequest::kMaxShardCount) {
       requests.push_back({result.report->requested_pass_number});

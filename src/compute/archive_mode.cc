@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "compute/path_rules.h"
+#include "compute/files/path_rules.h"
 #include "compute/postgres_command.h"
 #include "postgres/state/configuration_line.h"
 

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "client/client.h"
-#include "compute/recovery_start.h"
 #include "compute/skipped_transactions.h"
+#include "compute/startup/recovery_start.h"
 #include "fuse/file_owner.h"
 #include "net/system_runtime.h"
 #include "postgres/page_repair.h"

@@ -6,7 +6,7 @@
 #include "compute/archive_mode.h"
 #include "compute/metrics.h"
 #include "compute/postgres_command.h"
-#include "compute/start_check.h"
+#include "compute/startup/start_check.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore::compute {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
-#include "compute/residual_cause.h"
+#include "compute/cache/residual_cause.h"
 
 namespace pagestore::compute {
 

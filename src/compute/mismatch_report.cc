@@ -1,8 +1,8 @@
 #include "compute/mismatch_report.h"
 
 #include "base/log.h"
-#include "compute/page_comparison.h"
-#include "compute/relation_file.h"
+#include "compute/cache/page_comparison.h"
+#include "compute/cache/relation_file.h"
 #include "postgres/page.h"
 
 namespace pagestore::compute {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "client/writer.h"
-#include "compute/cache_context.h"
+#include "compute/cache/cache_context.h"
 #include "compute/compute.h"
-#include "compute/file_tree.h"
+#include "compute/files/file_tree.h"
 
 namespace pagestore::compute {
 

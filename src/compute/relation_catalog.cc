@@ -1,6 +1,6 @@
 #include "compute/relation_catalog.h"
 
-#include "compute/relation_file.h"
+#include "compute/cache/relation_file.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore::compute {

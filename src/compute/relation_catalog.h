@@ -4,9 +4,9 @@
 
 #include <set>
 
-#include "compute/database_store.h"
-#include "compute/file_tree.h"
-#include "compute/page_cache.h"
+#include "compute/cache/database_store.h"
+#include "compute/cache/page_cache.h"
+#include "compute/files/file_tree.h"
 
 namespace pagestore::compute {
 

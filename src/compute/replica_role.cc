@@ -1,7 +1,7 @@
 #include "client/retention_lease.h"
-#include "compute/received_wal.h"
 #include "compute/role.h"
 #include "compute/standby_files.h"
+#include "compute/wal/received_wal.h"
 #include "wal_server/socket_address.h"
 #include "wal_server/wal_server.h"
 

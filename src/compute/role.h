@@ -1,7 +1,7 @@
 // What differs between a primary and a replica. The functions are called in the order below.
 #pragma once
 
-#include "compute/mounted_directory.h"
+#include "compute/files/mounted_directory.h"
 #include "node/descriptor.h"
 
 namespace pagestore::compute {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "compute/file_content.h"
+#include "compute/files/file_content.h"
 
 namespace pagestore::compute {
 

@@ -2,7 +2,7 @@
 
 #include "base/blocking_file.h"
 #include "base/log.h"
-#include "compute/path_rules.h"
+#include "compute/files/path_rules.h"
 #include "postgres/state/origin_file.h"
 #include "postgres/state/restored_settings.h"
 #include "postgres/state/slru_segments.h"

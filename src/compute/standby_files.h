@@ -2,8 +2,8 @@
 #pragma once
 
 #include "compute/compute.h"
-#include "compute/file_tree.h"
-#include "compute/recovery_start.h"
+#include "compute/files/file_tree.h"
+#include "compute/startup/recovery_start.h"
 
 namespace pagestore::compute {
 

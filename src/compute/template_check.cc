@@ -1,6 +1,6 @@
 #include "compute/template_check.h"
 
-#include "compute/path_rules.h"
+#include "compute/files/path_rules.h"
 #include "postgres/data_directory.h"
 #include "postgres/shared_catalog.h"
 

@@ -5,8 +5,8 @@
 
 #include <map>
 
-#include "compute/database_store.h"
-#include "compute/file_tree.h"
+#include "compute/cache/database_store.h"
+#include "compute/files/file_tree.h"
 
 namespace pagestore::compute {
 

@@ -5,7 +5,7 @@
 #include "base/error_reason.h"
 #include "base/log.h"
 #include "base/metrics.h"
-#include "controller/reachability.h"
+#include "controller/health/reachability.h"
 #include "metadata/name_confirmation.h"
 #include "metadata/store_identity.h"
 

@@ -48,7 +48,6 @@ Task<> AncestorChecker::run_checks() {
   do {
     co_await sleep_for(context_.runtime, kCheckInterval);
     co_await context_.hold_at_hook("hold.ancestor_check");
-    if (!is_evidence_check_active()) continue;
     const std::vector<DatabaseId> ids(queued_ids_.begin(), queued_ids_.end());
     std::ignore =
         co_await run_concurrently(context_.runtime, ids.size(), kConcurrentCheckCount,

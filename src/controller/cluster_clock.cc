@@ -14,8 +14,6 @@ struct ClusterTimeRecord {
   uint64_t time_ms = 0;
 };
 
-bool is_cluster_time_active() { return get_active_version() >= 8; }
-
 // Returns a time that the clock had reached when it wrote the records; none if they have no time.
 std::optional<uint64_t> find_last_recorded_time(std::span<const Stored<DatabaseRecord>> databases) {
   std::optional<uint64_t> last_time_ms;
@@ -42,28 +40,22 @@ Task<Status> ClusterClock::load_time(MetadataStore& store,
                       co_await load_record<ClusterTimeRecord>(store, kClusterTimeKey));
   if (stored.revision != 0) {
     origin_ = {stored.record.time_ms, scheduler_.get_time()};
-  } else if (is_cluster_time_active()) {
+  } else {
     // After a recovery, the wall clock is ahead of the records by every outage of the cluster.
     const uint64_t wall_time_ms = scheduler_.get_unix_time_ms();
     origin_ = {std::min(wall_time_ms, find_last_recorded_time(databases).value_or(wall_time_ms)),
                scheduler_.get_time()};
   }
-  is_loaded_ = true;
   co_return {};
 }
 
 uint64_t ClusterClock::get_time_ms() {
-  CHECK(is_loaded_);
-  if (!origin_) {
-    const uint64_t wall_time_ms = scheduler_.get_unix_time_ms();
-    if (!is_cluster_time_active()) return wall_time_ms;
-    origin_ = {wall_time_ms, scheduler_.get_time()};
-  }
+  CHECK(origin_.has_value());
   return origin_->time_ms + (scheduler_.get_time() - origin_->monotonic_time) / 1ms;
 }
 
 void ClusterClock::store_time(Transaction& transaction) {
-  if (!is_loaded_ || !is_cluster_time_active()) return;
+  if (!origin_) return;
   transaction.writes.push_back({kClusterTimeKey, encode_record(ClusterTimeRecord{get_time_ms()})});
 }
 

@@ -9,8 +9,6 @@ namespace pagestore {
 // advances with the active controller's monotonic clock, and each term continues from the last
 // transaction of its predecessor. So it stands still without a controller, and no wall clock can
 // make it jump.
-//
-// Until version 8 is active it is the wall clock, by which a controller of version 7 expires.
 class ClusterClock {
  public:
   explicit ClusterClock(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -32,8 +30,7 @@ class ClusterClock {
   };
 
   Scheduler& scheduler_;
-  bool is_loaded_ = false;
-  std::optional<Origin> origin_;
+  std::optional<Origin> origin_;  // Set by load_time.
 };
 
 }  // namespace pagestore

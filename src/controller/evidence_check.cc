@@ -8,7 +8,6 @@
 namespace pagestore {
 namespace {
 
-constexpr uint32_t kFirstVersionWithEvidenceCheck = 8;
 constexpr Duration kLeaderWait = 2s;
 constexpr Duration kCallTimeout = 10s;
 constexpr size_t kConcurrentCheckCount = 64;
@@ -40,11 +39,8 @@ Task<Status> check_shard(const TermContext& context, CheckEvidenceRequest reques
 
 }  // namespace
 
-bool is_evidence_check_active() { return get_active_version() >= kFirstVersionWithEvidenceCheck; }
-
 Task<Status> check_all_evidence(const TermContext& context, DatabaseId database_id,
                                 Lsn shared_lsn) {
-  if (!is_evidence_check_active()) co_return {};
   CO_ASSIGN_OR_RETURN(const LogStatus log,
                       co_await context.call_log_leader(GetLogStatusRequest{database_id},
                                                        context.runtime.get_time() + kLeaderWait));

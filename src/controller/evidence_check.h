@@ -4,10 +4,6 @@
 
 namespace pagestore {
 
-// Returns false until every server knows CheckEvidenceRequest. check_all_evidence then does
-// nothing.
-[[nodiscard]] bool is_evidence_check_active();
-
 // Has the primaries of a database replay its committed log and check the evidence in it. Fails with
 // kUnavailable until every failure up to shared_lsn is final, and so is in the descendants' logs.
 Task<Status> check_all_evidence(const TermContext& context, DatabaseId database_id, Lsn shared_lsn);

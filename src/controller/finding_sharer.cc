@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "controller/layer_read_back.h"
+#include "controller/retention/layer_read_back.h"
 #include "protocol/audit_messages.h"
 #include "storage/format/branch_manifest.h"
 

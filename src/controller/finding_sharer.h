@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "controller/branch_families.h"
+#include "controller/databases/branch_families.h"
 #include "protocol/branch_messages.h"
 #include "protocol/scrub_messages.h"
 

@@ -1,6 +1,6 @@
 #include "controller/manifest_repair.h"
 
-#include "controller/retention_rules.h"
+#include "controller/retention/retention_rules.h"
 #include "integrity/finding_log.h"
 #include "runtime/concurrency.h"
 #include "storage/format/manifest.h"

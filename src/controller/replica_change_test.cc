@@ -4,7 +4,6 @@
 #include "base/metrics.h"
 #include "base/version.h"
 #include "controller/testing/cluster_fixture.h"
-#include "metadata/cluster_version.h"
 #include "tests/hooks/hooks.h"
 
 namespace pagestore {
@@ -17,7 +16,6 @@ class ReplicaChangeTest : public ClusterFixture {
     options_.shard = {};
     options_.controller.warm_replica_reads_per_second = 0;
   }
-  ~ReplicaChangeTest() override { set_active_version(get_program_version()); }
 
   void append_bytes(size_t byte_count) {
     for (const Lsn end_lsn = get_end_lsn() + byte_count; get_end_lsn() < end_lsn;) append_log();
@@ -89,19 +87,6 @@ class ReplicaChangeTest : public ClusterFixture {
   bool read_all_pages() {
     return simulator_.run_task(database_->get_pages(list_keys(), get_end_lsn())).has_value();
   }
-
-  bool read_after_failover_in_outage(uint32_t active_version) {
-    auto& entries = simulator_.get_metadata_store_state().entries;
-    const std::string name = create_flushed_shard();
-    entries.at(kVersionKey).value = encode_record(VersionRecord{active_version});
-    set_active_version(active_version);
-    kill_node(name);
-    begin_outage_after_first_read(name);
-    get_server(name).start();
-    const bool has_succeeded = read_all_pages();
-    EXPECT_EQ(get_active_version(), active_version);
-    return has_succeeded;
-  }
 };
 
 TEST_F(ReplicaChangeTest, ReadIsFastAfterBothReplicasRestartAroundAFlush) {
@@ -115,13 +100,11 @@ TEST_F(ReplicaChangeTest, ReadIsFastAfterBothReplicasRestartWithinOneFlush) {
 }
 
 TEST_F(ReplicaChangeTest, ShardFailsBackFromAPrimaryWithSomeLayers) {
-  EXPECT_TRUE(read_after_failover_in_outage(8));
-}
-
-// An open bug: journal/bugs/bug-degraded-successor-stays-primary.md.
-TEST_F(ReplicaChangeTest, ShardFailsBackFromAPrimaryWithSomeLayersBeforeTheActivation) {
-  const bool has_succeeded = read_after_failover_in_outage(7);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_succeeded), "has_succeeded");
+  const std::string name = create_flushed_shard();
+  kill_node(name);
+  begin_outage_after_first_read(name);
+  get_server(name).start();
+  EXPECT_TRUE(read_all_pages());
 }
 
 TEST_F(ReplicaChangeTest, MigrationOnSuspicionRestoresItsSourceIfTheSuccessorHasSomeLayers) {

@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "controller/testing/cluster_fixture.h"
-#include "log/archive.h"
-#include "log/epoch_starts.h"
+#include "log/archive/archive.h"
+#include "log/archive/epoch_starts.h"
 #include "protocol/retention_messages.h"
 
 namespace pagestore {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/quote.h"
-#include "controller/placement_repair.h"
+#include "controller/placement/placement_repair.h"
 #include "metadata/replaced_name.h"
 
 namespace pagestore {

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "controller/backup_writer.h"
-#include "controller/branch_families.h"
+#include "controller/databases/branch_families.h"
 
 namespace pagestore {
 

@@ -7,8 +7,8 @@
 #include <ranges>
 
 #include "base/metrics.h"
+#include "controller/resharding/split_coordinator.h"
 #include "controller/server_registry.h"
-#include "controller/split_coordinator.h"
 
 namespace pagestore {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hook.h"
-#include "controller/reachability.h"
+#include "controller/health/reachability.h"
 #include "metadata/cluster_version.h"
 #include "metadata/recovery_records.h"
 #include "protocol/admin_messages.h"
@@ -17,8 +17,8 @@ constexpr Duration kConsecutiveIdDuration = 10min;
 constexpr uint64_t kMaxLaterSkipCount = uint64_t{1} << 20;  // After the first skip of a term.
 
 // Decides whether to replace a holder that has not written for silence.
-Task<bool> is_holder_gone(WorkerContext& context, const ControllerOptions& options, TermRecord term,
-                          Duration silence) {
+Task<bool> has_controller_failed(WorkerContext& context, const ControllerOptions& options,
+                                 TermRecord term, Duration silence) {
   const std::string& holder_name = term.node_name;
   if (holder_name.empty()) co_return true;
   // A later incarnation has replaced this process, and is treated like any other holder.
@@ -91,7 +91,7 @@ Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& option
     seen_revision = current->revision;
     const Duration silence = runtime.get_time() - change_time;
     if (!comparator.should_replace_holder(current->record) &&
-        !co_await is_holder_gone(context, options, current->record, silence)) {
+        !co_await has_controller_failed(context, options, current->record, silence)) {
       continue;
     }
     // A controller that was removed while it was paused can have missed an activation.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "controller/catalog_writer.h"
-#include "controller/placer.h"
+#include "controller/placement/placer.h"
 #include "protocol/controller_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"

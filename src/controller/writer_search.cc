@@ -26,18 +26,8 @@ Task<Result<uint64_t>> close_idle_log(const TermContext& context, DatabaseId dat
   CO_RETURN_IF_ERROR(co_await context.writer.confirm_term());
   CO_ASSIGN_OR_RETURN(const auto writer, co_await find_writer_connection(context, {database_id}));
   if (writer.is_connected) co_return make_new_writer_error(database_id, commit_lsn);
-  CO_ASSIGN_OR_RETURN(const WorkerId leader, context.find_log_leader(database_id));
-  const TimePoint deadline = context.runtime.get_time() + kMaxHandlerWait;
-  const CatalogServer* const server = context.catalog.find_server(leader.node_name);
-  if (server == nullptr || *server->record.node.version >= CloseIdleLogRequest::kFirstVersion) {
-    co_return co_await context.call_log_leader(CloseIdleLogRequest{database_id, commit_lsn},
-                                               deadline);
-  }
-  CO_ASSIGN_OR_RETURN(const LogStatus log,
-                      co_await context.call_log_leader(GetLogStatusRequest{database_id}, deadline));
-  if (log.commit_position.lsn != commit_lsn)
-    co_return make_new_writer_error(database_id, commit_lsn);
-  co_return log.commit_position.epoch;
+  co_return co_await context.call_log_leader(CloseIdleLogRequest{database_id, commit_lsn},
+                                             context.runtime.get_time() + kMaxHandlerWait);
 }
 
 }  // namespace pagestore

@@ -11,7 +11,7 @@ Task<Result<GetWriterStatusRequest::Response>> find_writer_connection(
     const TermContext& context, GetWriterStatusRequest request);
 
 // Returns kConflict if the database has a writer, or if its log no longer ends at commit_lsn.
-// Otherwise returns the epoch of CloseIdleLogRequest. A leader of release 0.3.0 is only checked.
+// Otherwise returns the epoch of CloseIdleLogRequest.
 Task<Result<uint64_t>> close_idle_log(const TermContext& context, DatabaseId database_id,
                                       Lsn commit_lsn);
 

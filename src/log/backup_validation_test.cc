@@ -1,7 +1,7 @@
 // The log refuses other WAL than that of its base backup, from any writer.
 #include <gmock/gmock.h>
 
-#include "log/append_validation.h"
+#include "log/leader/append_validation.h"
 #include "postgres/backup_recovery.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/state_keys.h"

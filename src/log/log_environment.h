@@ -5,8 +5,8 @@
 
 #include "base/test_hook.h"
 #include "integrity/finding_log.h"
-#include "log/archive.h"
-#include "log/journal.h"
+#include "log/archive/archive.h"
+#include "log/journal/journal.h"
 #include "log/log_source.h"
 #include "metadata/worker_context.h"
 #include "runtime/byte_semaphore.h"

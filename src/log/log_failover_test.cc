@@ -1,6 +1,6 @@
 // Scripted failures of replicas.
-#include "log/election.h"
-#include "log/journal_end_record.h"
+#include "log/journal/journal_end_record.h"
+#include "log/replication/election.h"
 #include "log/testing/log_scenario.h"
 #include "tests/hooks/hooks.h"
 

@@ -1,7 +1,7 @@
 // Runs logs under seeded random faults. PAGESTORE_FIRST_SEED and PAGESTORE_SEED_COUNT select seeds.
 #include <gtest/gtest.h>
 
-#include "log/journal_end_record.h"
+#include "log/journal/journal_end_record.h"
 #include "log/testing/appointer.h"
 #include "log/testing/log_workload.h"
 #include "tests/hooks/hooks.h"

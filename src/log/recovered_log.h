@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "log/journal_format.h"
+#include "log/journal/journal_format.h"
 #include "log/log_state.h"
 #include "log/packed_ranges.h"
 

@@ -5,7 +5,7 @@
 #include "log/log_environment.h"
 #include "log/payload_format.h"
 #include "log/recovered_log.h"
-#include "log/replication_messages.h"
+#include "log/replication/replication_messages.h"
 #include "log/slot_index.h"
 
 namespace pagestore {
@@ -122,9 +122,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void delete_log();
 
   struct Listeners {
-    Callback on_synced;    // The synced index has advanced, or is_incomplete_on_disk has ended.
-    Callback on_archived;  // The archived index has advanced.
-    Callback on_deposed;   // The promised epoch or the instance has changed.
+    Callback on_synced;     // The synced index has advanced, or is_incomplete_on_disk has ended.
+    Callback on_archived;   // The archived index has advanced.
+    Callback on_step_down;  // The promised epoch or the instance has changed.
   };
   // For the leader on this worker.
   void set_listeners(Listeners listeners) { listeners_ = std::move(listeners); }

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "log/entry_reader.h"
-#include "log/journal_replay.h"
+#include "log/journal/journal_replay.h"
 #include "log/stored_log.h"
 #include "metadata/history_guard.h"
 #include "metadata/replaced_name.h"

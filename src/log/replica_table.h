@@ -3,8 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "log/journal_end_record.h"
-#include "log/leader.h"
+#include "log/journal/journal_end_record.h"
+#include "log/leader/leader.h"
 #include "metadata/recovery_records.h"
 
 namespace pagestore {

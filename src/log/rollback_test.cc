@@ -1,5 +1,5 @@
 // A log with a rolled-back disk continues whole or stops.
-#include "log/journal_end_record.h"
+#include "log/journal/journal_end_record.h"
 #include "log/testing/log_scenario.h"
 
 namespace pagestore::log_testing {

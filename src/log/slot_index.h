@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "log/journal.h"
+#include "log/journal/journal.h"
 #include "log/log_state.h"
 #include "log/packed_ranges.h"
 

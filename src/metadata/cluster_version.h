@@ -21,9 +21,17 @@ struct VersionRecord {
 // Returns kUnsupportedFormat, with the remedy, unless a node of program_version may run.
 Status check_program_version(const VersionRecord& record, uint32_t program_version);
 
-// Checks this program against etcd, and sets the active version of this process. Returns the
-// condition on which that check holds.
+// Activates kMinActiveVersion in the cluster of an earlier release, whose nodes cannot work beside
+// this program. Returns kUnsupportedFormat, and changes nothing, if one of its controllers renews
+// its term meanwhile. object_store is null in tests of one component.
+Task<Status> activate_min_version(Scheduler& scheduler, MetadataStore& store,
+                                  ObjectStore* object_store, Stored<VersionRecord> stored);
+
+// Checks this program against etcd, and sets the active version of this process, to at least
+// kMinActiveVersion. Returns the condition on which that check holds.
 Task<Result<Transaction::Condition>> adopt_cluster_version(MetadataStore& store);
+// The same, but returns the record.
+Task<Result<Stored<VersionRecord>>> adopt_version_record(MetadataStore& store);
 
 // Stores the empty object metadata/versions/VERSION.
 Task<Status> store_version_object(ObjectStore& object_store, uint32_t version);

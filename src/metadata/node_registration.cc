@@ -216,7 +216,7 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
   CO_ASSIGN_OR_RETURN(const auto cluster,
                       co_await load_cluster(runtime, store, registration.object_store, !identity));
   const std::string& uuid = cluster.record.uuid;
-  CO_ASSIGN_OR_RETURN(const auto has_same_version, co_await adopt_cluster_version(store));
+  CO_ASSIGN_OR_RETURN(auto version, co_await adopt_version_record(store));
   CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
   CO_ASSIGN_OR_RETURN(const auto previous, co_await load_record<NodeRecord>(store, key));
   if (previous.revision != 0 && previous.record.role != registration.role) {
@@ -229,6 +229,12 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
   CO_ASSIGN_OR_RETURN(const std::string store_identity_name,
                       co_await check_object_store(runtime, store, registration.object_store, uuid,
                                                   identity || previous.revision != 0));
+  // After the checks above, so that a node with a wrong configuration activates nothing.
+  if (version.record.active_version < kMinActiveVersion) {
+    CO_RETURN_IF_ERROR(
+        co_await activate_min_version(runtime, store, registration.object_store, version));
+    CO_ASSIGN_OR_RETURN(version, co_await adopt_version_record(store));
+  }
   const bool is_new_directory = !identity;
   if (is_new_directory) {
     // Before the directory has the name, so that it stays usable under another one.
@@ -252,7 +258,7 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
       .worker_addresses = registration.worker_addresses,
       .version = get_program_version()};
   Transaction transaction{
-      {{key, previous.revision}, {kClusterKey, cluster.revision}, has_same_version},
+      {{key, previous.revision}, {kClusterKey, cluster.revision}, {kVersionKey, version.revision}},
       {{key, encode_record(node)}, {kRegistrationKey, node.name}}};
   if (node.disk_uuid != previous.record.disk_uuid) {
     CO_RETURN_IF_ERROR(co_await exclude_lost_disks(store, node, transaction));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/test_hook.h"
-
 namespace pagestore {
 namespace {
 
@@ -138,7 +136,7 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
       branch && branch->point.cursor.end_lsn != Lsn{}) {
     route.parent_id = branch->ancestors.back().database_id;
     route.branch_lsn = branch->point.cursor.end_lsn;
-  } else if (*record.archive_end && !is_test_hook_active("defect.route.omit_recovery")) {
+  } else if (*record.archive_end) {
     // The database continues a lost one, but inherits no layer: this LSN is below all WAL.
     route.branch_lsn = Lsn{1};
   }

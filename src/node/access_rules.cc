@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/page_key.h"
-#include "log/replication_messages.h"
+#include "log/replication/replication_messages.h"
 #include "net/client_quota.h"
 #include "protocol/admin_messages.h"
 #include "protocol/archive_messages.h"

@@ -117,7 +117,7 @@ Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
   if (options.disk_cache_mib)
     resources.disk_cache_bytes = *options.disk_cache_mib * kMiB / worker_count;
   RoleOptions& roles = options.role_options;
-  roles.shard.storage.is_short_of_memory = is_heap_above_limit;
+  roles.shard.storage.is_under_memory_pressure = is_heap_above_limit;
   roles.shard.storage.newest_cache.max_open_file_count =
       get_max_descriptor_count() / 4 / worker_count;
   set_client_buffer_limit(resources.memory_bytes / 8);

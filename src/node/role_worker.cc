@@ -3,8 +3,8 @@
 #include "controller/controller.h"
 #include "log/log_worker.h"
 #include "router/stream_server.h"
-#include "shard/progress_relay.h"
-#include "shard/request_relay.h"
+#include "shard/ingest/progress_relay.h"
+#include "shard/peers/request_relay.h"
 
 namespace pagestore {
 namespace {

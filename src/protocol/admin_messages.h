@@ -81,7 +81,7 @@ enum class ServerAction : uint8_t {
   // The next two are not recorded, and return kTimeout until their condition holds.
   kHandOver,    // The server is about to stop, and leads nothing that has another replica.
   kAwaitReady,  // The server is up, and none of its logs is replacing a member.
-  // As kMarkLost, but also if that leaves a log without a quorum. From version 8 on.
+  // As kMarkLost, but also if that leaves a log without a quorum.
   kForceMarkLost,
 };
 

@@ -4,18 +4,17 @@
 
 namespace pagestore {
 
-// From controllers of version 8 on. Like DeleteDatabaseRequest, after a search for a live writer.
+// Like DeleteDatabaseRequest, after a search for a live writer.
 // Returns kConflict if one has connected or appended since.
 struct DeleteIdleDatabaseRequest {
   static constexpr uint16_t kType = 234;
-  static constexpr uint32_t kFirstVersion = 8;
   using Response = EmptyResponse;
 
   DatabaseId database_id = DatabaseId::kNone;
   Lsn commit_lsn;  // At that check.
 };
 
-// To a leader whose program has version 8. Makes it refuse writers with kUnavailable for the rest
+// To the leader. Makes it refuse writers with kUnavailable for the rest
 // of its epoch, or returns kConflict if a writer is connected or the log does not end at
 // commit_lsn.
 //
@@ -24,7 +23,6 @@ struct DeleteIdleDatabaseRequest {
 // writers.
 struct CloseIdleLogRequest {
   static constexpr uint16_t kType = 238;
-  static constexpr uint32_t kFirstVersion = 8;
   using Response = uint64_t;  // The leader's epoch.
 
   DatabaseId database_id = DatabaseId::kNone;

@@ -19,7 +19,7 @@ struct FindManifestCopiesRequest {
   std::vector<ShardManifest> manifests;
 };
 
-// From the controller to a degraded shard worker, from version 8 on. Returns the manifests of its
+// From the controller to a degraded shard worker. Returns the manifests of its
 // primaries with a read that cannot fetch a block.
 struct ListStalledPrimariesRequest {
   static constexpr uint16_t kType = 314;
@@ -28,7 +28,7 @@ struct ListStalledPrimariesRequest {
 
 enum class FileCacheState : uint8_t { kAbsent, kPartial, kComplete };
 
-// Like FindManifestCopiesRequest, from version 8 on. Returns for each manifest the state of each of
+// Like FindManifestCopiesRequest. Returns for each manifest the state of each of
 // its files on the worker's disk, or no states if that lacks the manifest.
 struct GetFileCacheStatesRequest {
   static constexpr uint16_t kType = 315;

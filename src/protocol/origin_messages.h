@@ -4,7 +4,7 @@
 
 namespace pagestore {
 
-// To the active controller. A node of release 0.3.0 answers kPermissionDenied.
+// To the active controller.
 struct GetOriginRequest {
   static constexpr uint16_t kType = 89;
   struct Response {

@@ -7,7 +7,7 @@
 namespace pagestore {
 
 // To any log worker, which answers from memory and changes nothing. The sender decides from the
-// replies of several workers whether it has a lease; see shard/lease_renewer.h.
+// replies of several workers whether it has a lease; see shard/findings/lease_renewer.h.
 struct ReadLeaseRequest {
   static constexpr uint16_t kType = 230;
   // The default value stands for a log of which the worker has no replica.

@@ -17,11 +17,10 @@ struct RecordCursors {
 
 Result<RecordCursors> list_record_cursors(const LogEntry& entry, Lsn lsn);
 
-// To any log replica, from version 8 on. Lets a writer that may not read compare its source with
+// To any log replica. Lets a writer that may not read compare its source with
 // the committed entry at index.
 struct ListRecordCursorsRequest {
   static constexpr uint16_t kType = 233;
-  static constexpr uint32_t kFirstVersion = 8;
   using Response = RecordCursors;
 
   DatabaseId database_id = DatabaseId::kNone;

@@ -54,7 +54,7 @@ struct ScrubRequest {
 };
 
 // To a shard worker. Returns the databases of those shards that it has not scrubbed as their
-// primary, in the pass first_pass_number or later. From version 8 on, a log worker answers it for
+// primary, in the pass first_pass_number or later. A log worker answers it for
 // the logs that it leads, whose shard_id is ShardId::kNone.
 struct ListSkippedDatabasesRequest {
   static constexpr uint16_t kType = 335;

@@ -31,7 +31,6 @@ struct AnnounceWriterRequest {
 // mark ends when the writer reports its close, its last connection closes, or another writer opens.
 struct OpenMarkedWriterRequest {
   static constexpr uint16_t kType = 133;
-  static constexpr uint32_t kFirstVersion = 8;
   using Response = OpenWriterRequest::Response;
 
   DatabaseId database_id = DatabaseId::kNone;

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "integrity/finding_log.h"
-#include "log/append_preparation.h"
-#include "log/append_validation.h"
+#include "log/leader/append_preparation.h"
+#include "log/leader/append_validation.h"
 #include "postgres/transaction_record.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_test_support.h"

@@ -1,8 +1,8 @@
 // Reads the archive of a lost log, and copies its end to the archive of a new database.
 #pragma once
 
-#include "log/archive.h"
-#include "log/epoch_starts.h"
+#include "log/archive/archive.h"
+#include "log/archive/epoch_starts.h"
 #include "log/log_state.h"
 #include "postgres/timestamp.h"
 #include "storage/format/branch_manifest.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/archive.h"
+#include "log/archive/archive.h"
 #include "recovery/pointer_recovery.h"
 #include "storage/format/manifest.h"
 

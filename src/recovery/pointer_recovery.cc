@@ -5,8 +5,8 @@
 
 #include "base/log.h"
 #include "integrity/finding_log.h"
-#include "log/archive.h"
-#include "log/epoch_starts.h"
+#include "log/archive/archive.h"
+#include "log/archive/epoch_starts.h"
 #include "log/payload_format.h"
 #include "recovery/shard_objects.h"
 #include "storage/format/pointer_copy.h"

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "log/append_preparation.h"
-#include "log/archive.h"
-#include "log/epoch_starts.h"
+#include "log/archive/archive.h"
+#include "log/archive/epoch_starts.h"
+#include "log/leader/append_preparation.h"
 #include "simulation/simulator.h"
 #include "storage/format/manifest.h"
 #include "storage/format/pointer_copy.h"
@@ -51,7 +51,7 @@ class PointerRecoveryTest : public testing::Test {
   DatabasePlan plan_{{.id = kDatabaseId}, {{kShardId}}};
 };
 
-// As before version 8 is active.
+// As in the data of releases before version 8.
 TEST_F(PointerRecoveryTest, CopyIsComparedWithTheEpochStarts) {
   ASSERT_TRUE(simulator_.run_task(store_epoch_start(object_store_, kDatabaseId, {2, 6})));
   EXPECT_TRUE(is_copy_adopted());

@@ -91,6 +91,8 @@ Task<Status> start_generation(Runtime& runtime, MetadataStore& store, ObjectStor
       .term = base, .last_database_id = base + choose_skip_count(term_id), .term_id = term_id};
   CO_ASSIGN_OR_RETURN(const StoreIdentityRecord store_identity,
                       co_await write_store_identity(runtime, object_store, backup.cluster_uuid));
+  // The store of an earlier release lacks the object of kMinActiveVersion.
+  CO_RETURN_IF_ERROR(co_await store_version_object(object_store, get_active_version()));
   const std::vector<Transaction::Condition> is_empty{{kClusterKey, 0}};
   for (const Transaction::Write& write : lost_disks) {
     CO_RETURN_IF_ERROR(co_await store.commit({is_empty, {write}}));

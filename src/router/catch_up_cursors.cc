@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/test_hook.h"
-#include "log/append_validation.h"
+#include "log/leader/append_validation.h"
 #include "router/live_cursor.h"
 
 namespace pagestore {

@@ -1,6 +1,6 @@
 #include "router/live_cursor.h"
 
-#include "log/append_validation.h"
+#include "log/leader/append_validation.h"
 
 namespace pagestore {
 

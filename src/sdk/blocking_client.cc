@@ -144,8 +144,7 @@ Result<Writer> Database::open_writer(uint32_t first_timeline) {
   const Session& session = state_->session;
   // The writer works without an announcer, as when the credential files have been removed.
   const auto credentials = Credentials::load_client(session.credential_sources);
-  const bool is_marked = credentials && get_cluster_version(*session.endpoint) >=
-                                            OpenMarkedWriterRequest::kFirstVersion;
+  const bool is_marked = credentials.has_value();
   auto writer = session.runtime->run_task(session.database->open_writer({}, is_marked));
   if (!writer) return convert_error(writer.error());
   const uint64_t marked_epoch = is_marked ? (*writer)->get_epoch() : 0;

@@ -157,10 +157,8 @@ Task<> announce_idle_writer(Runtime& runtime, const WriterState& state) {
 
 Task<Status> open_writer(Session& session, DatabaseState& owner, uint32_t first_timeline,
                          PagestoreWriter& handle, PagestoreCursor& cursor) {
-  const bool is_marked =
-      get_cluster_version(session.endpoint) >= OpenMarkedWriterRequest::kFirstVersion;
-  CO_ASSIGN_OR_RETURN(auto writer, co_await owner.database->open_writer({}, is_marked));
-  const uint64_t marked_epoch = is_marked ? writer->get_epoch() : 0;
+  CO_ASSIGN_OR_RETURN(auto writer, co_await owner.database->open_writer({}, /*is_marked=*/true));
+  const uint64_t marked_epoch = writer->get_epoch();
   cursor = convert_cursor(writer->get_initial_cursor());
   handle.state = session.add_object(std::make_shared<WriterState>(
       session, owner, StreamAppender(std::move(writer), first_timeline), marked_epoch));

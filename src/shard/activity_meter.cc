@@ -55,7 +55,7 @@ Task<> ActivityMeter::sample_replicas(const ShardReplicaTable& replicas, Duratio
       if (previous_entry->first == key) previous = previous_entry->second;
     }
     // Its reads may be waiting for the manifest or the first block. See
-    // controller/shard_failback.h.
+    // controller/placement/shard_failback.h.
     const bool may_be_stalled =
         is_degraded && current.read_count > 0 && lacks_stored_layers(replica);
     if (const bool is_starting = replica.is_starting_secondary();

@@ -2,8 +2,8 @@
 
 #include "client/database.h"
 #include "metadata/worker_context.h"
-#include "shard/fsm_read_limiter.h"
-#include "shard/listing_limiter.h"
+#include "shard/serving/fsm_read_limiter.h"
+#include "shard/serving/listing_limiter.h"
 
 namespace pagestore {
 

@@ -7,8 +7,8 @@
 #include "base/metrics.h"
 #include "base/test_hook.h"
 #include "protocol/progress_relay_messages.h"
-#include "shard/fsm_replay.h"
-#include "shard/repair_sources.h"
+#include "shard/peers/repair_sources.h"
+#include "shard/serving/fsm_replay.h"
 #include "sharding/partition_name.h"
 #include "storage/format/manifest.h"
 
@@ -426,7 +426,7 @@ Task<> ShardReplica::subscribe() {
       request_stream({database_->get_id(), shard_id_, get_info().range,
                       database_->get_map().stripe_size_pages, store_->get_position(),
                       continues_parent_stream_, sources_.accepts_referral(*source), !is_primary_}));
-  tasks.spawn(leave_outranked_source());
+  tasks.spawn(switch_to_preferred_source());
   while (stream_state_ != StreamState::kNone) co_await stream_signal_.wait();
 }
 
@@ -454,7 +454,7 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
   if (stream_state_ == StreamState::kRequested) stream_state_ = StreamState::kOpen;
 }
 
-Task<> ShardReplica::leave_outranked_source() {
+Task<> ShardReplica::switch_to_preferred_source() {
   co_await sources_.wait_for_better_source(source_address_);
   close_stream(/*is_temporary=*/false);
 }

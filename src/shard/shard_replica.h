@@ -5,17 +5,17 @@
 #include "metadata/worker_catalog.h"
 #include "protocol/stream_messages.h"
 #include "runtime/position_waiters.h"
-#include "shard/cache_warmer.h"
 #include "shard/demand_policy.h"
-#include "shard/finding_reporter.h"
-#include "shard/frame_queue.h"
+#include "shard/findings/finding_reporter.h"
+#include "shard/findings/read_lease.h"
+#include "shard/ingest/frame_queue.h"
+#include "shard/ingest/progress_reporter.h"
+#include "shard/ingest/source_selector.h"
+#include "shard/ingest/tail_spool.h"
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
-#include "shard/progress_reporter.h"
-#include "shard/read_lease.h"
+#include "shard/peers/cache_warmer.h"
 #include "shard/replica_phase.h"
-#include "shard/source_selector.h"
-#include "shard/tail_spool.h"
 #include "storage/repair/branch_host.h"
 
 namespace pagestore {
@@ -188,7 +188,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
   bool skip_to_pointer(ManifestPointer pointer);
   Task<> subscribe();
   Task<> request_stream(SubscribeRequest request);
-  Task<> leave_outranked_source();
+  Task<> switch_to_preferred_source();
   void close_stream(bool is_temporary);
   void apply_frame(const StreamFrame& frame, const StreamFrame::Batch* batch);
   void apply_next_frame();

@@ -454,7 +454,8 @@ Task<Status> Maintenance::poll_pointer() {
   const StorageOptions& options = state_.context.options;
   const TimePoint deadline = runtime.get_time() + options.max_flush_age / 4;
   co_await sleep_for(runtime, options.pointer_poll_interval);
-  while (needs_polling() && !state_.is_short_of_memory() && !state_.lacks_retention_images()) {
+  while (needs_polling() && !state_.is_under_memory_pressure() &&
+         !state_.lacks_retention_images()) {
     if (!co_await state_.changed.wait_until(deadline)) break;
   }
   co_return co_await state_.refresh_pointer();

@@ -38,7 +38,7 @@ struct StorageOptions {
   // Requests whose reads have started. Below the limit of one connection, which would stop reading.
   size_t max_running_read_count = 8192;
   // Returns true while the process is about to exceed its memory budget.
-  bool (*is_short_of_memory)() = [] { return false; };
+  bool (*is_under_memory_pressure)() = [] { return false; };
   uint64_t disk_cache_bytes = 32 * kGiB;
   size_t flush_threshold_bytes = 128 * kMiB;  // Of one shard's in-memory layer.
   Duration max_flush_age = 60s;

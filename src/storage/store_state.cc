@@ -472,7 +472,7 @@ void StoreState::finish_insertion() {
   context.trim_caches();
 }
 
-bool StoreState::is_short_of_memory() const {
+bool StoreState::is_under_memory_pressure() const {
   const WriteBuffer& buffer = context.write_buffer;
   return buffered_bytes_ >= context.options.flush_threshold_bytes / 2 || is_tail_dropped() ||
          (buffer.is_nearly_full() && buffer.has_large_share(*this));
@@ -601,11 +601,11 @@ void StoreState::unload_if_idle() {
     return;
   }
   const Lsn expired_lsn = std::min(retention_lsn, get_pointer().prepared_lsn);
-  const Lsn folded_lsn = get_layers()->layers.front().layer->info.folded_lsn;
+  const Lsn gc_cutoff_lsn = get_layers()->layers.front().layer->info.gc_cutoff_lsn;
   const bool is_all_expired =
       std::ranges::all_of(get_layers()->layers, [&](const StoredLayerEntry& entry) {
         const LayerInfo& info = entry.layer->info;
-        return info.max_lsn <= expired_lsn && (!info.barrier_file || info.max_lsn <= folded_lsn);
+        return info.max_lsn <= expired_lsn && (!info.barrier_file || info.max_lsn <= gc_cutoff_lsn);
       });
   versions.unload_manifest();
   is_settled = is_all_expired;

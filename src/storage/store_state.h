@@ -19,8 +19,8 @@ struct QuarantineCheck {
   enum class Stage : uint8_t { kUnchecked, kConfirmed, kRechecked };  // It only advances.
 
   Stage stage = Stage::kUnchecked;
-  Lsn expired_lsn;  // The history below it had expired at the last recheck.
-  Lsn folded_lsn;   // Of the oldest layer at the last recheck.
+  Lsn expired_lsn;    // The history below it had expired at the last recheck.
+  Lsn gc_cutoff_lsn;  // Of the oldest layer at the last recheck.
 };
 
 class StoreState final : public ReadEventSink {
@@ -74,7 +74,7 @@ class StoreState final : public ReadEventSink {
   [[nodiscard]] bool defers_compaction() const {
     return is_sealed && retention_lsn < get_position().lsn;
   }
-  [[nodiscard]] bool is_short_of_memory() const;
+  [[nodiscard]] bool is_under_memory_pressure() const;
   // Returns true if another writer has published images that dependent keys need.
   [[nodiscard]] bool lacks_retention_images() const {
     return get_layers()->is_loaded && versions.get_prepared_lsn() < retention_lsn;

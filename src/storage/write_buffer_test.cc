@@ -184,14 +184,14 @@ TEST_F(WriteBufferTest, PassesOverManyStoresHaveBoundedRate) {
   EXPECT_LE(visits.get_value(), 12'000);
 }
 
-bool is_short_of_memory = false;
+bool is_under_memory_pressure = false;
 
 class CacheTrimmingTest : public StoreFixture {
  protected:
   CacheTrimmingTest()
       : StoreFixture({.cache_directory = "cache",
                       .page_cache_bytes = 4 * kMiB,
-                      .is_short_of_memory = [] { return is_short_of_memory; }}) {}
+                      .is_under_memory_pressure = [] { return is_under_memory_pressure; }}) {}
 
   double count_cached_pages_after(Duration duration) {
     for (const TimePoint end = cluster.simulator.get_time() + duration;
@@ -210,9 +210,9 @@ class CacheTrimmingTest : public StoreFixture {
 TEST_F(CacheTrimmingTest, PageCacheShrinksWhileProcessIsShortOfMemory) {
   write_pages(kPageCount, 1);
   EXPECT_EQ(count_cached_pages_after(0s), kPageCount);
-  is_short_of_memory = true;
+  is_under_memory_pressure = true;
   EXPECT_LT(count_cached_pages_after(100ms), kPageCount / 3);
-  is_short_of_memory = false;
+  is_under_memory_pressure = false;
   EXPECT_EQ(count_cached_pages_after(8s), kPageCount);
 }
 

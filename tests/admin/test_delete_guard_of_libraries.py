@@ -7,11 +7,9 @@ import pytest
 from pagestore import PagestoreError
 
 from tests.admin.test_delete_guard import assert_deletion_is_refused
-from tests.compatibility.test_archive_recovery import extract_fixture
 from tests.faults.recovering import SMALL_CLUSTER
-from tests.support.cluster import Cluster, wait_until
+from tests.support.cluster import wait_until
 from tests.support.log_servers import wait_for_log_servers
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.sdk_driver import SdkDriver
 from tests.support.wal_generator import WalGenerator
 
@@ -113,20 +111,3 @@ def test_later_writer_ends_the_mark_of_one_that_no_leader_saw_exit(cluster, crea
     with create_client(cluster) as client:
         client.open_database("db").open_writer()
     wait_for_deletion(cluster)
-
-
-@open_bug("bug-delete-guard-misses-idle-writer")
-def test_paused_writer_is_found_before_the_activation(tmp_path):
-    extract_fixture("0.2.1", tmp_path)
-    with Cluster(tmp_path / "cluster") as cluster:
-        cluster.start()
-        assert cluster.run_json("node", "list")["active_version"] == 7
-        cluster.run("database", "create", "new", "--shards=1")
-        with SdkDriver(cluster, "new") as driver:
-            driver.run_command("open_writer")
-            pause_driver(driver)
-            for node in cluster.list_nodes("log-server"):
-                cluster.restart_node(node.name)
-            wait_for_log_servers(cluster)
-            result = cluster.run("database", "delete", "new", check=False)
-            check_promise(result.returncode == 1, "the database is deleted under a paused writer")

@@ -1,7 +1,4 @@
-"""A commit with a replication origin, on a cluster that has not activated version 8."""
-
-import subprocess
-from pathlib import Path
+"""A commit with a replication origin, as releases before version 8 have stored it."""
 
 from tests.mount.conftest import require_fuse
 from tests.oracle.conftest import scratch_directory
@@ -10,13 +7,11 @@ from tests.support.compute import Compute
 
 __all__ = ["require_fuse", "scratch_directory"]
 
-ARCHIVE = Path(__file__).parent / "fixtures/0.3.0.tar.zst"
-
 
 def test_page_is_that_of_the_earlier_release_and_passes_verify(scratch_directory):
-    subprocess.run(["tar", "--extract", f"--file={ARCHIVE}"], cwd=scratch_directory, check=True)
     settings = {"track_commit_timestamp": "on"}
-    with Cluster(scratch_directory / "cluster") as cluster:
+    with Cluster(scratch_directory / "cluster", has_hooks=True) as cluster:
+        cluster.activate_hook("defect.state.zero_commit_timestamp")
         cluster.start()
         cluster.run("database", "create", "origin", "--shards=1", "--initdb", "--", "--auth=trust")
         with Compute(cluster, "origin", scratch_directory / "compute") as compute:

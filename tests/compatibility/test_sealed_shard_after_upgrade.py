@@ -1,30 +1,21 @@
 """A cluster of release 0.2.1 whose closed shards have not checked the evidence in their log."""
 
-import pytest
-
 from tests.compatibility.test_archive_recovery import extract_fixture
 from tests.faults.test_quarantine import AlteredDatabase, source, split_first_shard
 from tests.support.cluster import Cluster, wait_until
-from tests.support.open_bugs import check_promise, open_bug
 
 __all__ = ["source"]
 
 
-@pytest.mark.parametrize(
-    "is_activated",
-    [True, pytest.param(False, marks=open_bug("bug-upgrade-serves-page-failed-before-kill"))],
-)
-def test_sealed_shard_refuses_a_contradicted_page(source, tmp_path, is_activated):
+def test_sealed_shard_refuses_a_contradicted_page(source, tmp_path):
     extract_fixture("0.2.1", tmp_path)
     with Cluster(tmp_path / "cluster") as cluster:
         cluster.start("--shard-server-options=idle-timeout=1")
-        assert cluster.run_json("node", "list")["active_version"] == 7
+        assert cluster.run_json("node", "list")["active_version"] == 8
         database = AlteredDatabase(source, cluster)
         lsn = database.append_altered_record()
         split_first_shard(database)
         database.append_wal()
-        if is_activated:
-            cluster.run("version", "activate", "8")
         # A child that is still moving at the kill would open at the restart, and check its log.
         wait_until(
             lambda: cluster.sum_metric("pagestore_shard_open_replicas") == 0,
@@ -34,4 +25,4 @@ def test_sealed_shard_refuses_a_contradicted_page(source, tmp_path, is_activated
         cluster.kill_node(*shard_server_names)
         database.append_evidence()
         cluster.start()
-        check_promise(database.read_page_state(lsn) == "quarantined", "the page is served")
+        assert database.read_page_state(lsn) == "quarantined"

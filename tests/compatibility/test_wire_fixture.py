@@ -69,7 +69,7 @@ def test_damaged_frames_and_payloads_are_refused():
     for content, frame, value_type in list_frames():
         for offset in [*range(HEADER_BYTES), len(content) - 1]:
             damaged = bytearray(content)
-            damaged[offset] ^= 1
+            damaged[offset] ^= 0x80  # The lowest bit would give another valid version.
             with pytest.raises(PagestoreError, match="protocol_version" if offset < 2 else "CRC"):
                 read_frame(io.BytesIO(damaged).read)
         for payload in (frame.payload[:-1], frame.payload + b"\0"):

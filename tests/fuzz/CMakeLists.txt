@@ -4,7 +4,7 @@ add_component(fuzz LIBRARIES pagestore_protocol pagestore_reference CLI11::CLI11
 set(router_sources batch_builder.cc router.cc target_index.cc)
 list(TRANSFORM router_sources PREPEND ${PROJECT_SOURCE_DIR}/src/router/)
 target_sources(wal_fuzz PRIVATE ${router_sources}
-               ${PROJECT_SOURCE_DIR}/src/log/append_validation.cc)
+               ${PROJECT_SOURCE_DIR}/src/log/leader/append_validation.cc)
 target_link_libraries(http_fuzz PRIVATE pagestore_http)
 # pagestore_wal_server would add all three roles.
 file(GLOB wal_server_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/wal_server/*.cc)

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "log/append_validation.h"
+#include "log/leader/append_validation.h"
 #include "postgres/block_change.h"
 #include "postgres/wal_chunker.h"
 #include "postgres/wal_decoder.h"

@@ -16,15 +16,6 @@ foreach(seed 3773 9872 34403 42619 64767 66083 11009675)
   add_test(NAME simulated_seed.${seed} COMMAND simulate_cluster --first-seed ${seed} --seed-count 1)
 endforeach()
 
-# Expected failures of the open bugs in journal/bugs/bug-seeds-after-last-fix.md. A change of a
-# server can shift their traces. The second seed of each run moves the first into a child process.
-foreach(seed 11015727 11029930 11033530 11036266 11042821 11044683 11048920 11051447)
-  add_test(NAME simulated_open_seed.${seed}
-           COMMAND simulate_cluster --first-seed ${seed} --seed-count 2 --jobs 2)
-  set_tests_properties(simulated_open_seed.${seed} PROPERTIES
-                       PASS_REGULAR_EXPRESSION "seed ${seed}: (recovery: timeout|crash)")
-endforeach()
-
 # Each test ends at the first seed that exposes its planted defect.
 foreach(defect
     controller.decide_split_outside_log controller.write_without_term

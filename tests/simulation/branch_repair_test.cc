@@ -429,7 +429,7 @@ class RandomBranchRepairTest : public BranchRepairTest, public testing::WithPara
 
   // Returns true if the logs have all history from the start of a layer of member on.
   static bool has_log(const Member& member, const storage::LayerInfo& layer) {
-    const Lsn last_lsn = std::max(layer.max_lsn, layer.folded_lsn);
+    const Lsn last_lsn = std::max(layer.max_lsn, layer.gc_cutoff_lsn);
     Lsn shared_lsn = kMaxLsn;
     for (const Member* owner = &member; owner != nullptr && shared_lsn > layer.start_lsn;
          owner = owner->parent) {

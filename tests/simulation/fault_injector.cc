@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/journal_end_record.h"
+#include "log/journal/journal_end_record.h"
 #include "metadata/records.h"
 
 namespace pagestore::simulation {

@@ -3,7 +3,7 @@
 
 #include "postgres/wal_test_support.h"
 #include "protocol/audit_messages.h"
-#include "shard/read_lease.h"
+#include "shard/findings/read_lease.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {

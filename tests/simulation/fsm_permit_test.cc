@@ -3,7 +3,7 @@
 
 #include "postgres/free_space_map.h"
 #include "postgres/wal_test_support.h"
-#include "shard/fsm_read_limiter.h"
+#include "shard/serving/fsm_read_limiter.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {

@@ -21,7 +21,7 @@ from struct import Struct
 
 from .errors import ErrorCode, PagestoreError
 
-PROTOCOL_VERSION = 8
+PROTOCOL_VERSION = 9
 FORK_ID_LAYOUT = Struct("=IIIB3x")
 PAGE_KEY_LAYOUT = Struct("=IIIB3xI")
 FORK_SIZE_LAYOUT = Struct("=I?3x")

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/test_hook.h"
 #include "base/version.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/state_file.h"
@@ -153,9 +154,10 @@ void StateDecoder::set_commit_timestamps(const TransactionEnd& end,
   constexpr const Slru& kSlru = kCommitTimestampSlru;
   std::array<uint8_t, kCommitTimestampSize> entry;
   // Without the origin's timestamp, a primary stores the commit time. Stock redo stores the 0, and
-  // so do the routers of version 7.
+  // so did the releases before version 8.
   const bool has_origin_timestamp =
-      end.origin && (end.origin->timestamp != 0 || get_active_version() < 8);
+      end.origin &&
+      (end.origin->timestamp != 0 || is_test_hook_active("defect.state.zero_commit_timestamp"));
   store(entry.data(), has_origin_timestamp ? end.origin->timestamp : end.timestamp);
   store(&entry[sizeof(int64_t)], record_.origin_id);
   for (const uint32_t id : transaction_ids) {

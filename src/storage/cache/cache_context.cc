@@ -43,7 +43,7 @@ void CacheContext::retire(std::shared_ptr<const void> object) {
 }
 
 void CacheContext::trim_caches() {
-  const bool is_short = options.is_short_of_memory();
+  const bool is_short = options.is_under_memory_pressure();
   if (!is_short && cache_trimmer_.get_fraction() == 1) return;
   const TimePoint now = runtime.get_time();
   if (!cache_trimmer_.update_fraction(is_short, now)) return;

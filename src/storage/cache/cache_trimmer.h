@@ -18,10 +18,10 @@ class CacheTrimmer {
       : step_(std::min(kMaxStep, kMaxStepBytes / std::max<double>(budget_bytes, 1))) {}
 
   // Returns true if the fraction has changed.
-  bool update_fraction(bool is_short_of_memory, TimePoint now) {
+  bool update_fraction(bool is_under_memory_pressure, TimePoint now) {
     if (now < next_step_time_) return false;
     next_step_time_ = now + kStepInterval;
-    const double change = is_short_of_memory ? -step_ : step_ / kRecoveryDivisor;
+    const double change = is_under_memory_pressure ? -step_ : step_ / kRecoveryDivisor;
     const double previous =
         std::exchange(fraction_, std::clamp(fraction_ + change, kMinFraction, 1.0));
     return fraction_ != previous;

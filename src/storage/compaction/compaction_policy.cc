@@ -93,7 +93,7 @@ std::optional<MergeWindow> choose_fullest_window(std::span<const LayerSummary> l
 
 // Assumes that the history is spread evenly over the layer's LSNs.
 double estimate_expired_share(const LayerInfo& info, Lsn cutoff_lsn) {
-  const Lsn first_lsn = std::max({info.min_lsn - 1, info.start_lsn, info.folded_lsn});
+  const Lsn first_lsn = std::max({info.min_lsn - 1, info.start_lsn, info.gc_cutoff_lsn});
   if (cutoff_lsn <= first_lsn) return 0;
   if (cutoff_lsn >= info.max_lsn) return 1;
   return static_cast<double>(cutoff_lsn - first_lsn) / (info.max_lsn - first_lsn);
@@ -142,7 +142,7 @@ std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange ran
         layer.info.history_bytes > 0 && needs_fsm_entries(layers, layer.info, cutoff_lsn);
     summary.has_overdue_barrier =
         unix_time_ms >= oldest.creation_time_ms + options.barrier_reclaim_interval / 1ms &&
-        layer.barriers->has_barrier(oldest.folded_lsn, cutoff_lsn);
+        layer.barriers->has_barrier(oldest.gc_cutoff_lsn, cutoff_lsn);
     // A rewrite would free nothing while the layer is shared, and give each idle branch a copy.
     if (*layer.info.origin) {
       summary.expired_bytes = 0;

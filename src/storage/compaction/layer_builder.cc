@@ -48,11 +48,12 @@ class LayerBuilder {
       : state_(state), context_(state.context), job_(std::move(job)), layers_(*state.get_layers()) {
     describe_layer();
     const MergeRules rules = make_rules();
-    if (rules.includes_oldest_layer) layer_.info.folded_lsn = rules.cutoff_lsn;
+    if (rules.includes_oldest_layer) layer_.info.gc_cutoff_lsn = rules.cutoff_lsn;
     // Only the log restores the history, barriers and duplicates that an input has dropped.
     if (!job_.replayed_layers || job_.is_replay_partial) {
       for (const StoredLayerEntry& entry : job_.stored_inputs) {
-        layer_.info.folded_lsn = std::max(layer_.info.folded_lsn, entry.layer->info.folded_lsn);
+        layer_.info.gc_cutoff_lsn =
+            std::max(layer_.info.gc_cutoff_lsn, entry.layer->info.gc_cutoff_lsn);
       }
     }
     MergeInput input(state.identity.range, state.identity.stripe_size_pages);
@@ -243,7 +244,7 @@ class LayerBuilder {
     std::optional<Future<Result<Buffer>>> read = std::exchange(next_reads_[index], std::nullopt);
     if (!read) read = start_read();
     Result<Buffer> blocks = co_await *read;
-    if (blocks && !blocks->empty() && !context_.options.is_short_of_memory()) {
+    if (blocks && !blocks->empty() && !context_.options.is_under_memory_pressure()) {
       next_reads_[index] = start_read();
     }
     co_return blocks;

@@ -41,7 +41,7 @@ struct MergeJob {
   std::vector<OmittedKey> omitted_keys;         // Of that input; sorted.
   // Further inputs with every piece of the same entries. Their barriers replace the input's.
   std::optional<std::vector<LayerPtr>> replayed_layers;
-  bool is_replay_partial = false;  // They lack the pieces up to the input's folded_lsn.
+  bool is_replay_partial = false;  // They lack the pieces up to the input's gc_cutoff_lsn.
 };
 
 // Writes the merged layer to the disk cache, and returns it, or null if it is empty. The shard's

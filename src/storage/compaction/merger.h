@@ -55,7 +55,7 @@ class Merger {
   Merger(const StorageOptions& options, MergeRules rules, MergeInput input)
       : image_delta_count_(options.image_delta_count),
         step_bytes_(options.merge_step_bytes),
-        max_element_bytes_(options.is_short_of_memory() ? step_bytes_ : SIZE_MAX),
+        max_element_bytes_(options.is_under_memory_pressure() ? step_bytes_ : SIZE_MAX),
         rules_(std::move(rules)),
         input_(std::move(input)),
         encoder_(options),

@@ -38,7 +38,7 @@ struct LayerInfoV2 {
   uint64_t end_index = 0;
   Lsn min_lsn;
   Lsn max_lsn;
-  Lsn folded_lsn;
+  Lsn gc_cutoff_lsn;
   uint64_t live_bytes = 0;
   uint64_t history_bytes = 0;
   uint64_t creation_time_ms = 0;
@@ -173,7 +173,7 @@ Manifest upgrade_manifest(ManifestV3 old) {
                                .end_index = layer.end_index,
                                .min_lsn = layer.min_lsn,
                                .max_lsn = layer.max_lsn,
-                               .folded_lsn = layer.folded_lsn,
+                               .gc_cutoff_lsn = layer.gc_cutoff_lsn,
                                .live_bytes = layer.live_bytes,
                                .history_bytes = layer.history_bytes,
                                .creation_time_ms = layer.creation_time_ms,

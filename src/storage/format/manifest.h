@@ -44,8 +44,8 @@ struct LayerInfo {
   Lsn min_lsn = kMaxLsn;
   Lsn max_lsn;
   // Nonzero if a merge that included the oldest layer has dropped the history below this LSN.
-  Lsn folded_lsn;
-  // The bytes of pieces up to folded_lsn and of imported pages, and those of all other pieces.
+  Lsn gc_cutoff_lsn;
+  // The bytes of pieces up to gc_cutoff_lsn and of imported pages, and those of all other pieces.
   uint64_t live_bytes = 0;
   uint64_t history_bytes = 0;
   uint64_t creation_time_ms = 0;
@@ -54,8 +54,8 @@ struct LayerInfo {
   // A later layer can have their resolutions.
   uint64_t unresolved_fsm_entry_count = 0;
   // A second copy of the images that the log cannot reproduce once retention relies on them: those
-  // of dependent keys, and of keys that inherit through a copy barrier at or above folded_lsn. Only
-  // a repair reads it. Absent in an orphan, and in a layer of version 3 or lower.
+  // of dependent keys, and of keys that inherit through a copy barrier at or above gc_cutoff_lsn.
+  // Only a repair reads it. Absent in an orphan, and in a layer of version 3 or lower.
   std::optional<std::vector<FileInfo>> duplicate_files;
   // A job that creates no images has left a long series of deltas, so a compaction rewrites it.
   bool lacks_images = false;

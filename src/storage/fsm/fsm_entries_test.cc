@@ -20,7 +20,7 @@ StorageOptions make_options(size_t outline_bytes, bool has_chain_budget = true) 
   StorageOptions options = make_tiny_options();
   if (!has_chain_budget) {
     options.chain_buffer_bytes = 0;
-    options.is_short_of_memory = [] { return true; };
+    options.is_under_memory_pressure = [] { return true; };
   }
   options.fsm_index_bytes = outline_bytes;
   options.flush_threshold_bytes = 256 * kKiB;

@@ -81,7 +81,8 @@ Task<Status> read_all_entries(StorageContext& context, std::span<LayerRead> read
         [&, account](size_t index) { return read_entries(context, reads[index], account); });
   };
   // Waits for permits delay the recovery after an outage.
-  if (!context.options.is_short_of_memory()) co_return co_await run_reads(reads.size(), nullptr);
+  if (!context.options.is_under_memory_pressure())
+    co_return co_await run_reads(reads.size(), nullptr);
   {
     ChainBudget::Account account(context.chain_budget);
     CO_RETURN_IF_ERROR(co_await run_reads(reads.size(), &account));

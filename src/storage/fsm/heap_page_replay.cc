@@ -131,7 +131,7 @@ Task<> load_jobs_together(StoreState& state, std::span<ReplayJob> jobs) {
 Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
   // Each further batch waits for the thread pool, which delays the recovery after an outage.
   if (batch.chain_bytes > state.context.chain_budget.get_max_batch_bytes() &&
-      state.context.options.is_short_of_memory()) {
+      state.context.options.is_under_memory_pressure()) {
     co_return {};
   }
   ReplayJob& job = batch.remaining_jobs.front();
@@ -160,7 +160,7 @@ Task<> release_permit_on_stall(StorageContext& context, std::span<const ReplayJo
     const auto previous_count = count_loaded_jobs();
     co_await sleep_for(context.runtime, kStallCheckInterval);
     if (count_loaded_jobs() == previous_count && context.disk_cache.get_fetch_count() > 0 &&
-        context.chain_budget.has_spare_bytes() && !context.options.is_short_of_memory()) {
+        context.chain_budget.has_spare_bytes() && !context.options.is_under_memory_pressure()) {
       permit.reset();
     }
     if (permit) continue;

@@ -25,9 +25,9 @@ class ChainBudgetTest : public StoreFixture, public ::testing::WithParamInterfac
   ChainBudgetTest()
       : StoreFixture({.cache_directory = make_tiny_options().cache_directory,
                       .chain_buffer_bytes = kMiB,
-                      .is_short_of_memory = [] { return is_short_of_memory; },
+                      .is_under_memory_pressure = [] { return is_under_memory_pressure; },
                       .image_delta_count = 1'000'000}) {
-    is_short_of_memory = false;
+    is_under_memory_pressure = false;
   }
 
   Task<Status> check_page(PageKey key) {
@@ -58,7 +58,7 @@ class ChainBudgetTest : public StoreFixture, public ::testing::WithParamInterfac
     return cluster.simulator.run_task(std::move(result));
   }
 
-  static inline bool is_short_of_memory = false;
+  static inline bool is_under_memory_pressure = false;
   int64_t peak_heap_growth_bytes = 0;
   const ScopedTestHook compaction_hold{"hold.storage.compaction"};
   TestReplica& replica = cluster.add_primary();
@@ -80,7 +80,7 @@ TEST_P(ChainBudgetTest, ConcurrentReadsSucceedWithBoundedMemory) {
 
 TEST_P(ChainBudgetTest, ReplayOfHeapPagesHoldsOnlySomeOfTheirChains) {
   constexpr BlockNumber kReplayedPageCount = 128;
-  is_short_of_memory = true;
+  is_under_memory_pressure = true;
   write_layers(kReplayedPageCount);
   std::vector<PageVersion> versions(kReplayedPageCount);
   for (BlockNumber block = 0; block < kReplayedPageCount; ++block) {
@@ -114,7 +114,7 @@ TEST_F(ChainBudgetTest, ReadsOfLockedUncachedPageWaitWithoutReadingBlocks) {
   std::optional lock(
       cluster.simulator.run_task(state.reader.acquire_replay_lock(make_key(0), get_last_lsn())));
   const CounterIncrease block_reads(metrics.block_reads);
-  is_short_of_memory = true;  // Prevents a hedge.
+  is_under_memory_pressure = true;  // Prevents a hedge.
   Future<Status> status = start_task(runtime, tasks, check_page(make_key(0)));
   run_for(1s);
   EXPECT_FALSE(status.is_ready());

@@ -33,7 +33,7 @@ class ReadContext : public CacheContext {
  private:
   // Holders that lack only CPU time finish by themselves. Those that wait for a read may not.
   [[nodiscard]] bool should_renew_chain_permit() const {
-    return options.is_short_of_memory() && disk_cache.get_fetch_count() == 0 &&
+    return options.is_under_memory_pressure() && disk_cache.get_fetch_count() == 0 &&
            disk_cache.get_pending_io_duration() < ChainBudget::kPermitLifetime;
   }
 };

@@ -679,7 +679,7 @@ Task<Status> VersionReader::gather_in_turn(const LayerSet& layers, VersionRead& 
 
 bool VersionReader::can_start_hedge() const {
   return context_.hedged_chain_count < kMaxHedgedChainCount &&
-         context_.chain_budget.has_spare_bytes() && !context_.options.is_short_of_memory() &&
+         context_.chain_budget.has_spare_bytes() && !context_.options.is_under_memory_pressure() &&
          context_.runtime.get_backlog_duration() < kMaxHedgeBacklog &&
          !(miss_queue && miss_queue->is_device_busy());
 }

@@ -116,7 +116,7 @@ TEST_F(ImageRepairTest, SecondRepairKnowsThatImagesOfAnExpiredCopyHaveNoDuplicat
   run_for(2 * cluster.options.barrier_reclaim_interval);
   ASSERT_EQ(get_manifest().layers.size(), 1);
   const LayerInfo compacted_layer = get_manifest().layers.front();
-  ASSERT_EQ(compacted_layer.folded_lsn, retention_lsn);
+  ASSERT_EQ(compacted_layer.gc_cutoff_lsn, retention_lsn);
 
   const ScopedTestHook hook("hold.storage.compaction");
   get_objects().erase(compacted_layer.get_name());

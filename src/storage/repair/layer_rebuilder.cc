@@ -107,9 +107,9 @@ Task<Status> LayerRebuilder::replay_log(LayerInfo info, Lsn next_start_lsn,
                                         const BarrierSet* stored_barriers) {
   const LayerOrigin origin =
       info.origin->value_or(LayerOrigin{DatabaseId::kNone, info.start_index, info.end_index});
-  // The entries of an ancestor can continue after the branch point. Up to folded_lsn, they can have
-  // barriers that a compaction has dropped with the pieces that they hide.
-  const Lsn last_lsn = *info.origin ? std::max(info.max_lsn, info.folded_lsn) : kMaxLsn;
+  // The entries of an ancestor can continue after the branch point. Up to gc_cutoff_lsn, they can
+  // have barriers that a compaction has dropped with the pieces that they hide.
+  const Lsn last_lsn = *info.origin ? std::max(info.max_lsn, info.gc_cutoff_lsn) : kMaxLsn;
   const Status status = co_await replay_section(
       {origin.database_id, origin.start_index, origin.end_index, info.start_lsn, last_lsn});
   auto* const host = dynamic_cast<BranchHost*>(&state_.host);
@@ -124,15 +124,15 @@ Task<Status> LayerRebuilder::replay_log(LayerInfo info, Lsn next_start_lsn,
 Task<Status> LayerRebuilder::replay_inherited_log(BranchHost& host, LayerInfo info,
                                                   Lsn next_start_lsn,
                                                   const BarrierSet* stored_barriers) {
-  // Up to folded_lsn, the layer can have had barriers above max_lsn, which a compaction has
+  // Up to gc_cutoff_lsn, the layer can have had barriers above max_lsn, which a compaction has
   // dropped.
   const Lsn last_lsn = info.end_index > kInheritedLogIndex
                            ? kMaxLsn
-                           : std::max(info.max_lsn, std::min(info.folded_lsn, next_start_lsn));
+                           : std::max(info.max_lsn, std::min(info.gc_cutoff_lsn, next_start_lsn));
   CO_ASSIGN_OR_RETURN(InheritedLog log, co_await host.find_inherited_log(info.start_lsn, last_lsn));
   Lsn start_lsn = info.start_lsn;
   if (log.start_lsn > start_lsn) {
-    start_lsn = std::max(log.start_lsn, info.folded_lsn);
+    start_lsn = std::max(log.start_lsn, info.gc_cutoff_lsn);
     if (stored_barriers == nullptr || start_lsn >= info.max_lsn) {
       co_return make_error(ErrorCode::kLsnTooOld, "no ancestor's log has the history up to lsn={}",
                            log.start_lsn);
@@ -230,7 +230,7 @@ bool LayerRebuilder::can_hold_copied_bases(const Layer& layer, bool needs_single
   const std::vector<Barrier> stored_copies = layers.get_copies(kMaxLsn);
   return std::ranges::any_of(list_copies(), [&](const Barrier& copy) {
     const bool has_duplicates =
-        copy.lsn >= layer.info.folded_lsn &&
+        copy.lsn >= layer.info.gc_cutoff_lsn &&
         std::ranges::binary_search(stored_copies, copy.lsn, {}, &Barrier::lsn);
     return !(needs_single_image && has_duplicates) &&
            can_hold_copied_base(layers, layer.info, copy);

@@ -35,7 +35,7 @@ void append_duplicates(std::vector<StoredFile>& files, const LayerPtr& layer, Ls
 bool starts_in_history(const LayerInfo& layer, const ReleasedHistory& history) {
   const Lsn first_lsn = std::max(layer.start_lsn, history.log_start_lsn);
   const bool reaches_log = layer.end_index > kInheritedLogIndex ||
-                           std::max(layer.max_lsn, layer.folded_lsn) >= history.log_start_lsn;
+                           std::max(layer.max_lsn, layer.gc_cutoff_lsn) >= history.log_start_lsn;
   return reaches_log && first_lsn >= history.first_lsn && first_lsn <= history.last_lsn;
 }
 

@@ -41,8 +41,8 @@ Task<Result<bool>> is_false_alarm(StoreState& state, LayerSetPtr layers, FailedK
 }
 
 // A compaction of the oldest layer can remove the database copies that have kept an entry.
-Lsn get_folded_lsn(const LayerSet& layers) {
-  return layers.layers.empty() ? Lsn{} : layers.layers.front().layer->info.folded_lsn;
+Lsn get_gc_cutoff_lsn(const LayerSet& layers) {
+  return layers.layers.empty() ? Lsn{} : layers.layers.front().layer->info.gc_cutoff_lsn;
 }
 
 Lsn get_expired_lsn(const StoreState& state) {
@@ -152,14 +152,14 @@ bool needs_quarantine_recheck(const StoreState& state) {
   return !layers.quarantine->failed_keys.empty() &&
          (state.quarantine_check.stage != kRechecked ||
           state.quarantine_check.expired_lsn < get_expired_lsn(state) ||
-          state.quarantine_check.folded_lsn < get_folded_lsn(layers));
+          state.quarantine_check.gc_cutoff_lsn < get_gc_cutoff_lsn(layers));
 }
 
 Task<Status> recheck_quarantine(StoreState& state, uint64_t term) {
   CO_RETURN_IF_ERROR(co_await state.load_layers());
   const QuarantinePtr previous = state.get_layers()->quarantine;
   const Lsn expired_lsn = get_expired_lsn(state);
-  const Lsn folded_lsn = get_folded_lsn(*state.get_layers());
+  const Lsn gc_cutoff_lsn = get_gc_cutoff_lsn(*state.get_layers());
   CO_RETURN_IF_ERROR(co_await remove_foreign_failures(state, term));
   // A page of a copied database is unreadable until the entry of its source has been removed.
   for (size_t removed_count = 1; removed_count > 0;) {
@@ -169,7 +169,7 @@ Task<Status> recheck_quarantine(StoreState& state, uint64_t term) {
     state.host.on_failures_changed();
   }
   state.quarantine_check.expired_lsn = expired_lsn;
-  state.quarantine_check.folded_lsn = folded_lsn;
+  state.quarantine_check.gc_cutoff_lsn = gc_cutoff_lsn;
   if (previous == state.get_layers()->quarantine) co_return {};
   state.notify_change();
   co_return co_await restore_dependent_images(state, term);

@@ -1,0 +1,50 @@
+// The slots of the cache, and the choice of the pages that leave it.
+#pragma once
+
+#include "compute/cache/page_evictor.h"
+
+namespace pagestore::compute {
+
+// Must outlive its RelationFiles.
+class PageCache {
+ public:
+  // blocks never grows beyond capacity_bytes. A write fails after waiting timeout for a slot.
+  PageCache(CacheContext context, BlockFile& blocks, uint64_t capacity_bytes, Duration timeout);
+
+  [[nodiscard]] const CacheContext& get_context() const { return context_; }
+  [[nodiscard]] BlockNumber get_read_ahead_limit() const;
+
+  // After a success of either, add_page may be called once before the caller suspends.
+  [[nodiscard]] bool try_free_slot();
+  Task<Status> wait_for_slot();
+  void add_page(CacheEntry& entry, Buffer bytes);
+  // entry has been written, and needs no slot.
+  void add_zero_page(CacheEntry& entry) { evictor_.schedule_comparison(entry); }
+
+  // Returns consecutive pages that have no written entry.
+  Task<Result<std::vector<Buffer>>> fetch_pages(PageKey first_key, BlockNumber page_count);
+  void spawn_task(Task<> task) { tasks_.spawn(std::move(task)); }
+
+ private:
+  [[nodiscard]] size_t count_free_slots() const {
+    return slot_count_ - blocks_.get_used_bytes() / kPageSize;
+  }
+  void start_evictions();
+  Task<> evict_batch(std::vector<EntrySnapshot> batch);
+
+  const CacheContext context_;
+  BlockFile& blocks_;
+  const size_t slot_count_;
+  const size_t reserve_count_;  // Eviction runs while fewer slots are free or about to be.
+  const Duration timeout_;
+  LastWrittenLsns last_written_lsns_;
+  EntryQueue fetched_entries_;
+  EntryQueue written_entries_;
+  size_t evicting_count_ = 0;
+  Signal eviction_finished_;
+  Semaphore slot_mutex_;
+  PageEvictor evictor_{context_, last_written_lsns_};
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::compute

@@ -1,0 +1,207 @@
+#include "compute/cache/relation_file.h"
+
+#include "compute/cache/page_cache.h"
+#include "compute/metrics.h"
+#include "fuse/read_ahead.h"
+
+namespace pagestore::compute {
+namespace {
+
+// The kernel repeats a failed read at once. That attempt gets the same error without a second wait.
+constexpr Duration kFailureValidity = 200ms;
+constexpr BlockNumber kMaxFetchSize = 64;
+// The kernel requests fewer blocks unless it has seen sequential reads itself.
+constexpr BlockNumber kMinSequentialReadSize = 4;
+
+bool is_not_logged(const PageSource& source) {
+  const auto* residual = std::get_if<ResidualPtr>(&source);
+  return residual != nullptr && (*residual)->get_cause() == ResidualCause::kNotLogged;
+}
+
+}  // namespace
+
+RelationFile::RelationFile(PageCache& cache, const postgres::ForkSegment& segment,
+                           BlockNumber block_count)
+    : MutableContent(cache.get_context().scheduler, block_count * kPageSize,
+                     cache.get_context().on_loss),
+      cache_(cache),
+      segment_(segment),
+      truncation_bound_(cache.get_context().store.get_truncation_bound()) {}
+
+// Redo changes pages of a free space map that PostgreSQL never writes. The kernel caches halves of
+// pages, and could join those of two versions, which fails the data checksum.
+bool RelationFile::needs_direct_writes() const {
+  const bool has_checksums = cache_.get_context().invalidate_content != nullptr;
+  return is_unlogged_ || (has_checksums && segment_.fork_id.fork == Fork::kFsm);
+}
+
+bool RelationFile::exceeds_quota() const {
+  // A logged relation can have a few empty pages that are in no record.
+  constexpr size_t kMinBuildPageCount = 64;
+  return (is_unlogged_ || not_logged_count_ >= kMinBuildPageCount) &&
+         !cache_.get_context().local_space.has_room(0);
+}
+
+Reply<> RelationFile::check_write(uint64_t offset, ByteSpan bytes) const {
+  if (!is_unlogged_) return {};
+  return check_quota(cache_.get_context().local_space, offset, bytes);
+}
+
+CacheEntry* RelationFile::find_entry(BlockNumber block, const PageSource& source) {
+  const auto entry = entries_.find(block);
+  return entry != entries_.end() && entry->second.source == source ? &entry->second : nullptr;
+}
+
+std::vector<std::pair<PageKey, PageSource>> RelationFile::list_unexplained_pages() const {
+  std::vector<std::pair<PageKey, PageSource>> pages;
+  if (is_unlogged_) return pages;
+  for (const auto& [block, entry] : entries_) {
+    const auto* residual = std::get_if<ResidualPtr>(&entry.source);
+    if (residual != nullptr && (*residual)->get_cause() == ResidualCause::kUnexplained)
+      pages.emplace_back(get_key(block), entry.source);
+  }
+  return pages;
+}
+
+void RelationFile::set_source(CacheEntry& entry, PageSource source) {
+  entry.unlink();
+  if (is_not_logged(entry.source)) --not_logged_count_;
+  if (is_not_logged(source)) ++not_logged_count_;
+  entry.source = std::move(source);
+}
+
+void RelationFile::remove_entry(CacheEntry& entry) {
+  set_source(entry, ZeroPage());
+  entries_.erase(entries_.find(entry.block));
+}
+
+CacheEntry& RelationFile::reset_written_entry(BlockNumber block) {
+  CacheEntry& entry = entries_.try_emplace(block, *this, block).first->second;
+  set_source(entry, ZeroPage{++write_count_});
+  entry.is_written = true;
+  entry.awaits_first_read = false;
+  entry.comparison_count = 0;
+  return entry;
+}
+
+// An added page needs an entry: the store can still have one from before a truncation.
+void RelationFile::change_block_count(BlockNumber old_count, BlockNumber new_count) {
+  if (new_count < old_count) truncation_bound_ = cache_.get_context().store.get_truncation_bound();
+  while (!entries_.empty() && entries_.rbegin()->first >= new_count)
+    remove_entry(entries_.rbegin()->second);
+  for (BlockNumber block = old_count; block < new_count; ++block) {
+    CacheEntry& entry = reset_written_entry(block);
+    if (!is_unlogged_) cache_.add_zero_page(entry);
+  }
+}
+
+Task<Status> RelationFile::write_block(BlockNumber block, Buffer bytes) {
+  if (is_unlogged_) {
+    BlockFile& blocks = cache_.get_context().local_space.get_blocks();
+    co_await blocks.wait_for_backlog();
+    CacheEntry& entry = reset_written_entry(block);
+    set_source(entry, blocks.add_block(std::move(bytes)));
+  } else if (bytes == get_zero_page()) {
+    cache_.add_zero_page(reset_written_entry(block));
+  } else {
+    CO_RETURN_IF_ERROR(co_await cache_.wait_for_slot());
+    cache_.add_page(reset_written_entry(block), std::move(bytes));
+  }
+  co_return {};
+}
+
+Task<Result<std::vector<Buffer>>> RelationFile::read_blocks(BlockNumber first_block,
+                                                            BlockNumber block_count) {
+  get_metrics().read_pages.Increment(block_count);
+  const BlockRange range{first_block, first_block + block_count};
+  start_fetches(range);
+  std::vector<Task<Result<Buffer>>> reads;
+  for (BlockNumber block = range.first; block < range.end; ++block) {
+    CacheEntry& entry = entries_.at(block);
+    entry.was_read = !std::exchange(entry.awaits_first_read, false);
+    reads.push_back(read_entry(block, entry.source, entry.is_written));
+  }
+  start_read_ahead(range);
+  std::vector<Buffer> pages;
+  for (Result<Buffer>& page :
+       co_await wait_for_all(cache_.get_context().scheduler, std::move(reads))) {
+    CO_ASSIGN_OR_RETURN(pages.emplace_back(), std::move(page));
+  }
+  co_return pages;
+}
+
+Task<Result<Buffer>> RelationFile::read_entry(BlockNumber block, PageSource source,
+                                              bool is_written) {
+  const PageKey key = get_key(block);
+  if (is_written)
+    co_return co_await read_written_page(cache_.get_context(), key, std::move(source));
+  if (const auto* fetch = std::get_if<FetchPtr>(&source)) {
+    auto& [first_block, finished, pages] = **fetch;
+    if (!pages) co_await finished.wait();
+    if (*pages) co_return (**pages)[key.block - first_block];
+    if (is_transient(pages->error().code)) co_return Failure(pages->error());
+  } else if (auto page = co_await BlockFile::read_block(std::get<BlockPtr>(source))) {
+    co_return page;
+  }
+  // The slot is damaged, or the store has refused some page of the fetch.
+  if (CacheEntry* entry = find_entry(block, source)) remove_entry(*entry);
+  CO_ASSIGN_OR_RETURN(const std::vector<Buffer> pages, co_await cache_.fetch_pages(key, 1));
+  co_return pages.front();
+}
+
+void RelationFile::start_read_ahead(BlockRange read) {
+  if (read.end - read.first < kMinSequentialReadSize) return;
+  const BlockNumber max_block_count = cache_.get_read_ahead_limit();
+  const auto is_cached = [this](BlockNumber block) { return entries_.contains(block); };
+  const BlockNumber window_end =
+      read.end + fuse::count_read_ahead_blocks(read.first, max_block_count, is_cached);
+  const BlockNumber chunk_size = std::clamp<BlockNumber>(max_block_count / 2, 1, kMaxFetchSize);
+  for (BlockNumber first = read.end; first < size_ / kPageSize;) {
+    const BlockNumber end =
+        std::min<uint64_t>((first / chunk_size + 1) * chunk_size, size_ / kPageSize);
+    if (end > window_end) return;
+    if (!is_cached(end - 1)) start_fetches({first, end});
+    first = end;
+  }
+}
+
+void RelationFile::start_fetches(BlockRange range) {
+  for (BlockNumber first = range.first, end = 0; first < range.end;
+       first = std::max(end, first + 1)) {
+    if (entries_.contains(first)) continue;
+    const auto fetch =
+        std::make_shared<Fetch>(get_key(first).block, Signal(cache_.get_context().scheduler));
+    for (end = first; end < std::min(range.end, first + kMaxFetchSize); ++end) {
+      const auto [entry, is_new] = entries_.try_emplace(end, *this, end);
+      if (!is_new) break;
+      set_source(entry->second, fetch);
+      entry->second.awaits_first_read = true;
+    }
+    cache_.spawn_task(run_fetch(shared_from_this(), {first, end}, fetch));
+  }
+}
+
+// self keeps the file alive. A write or a truncation during the fetch replaces the entry's source.
+Task<> RelationFile::run_fetch([[maybe_unused]] std::shared_ptr<RelationFile> self,
+                               BlockRange range, FetchPtr fetch) {
+  const auto& pages = fetch->pages.emplace(
+      co_await cache_.fetch_pages(get_key(range.first), range.end - range.first));
+  fetch->finished.notify_all();
+  if (!pages && is_transient(pages.error().code)) {
+    co_await sleep_for(cache_.get_context().scheduler, kFailureValidity);
+  } else if (!pages) {
+    // A refusal can need no request. The caller of start_fetches then still needs the entries.
+    co_await yield_to_io(cache_.get_context().scheduler);
+  }
+  for (BlockNumber block = range.first; block < range.end; ++block) {
+    CacheEntry* entry = find_entry(block, fetch);
+    if (entry == nullptr) continue;
+    if (pages && cache_.try_free_slot()) {
+      cache_.add_page(*entry, (*pages)[block - range.first]);
+    } else {
+      remove_entry(*entry);
+    }
+  }
+}
+
+}  // namespace pagestore::compute

@@ -1,0 +1,69 @@
+// One segment file of a relation: the store's pages, except for those that have an entry.
+#pragma once
+
+#include <map>
+
+#include "compute/cache/cache_entry.h"
+#include "compute/files/file_content.h"
+#include "postgres/data_directory.h"
+
+namespace pagestore::compute {
+
+class PageCache;
+
+class RelationFile final : public MutableContent,
+                           public std::enable_shared_from_this<RelationFile> {
+ public:
+  // The file starts with the store's first block_count pages of segment. From then on its size is
+  // local, because the WAL does not record every extension.
+  RelationFile(PageCache& cache, const postgres::ForkSegment& segment, BlockNumber block_count);
+
+  // Keeps the pages of later writes within the quota instead of the cache.
+  void mark_unlogged() { is_unlogged_ = true; }
+
+  [[nodiscard]] bool needs_direct_writes() const override;
+  [[nodiscard]] bool exceeds_quota() const override;
+  [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override;
+
+  [[nodiscard]] const postgres::ForkSegment& get_segment() const { return segment_; }
+  [[nodiscard]] PageKey get_key(BlockNumber block) const {
+    return make_page_key(segment_.fork_id,
+                         segment_.segment_number * postgres::kBlocksPerSegment + block);
+  }
+  // Before this LSN, the store can have pages that a truncation or a removal has since discarded.
+  [[nodiscard]] Lsn get_truncation_bound() const { return truncation_bound_; }
+  // Returns the entry of block if it still has source.
+  [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
+  // Returns the logged pages whose last comparison has had ResidualCause::kUnexplained.
+  [[nodiscard]] std::vector<std::pair<PageKey, PageSource>> list_unexplained_pages() const;
+  // Also removes entry from its queue.
+  void set_source(CacheEntry& entry, PageSource source);
+  void remove_entry(CacheEntry& entry);
+
+ private:
+  struct BlockRange {
+    BlockNumber first = 0;
+    BlockNumber end = 0;
+  };
+
+  Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber first_block,
+                                                BlockNumber block_count) override;
+  Task<Status> write_block(BlockNumber block, Buffer bytes) override;
+  void change_block_count(BlockNumber old_count, BlockNumber new_count) override;
+
+  CacheEntry& reset_written_entry(BlockNumber block);
+  void start_fetches(BlockRange range);
+  void start_read_ahead(BlockRange read);
+  Task<> run_fetch(std::shared_ptr<RelationFile> self, BlockRange range, FetchPtr fetch);
+  Task<Result<Buffer>> read_entry(BlockNumber block, PageSource source, bool is_written);
+
+  PageCache& cache_;
+  const postgres::ForkSegment segment_;
+  Lsn truncation_bound_;
+  bool is_unlogged_ = false;
+  size_t not_logged_count_ = 0;  // Of residuals with that cause.
+  uint64_t write_count_ = 0;
+  std::map<BlockNumber, CacheEntry> entries_;
+};
+
+}  // namespace pagestore::compute

@@ -1,0 +1,69 @@
+// Files that exist only in the cache directory.
+#pragma once
+
+#include "compute/files/file_content.h"
+
+namespace pagestore::compute {
+
+class LocalFile : public MutableContent {
+ public:
+  using Loader = std::function<Task<Result<Bytes>>()>;
+
+  LocalFile(Scheduler& scheduler, BlockFile& storage, const LossHandler& on_loss)
+      : MutableContent(scheduler, 0, on_loss), storage_(storage), load_mutex_(scheduler, 1) {}
+
+  // Gives an empty file size bytes, which the first read takes from load_content. A read of a block
+  // beyond the loaded ones fails, unless it has been written.
+  void set_loader(uint64_t size, Loader load_content);
+  // Has no effect after its first success.
+  Task<Status> load_blocks();
+
+  [[nodiscard]] bool needs_direct_writes() const override { return false; }
+
+ private:
+  Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber first_block,
+                                                BlockNumber block_count) final;
+  Task<Status> write_block(BlockNumber block, Buffer bytes) final;
+  void change_block_count(BlockNumber old_count, BlockNumber new_count) final;
+
+  BlockFile& storage_;
+  absl::btree_map<BlockNumber, BlockPtr> blocks_;
+  BlockNumber loadable_block_count_ = 0;  // The other missing blocks are zeros.
+  Loader load_content_;
+  Semaphore load_mutex_;
+};
+
+// A temporary relation, or a file of a sort or a hash join.
+class TemporaryFile final : public LocalFile {
+ public:
+  TemporaryFile(Scheduler& scheduler, const LocalSpace& space, const LossHandler& on_loss)
+      : LocalFile(scheduler, space.get_blocks(), on_loss), space_(space) {}
+
+  [[nodiscard]] bool needs_direct_writes() const override { return true; }
+  [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override {
+    return check_quota(space_, offset, bytes);
+  }
+
+ private:
+  const LocalSpace& space_;
+};
+
+// A file of SavedFiles. A write fails at once if its result could not be saved.
+class CheckedFile final : public LocalFile {
+ public:
+  using WriteCheck = std::function<Reply<>(uint64_t offset, ByteSpan bytes)>;
+
+  CheckedFile(Scheduler& scheduler, BlockFile& storage, const LossHandler& on_loss,
+              WriteCheck check_write)
+      : LocalFile(scheduler, storage, on_loss), check_write_(std::move(check_write)) {}
+
+  [[nodiscard]] bool needs_direct_writes() const override { return true; }
+  [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override {
+    return check_write_(offset, bytes);
+  }
+
+ private:
+  const WriteCheck check_write_;
+};
+
+}  // namespace pagestore::compute

@@ -1,0 +1,70 @@
+// The data directory of one server, with its cache and its mount.
+#pragma once
+
+#include "compute/cache_directory.h"
+#include "compute/files/data_directory.h"
+#include "compute/files/local_file.h"
+#include "compute/size_limit_settings.h"
+
+namespace pagestore::compute {
+
+class MountedDirectory {
+ public:
+  // saved_files is null for a replica. After a call of on_failure, the object must be destroyed
+  // before the event loop polls again.
+  MountedDirectory(const ComputeContext& context, const CacheFiles& files, ServerWal& wal,
+                   SavedFiles* saved_files, const StartupState& state,
+                   const MutableContent::LossHandler& on_failure);
+
+  // Moves the content of startup_path into the directory, and mounts it.
+  Task<Status> mount_files(std::filesystem::path startup_path,
+                           std::vector<DeferredFile> deferred_files);
+
+  void set_postmaster_id(pid_t process_id) { directory_.set_postmaster_id(process_id); }
+  [[nodiscard]] SizeLimitSettings& get_size_limit_settings() { return *size_limit_settings_; }
+  [[nodiscard]] FileTree& get_tree() { return tree_; }
+  [[nodiscard]] const CacheContext& get_cache_context() const { return cache_.get_context(); }
+  // Returns true if postmaster.pid states that the server accepts connections.
+  Task<bool> is_server_ready();
+  Task<std::optional<uint16_t>> find_server_port();
+  Task<Buffer> read_control_file() { return read_file_start(postgres::kControlFilePath); }
+  // Returns true if no server has got as far as changing pg_control, which precedes any WAL.
+  Task<bool> has_initial_control_file();
+  // Enforces the quota and updates the gauges. Call it every few milliseconds.
+  Status check_state();
+
+ private:
+  [[nodiscard]] CacheContext make_cache_context(uint16_t major_version, bool has_checksums,
+                                                const MutableContent::LossHandler& on_failure);
+  std::shared_ptr<LocalFile> add_local_file(const std::string& path);
+  Task<Status> import_files(std::filesystem::path startup_path);
+  // Returns the first block, or an empty buffer for a missing file.
+  Task<Buffer> read_file_start(std::string_view path);
+  Task<> load_deferred_files();
+  Lsn select_leased_lsn(Lsn max_lsn);
+  void record_expired_history(Lsn retention_lsn);
+  Task<> release_free_space();
+
+  const ComputeContext& context_;
+  const Lsn start_lsn_;
+  const Buffer control_file_;
+  BlockFile page_blocks_;
+  BlockFile local_blocks_;
+  BlockFile state_blocks_;
+  LocalSpace local_space_;
+  ServerWal& wal_;
+  SavedFiles* const saved_files_;
+  DatabaseStore store_;
+  PageCache cache_;
+  FileTree tree_;
+  RelationCatalog catalog_;
+  TemplateCheck template_check_;
+  DataDirectory directory_;
+  std::vector<std::shared_ptr<LocalFile>> unloaded_files_;
+  const std::shared_ptr<SizeLimitSettings> size_limit_settings_ =
+      std::make_shared<SizeLimitSettings>();
+  std::unique_ptr<fuse::Session> session_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::compute

@@ -1,0 +1,187 @@
+#include "compute/startup/start_check.h"
+
+#include "base/parse_number.h"
+#include "client/follower_mark.h"
+#include "compute/archive_mode.h"
+#include "compute/files/mounted_directory.h"
+#include "compute/files/path_rules.h"
+#include "compute/postgres_command.h"
+#include "compute/startup/hba_check.h"
+#include "compute/startup/listener_check.h"
+#include "compute/wal/received_wal.h"
+#include "postgres/state/detached_configuration.h"
+#include "postgres/state/restored_settings.h"
+#include "postgres/version_layouts.h"
+#include "wal_server/timelines.h"
+
+namespace pagestore::compute {
+namespace {
+
+Result<std::string> read_setting(const ChildProcess& process, const fuse::FileOwner& owner) {
+  Result<std::string> output = process.wait_for_output();
+  if (output) return output;
+  return make_error(ErrorCode::kInvalidArgument, "PostgreSQL cannot start as user_id={}: {}",
+                    owner.user_id, output.error().message);
+}
+
+// PostgreSQL checks these only after it has begun to start.
+Status check_state_settings(const postgres::SettingValues& values, const ComputeFiles& saved,
+                            size_t prepared_count) {
+  const auto slot_count = static_cast<size_t>(std::ranges::count_if(
+      saved.files, [](const auto& file) { return file.path.starts_with(kSlotDirectory); }));
+  const std::string& wal_level = values.at("wal_level");
+  if (wal_level == "minimal" || (slot_count > 0 && wal_level != "logical")) {
+    return make_error(ErrorCode::kInvalidArgument, "wal_level={} is too low: {}", wal_level,
+                      slot_count > 0 ? "the database has a logical replication slot"
+                                     : "the log needs replica or logical");
+  }
+  for (const auto& [name, used_count] : {std::pair("max_replication_slots", slot_count),
+                                         std::pair("max_prepared_transactions", prepared_count)}) {
+    if (parse_number<size_t>(values.at(name)).value_or(0) >= used_count) continue;
+    return make_error(ErrorCode::kInvalidArgument, "{}={} is too low: the database has {}", name,
+                      values.at(name), used_count);
+  }
+  return {};
+}
+
+// A copy inherits no mark, so it has one only if the source's WAL has been appended to the copy.
+bool replaces_source(const ComputeFiles& saved, const WalPosition& position) {
+  return has_source_mark(saved) || has_follower_mark(saved, position.active_writer_epoch);
+}
+
+// The source's applications would otherwise continue with other settings and access rules.
+Status check_source_configuration(const std::filesystem::path& config_file,
+                                  const std::string& mount_point) {
+  // The paths are compared as text, because this thread serves the mount.
+  const auto default_file = std::filesystem::absolute(mount_point) / "postgresql.conf";
+  if (config_file.lexically_normal() != default_file.lexically_normal()) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the import has no postgresql.conf of its source, which had another config_file "
+      "than that of its data directory, as on Debian. Give every compute and replica the source's "
+      "files with `-- -c config_file=FILE`, or FILE=/dev/null for the defaults");
+}
+
+}  // namespace
+
+Task<Result<bool>> check_database_and_program(const ComputeContext& context,
+                                              std::vector<std::string> command) {
+  Database& database = context.database;
+  const fuse::FileOwner& owner = context.options.owner;
+  command.insert(command.end(), {"-c", "config_file=/dev/null"});
+  CO_ASSIGN_OR_RETURN(const ChildProcess option_check, start_setting_query(command, "port", owner));
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
+  if (position.cursor.end_lsn == Lsn{} || position.pending_backup) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "database '{}' has no consistent PostgreSQL cluster; create it with "
+                         "--initdb, or import a base backup and append its WAL",
+                         database.get_route().name);
+  }
+  CO_RETURN_IF_ERROR(co_await context.host.read_checkpoint(position.cursor.end_lsn));
+  CO_RETURN_IF_ERROR(check_program_version(command.front(), position.cursor.major_version));
+  CO_RETURN_IF_ERROR(read_setting(option_check, owner));
+  if (context.options.is_read_only) co_return false;
+  CO_ASSIGN_OR_RETURN(const auto writers, co_await database.announce_compute(0));
+  // open_first_writer refuses a connected follower.
+  if (writers.has_other_writer) co_return true;
+  CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
+  if (has_follower_mark(files, position.active_writer_epoch))
+    CO_RETURN_IF_ERROR(co_await check_source_has_shut_down(context, position.cursor));
+  co_return writers.has_predecessor || replaces_source(files, position);
+}
+
+Task<Status> check_source_has_shut_down(const ComputeContext& context,
+                                        postgres::WalCursor log_end) {
+  if (context.options.replaces_other_writer) co_return {};
+  // A compute can have failed between its timeline switch and the removal of the mark.
+  if (wal_server::select_own_timeline(context.options.cluster_uuid,
+                                      context.database.get_route().database_id,
+                                      log_end.timeline) == log_end.timeline)
+    co_return {};
+  CO_ASSIGN_OR_RETURN(const auto checkpoint,
+                      co_await context.host.read_checkpoint(log_end.end_lsn));
+  // Only a shutdown checkpoint is its own redo point.
+  if (checkpoint.redo_lsn == log_end.last_record_lsn) co_return {};
+  co_return make_error(
+      ErrorCode::kConflict,
+      "database '{}' follows a source, and its log ends at lsn={} without that server's shutdown "
+      "checkpoint, so it can lack commits. Shut the source down cleanly, and append its pg_wal "
+      "with "
+      "`wal append`. If the source is lost, pass --replace-writer. For a copy, use a branch",
+      context.database.get_route().name, log_end.end_lsn);
+}
+
+Task<Status> check_configuration(const ComputeContext& context,
+                                 const CacheDirectory& cache_directory,
+                                 std::vector<std::string> command) {
+  CO_ASSIGN_OR_RETURN(const CacheFiles files,
+                      co_await cache_directory.create_files(context.runtime));
+  CO_ASSIGN_OR_RETURN(const LogStatus log_status, co_await context.database.get_log_status());
+  const postgres::WalCursor& cursor = log_status.cursor;
+  CO_ASSIGN_OR_RETURN(const auto writer,
+                      postgres::DataDirectoryWriter::create_private(
+                          cache_directory.get_startup_path(), cursor.major_version));
+  const postgres::RestorePoint point{cursor.end_lsn, cursor.timeline, std::time(nullptr), true};
+  CO_ASSIGN_OR_RETURN(const StartupState state,
+                      co_await context.host.restore_state(writer, cursor.end_lsn, point));
+  std::error_code error;
+  const auto prepared_count = static_cast<size_t>(std::distance(
+      std::filesystem::directory_iterator(writer.get_directory() / "pg_twophase", error), {}));
+  CO_ASSIGN_OR_RETURN(const bool lacks_main_file,
+                      postgres::lacks_main_file_of_source(writer.get_directory()));
+  CO_RETURN_IF_ERROR(write_hba_check_directory(writer, state.control_file));
+  std::vector<ChildProcess> queries;  // Their destructors block, so the mount must end first.
+  ReceivedWal wal(context.runtime, context.database, cursor, cursor.end_lsn);
+  CO_ASSIGN_OR_RETURN(const ComputeFiles saved, co_await context.database.get_compute_files());
+  // No writer has this epoch, so the log would refuse a save.
+  SavedFiles saved_files(context.runtime, context.database, UINT64_MAX, cursor.segment_size, saved);
+  MountedDirectory directory(context, files, wal, &saved_files, state,
+                             [](const Error& /*error*/) {});
+  CO_RETURN_IF_ERROR(co_await directory.mount_files(writer.get_directory(), {}));
+  CO_RETURN_IF_ERROR(co_await check_archive_mode(context, command));
+  // For the last, PostgreSQL checks combinations of settings and loads shared_preload_libraries.
+  std::vector<std::string> names{"port",
+                                 "listen_addresses",
+                                 "unix_socket_directories",
+                                 "hba_file",
+                                 "config_file",
+                                 "wal_level",
+                                 "max_replication_slots",
+                                 "max_prepared_transactions",
+                                 "shared_memory_size"};
+  const std::string_view parser_setting =
+      postgres::get_layouts(cursor.major_version).hba_parser_setting;
+  if (!parser_setting.empty()) names.emplace(names.begin(), parser_setting);
+  for (const std::string& name : names) {
+    CO_ASSIGN_OR_RETURN(auto query, start_setting_query(command, name, context.options.owner));
+    queries.push_back(std::move(query));
+  }
+  postgres::SettingValues values;
+  for (size_t index = 0; index < names.size(); ++index) {
+    while (!queries[index].has_exited()) co_await sleep_for(context.runtime, 1ms);
+    CO_ASSIGN_OR_RETURN(values[names[index]], read_setting(queries[index], context.options.owner));
+  }
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await context.database.get_wal_position());
+  if (lacks_main_file && replaces_source(saved, position))
+    CO_RETURN_IF_ERROR(
+        check_source_configuration(values["config_file"], context.options.mount_point));
+  CO_RETURN_IF_ERROR(check_state_settings(values, saved, prepared_count));
+  std::vector<std::string> hba_settings{"hba_file=" + values["hba_file"]};
+  if (!parser_setting.empty())
+    hba_settings.push_back(
+        fmt::format("{}={}", parser_setting, values[std::string(parser_setting)]));
+  // The file can be on the mount, which this thread serves.
+  CO_ASSIGN_OR_RETURN(auto hba_check, start_hba_check(context, command.front(), hba_settings));
+  queries.push_back(std::move(hba_check));
+  while (!queries.back().has_exited()) co_await sleep_for(context.runtime, 1ms);
+  CO_RETURN_IF_ERROR(
+      read_hba_check_result(queries.back(), values["hba_file"], context.options.owner));
+  const ListenSettings settings{parse_number<uint16_t>(values["port"]).value_or(0),
+                                values["listen_addresses"], values["unix_socket_directories"]};
+  const bool is_port_of_predecessor =
+      !mark_port(context.database.get_route().database_id, cursor.system_identifier, settings.port)
+           .is_open();
+  co_return check_listeners(settings, is_port_of_predecessor);
+}
+
+}  // namespace pagestore::compute

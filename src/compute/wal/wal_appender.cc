@@ -1,0 +1,101 @@
+#include "compute/wal/wal_appender.h"
+
+#include "base/test_hook.h"
+#include "compute/files/file_content.h"
+#include "compute/metrics.h"
+
+namespace pagestore::compute {
+namespace {
+
+using postgres::kWalPageSize;
+
+constexpr size_t kMaxUnacknowledgedBytes = 32 * kMiB;
+constexpr size_t kKeptAcknowledgedBytes = 4 * kMiB;
+
+}  // namespace
+
+WalAppender::WalAppender(Scheduler& scheduler, Database& database, Writer& writer,
+                         SavedFiles& saved_files, const postgres::WalCursor& cursor,
+                         ByteSpan last_page, std::function<void(const Error&)> on_failure)
+    : scheduler_(scheduler),
+      writer_(writer),
+      saved_files_(saved_files),
+      on_failure_(std::move(on_failure)),
+      start_cursor_(cursor),
+      reader_(scheduler, database),
+      skips_wait_(is_test_hook_active("defect.compute.acknowledge_before_append")),
+      parser_(cursor, last_page, transactions_),
+      sent_lsn_(cursor.end_lsn),
+      acknowledged_lsn_(cursor.end_lsn),
+      waiters_(scheduler) {
+  std::array<uint8_t, kWalPageSize> page{};
+  std::ranges::copy(last_page, page.begin());
+  keep_pages(cursor.end_lsn - last_page.size(), Buffer::copy_from(page));
+}
+
+Task<Status> WalAppender::write_bytes(Lsn lsn, Buffer pages) {
+  CO_RETURN_IF_ERROR(status_);
+  if (Result<std::vector<ParsedChunk>> chunks = parser_.parse_write(lsn, pages)) {
+    for (ParsedChunk& chunk : *chunks) tasks_.spawn(append_chunk(std::move(chunk)));
+    keep_pages(lsn, pages);
+    co_await writer_.wait_for_capacity(kMaxUnacknowledgedBytes);
+  } else {
+    record_failure(chunks.error());
+  }
+  co_return status_;
+}
+
+Task<> WalAppender::append_chunk(ParsedChunk chunk) {
+  if (!status_) co_return;
+  const TimePoint send_time = scheduler_.get_time();
+  sent_lsn_ = chunk.end_lsn;
+  const Result<Lsn> result =
+      co_await writer_.append(WalChunk{.start_lsn = chunk.start_lsn, .bytes = chunk.bytes});
+  if (!result) co_return record_failure(result.error());
+  acknowledged_lsn_ = std::max(acknowledged_lsn_, chunk.end_lsn);
+  confirmation_time_ = std::max(confirmation_time_, send_time);
+  waiters_.notify_through(acknowledged_lsn_);
+  get_metrics().appended_bytes.Increment(static_cast<double>(chunk.bytes.size()));
+}
+
+Task<Status> WalAppender::sync_writes() {
+  if (status_ && acknowledged_lsn_ < sent_lsn_ && !is_defect_enabled(skips_wait_))
+    co_await waiters_.wait(sent_lsn_);
+  if (const auto record = parser_.find_incomplete_record(); record && status_) {
+    const Status status = co_await saved_files_.save_incomplete_record(*record);
+    if (!status) record_failure(status.error());
+  }
+  co_return status_;
+}
+
+void WalAppender::record_failure(const Error& error) {
+  if (!status_) return;
+  status_ = Failure(error);
+  on_failure_(error);
+  waiters_.fail_all();
+}
+
+void WalAppender::keep_pages(Lsn lsn, const Buffer& pages) {
+  for (size_t offset = 0; offset < pages.size(); offset += kWalPageSize) {
+    recent_pages_[lsn + offset] = pages.get_slice(offset, kWalPageSize);
+  }
+  const Lsn first_kept_lsn =
+      acknowledged_lsn_ - std::min(acknowledged_lsn_.value, kKeptAcknowledgedBytes);
+  recent_pages_.erase(recent_pages_.begin(), recent_pages_.lower_bound(first_kept_lsn));
+}
+
+// PostgreSQL reads a prepared transaction from the WAL until the next checkpoint.
+Lsn WalAppender::get_oldest_needed_lsn(Lsn first_lsn) const {
+  return std::max(transactions_.get_oldest_lsn(), first_lsn);
+}
+
+Task<Result<Buffer>> WalAppender::read_page(Lsn page_lsn, bool allows_gaps) {
+  if (const auto entry = recent_pages_.find(page_lsn); entry != recent_pages_.end())
+    co_return entry->second;
+  if (page_lsn + kWalPageSize > acknowledged_lsn_) co_return get_zero_page();
+  co_return co_await (allows_gaps
+                          ? reader_.read_page_with_gaps(start_cursor_, page_lsn, kWalPageSize)
+                          : reader_.read_wal(page_lsn, kWalPageSize));
+}
+
+}  // namespace pagestore::compute

@@ -1,0 +1,380 @@
+#include "log/archive/journal_cleaner.h"
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "log/entry_reader.h"
+#include "metadata/history_guard.h"
+#include "protocol/stream_messages.h"
+#include "runtime/concurrency.h"
+
+namespace pagestore {
+namespace {
+
+Counter& uncached_upload_bytes = get_counter(
+    "log_archive_uncached_bytes_total", "Bytes of entries that uploads have read from a journal.");
+
+constexpr size_t kMaxConcurrentUploadsPerLog = 6;
+// Bounds how long one call keeps other callers waiting while the log keeps growing.
+constexpr size_t kMaxAddedUploadCount = 32;
+constexpr Duration kUploadPollInterval = 10ms;
+// Without progress for this long, a replica no longer relies on the leader's archiving.
+constexpr Duration kArchiveStallTimeout = 3s;
+constexpr size_t kMaxConcurrentEvacuations = 32;
+constexpr uint64_t kMaxReadBackSegmentCount = 16;
+// The journal grows until copies are at most about this fraction of what it writes.
+constexpr size_t kInverseCopyFraction = 4;
+// Above the TailLimits of a closed shard.
+constexpr uint64_t kMaxShortTailEntryCount = 64;
+constexpr uint64_t kMaxShortTailBytes = 256 * kKiB;
+
+Task<Status> upload_and_notify(ReplicaPtr replica, uint64_t first_index, uint64_t last_index,
+                               Signal& completion_signal) {
+  Status status = co_await upload_object(std::move(replica), first_index, last_index);
+  completion_signal.notify_all();
+  co_return status;
+}
+
+// A second archiver would read and upload the same entries again, and slow the first one further.
+Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
+  LogEnvironment& environment = replica.get_environment();
+  while (replica.get_archived_index() < index &&
+         replica.count_bytes(replica.get_archived_index(), replica.get_commit_index()) >=
+             environment.options.archive_object_bytes &&
+         environment.runtime.get_time() < replica.get_archive_time() + kArchiveStallTimeout) {
+    co_await sleep_for(environment.runtime, kUploadPollInterval);
+  }
+}
+
+}  // namespace
+
+Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t last_index) {
+  LogEnvironment& environment = replica->get_environment();
+  const Semaphore::Permit permit = co_await environment.upload_permits.acquire();
+  std::vector<Buffer> payloads;
+  LogPosition last_position;
+  while (last_position.index < last_index) {
+    if (last_index > replica->get_commit_index()) {
+      co_return make_error(ErrorCode::kUnavailable, "the replica has left the log");
+    }
+    CO_ASSIGN_OR_RETURN(
+        std::vector<StoredEntry> entries,
+        co_await read_journal_entries(replica, first_index + payloads.size(), last_index));
+    last_position = entries.back().summary.get_position();
+    for (StoredEntry& entry : entries) {
+      const LogPosition& position = entry.summary.get_position();
+      if (replica->has_entry(position) &&
+          replica->get_slot(position.index).cached_payload.expired()) {
+        uncached_upload_bytes.Increment(static_cast<double>(entry.payload.size()));
+      }
+      payloads.push_back(std::move(entry.payload));
+    }
+    if (last_position.index < last_index) co_await yield_to_io(environment.runtime);
+  }
+  co_return co_await environment.archive.write_object(replica->get_database_id(), last_position,
+                                                      std::move(payloads));
+}
+
+bool is_archived_elsewhere(const Replica& replica) {
+  const LogDelegation& delegation = replica.get_delegation();
+  if (delegation.secondary_source.empty()) return false;
+  if (delegation.leader_archives) return !is_route_leader(replica);
+  return delegation.secondary_source != replica.get_environment().context.node.name;
+}
+
+// An upload starts as soon as its entries are committed, while they are still cached.
+Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
+  struct Upload {
+    uint64_t last_index = 0;
+    Future<Status> status;
+  };
+  LogEnvironment& environment = replica->get_environment();
+  const size_t object_bytes = environment.options.archive_object_bytes;
+  const Semaphore::Permit permit = co_await replica->get_archive_mutex().acquire();
+  const uint64_t first_commit_index = replica->get_commit_index();
+  Signal completion_signal(environment.runtime);
+  TaskGroup tasks;
+  std::deque<Upload> uploads;
+  Status status;
+  size_t added_count = 0;
+  const bool was_archived_elsewhere = is_archived_elsewhere(*replica);
+  while (true) {
+    const bool is_replaced = !was_archived_elsewhere && is_archived_elsewhere(*replica);
+    const uint64_t commit_index = replica->get_commit_index();
+    const uint64_t index =
+        std::max(replica->get_archived_index(), uploads.empty() ? 0 : uploads.back().last_index);
+    if (status && !is_replaced && uploads.size() < kMaxConcurrentUploadsPerLog &&
+        index < commit_index && first_commit_index <= commit_index) {
+      const bool is_required =
+          index < first_commit_index &&
+          replica->count_bytes(index, first_commit_index) > max_remaining_bytes;
+      if (is_required || (replica->count_bytes(index, commit_index) >= object_bytes &&
+                          added_count++ < kMaxAddedUploadCount)) {
+        const uint64_t last_index = replica->find_batch_end(
+            index + 1, std::min(commit_index, environment.archive.get_directory_end(index + 1)),
+            object_bytes);
+        uploads.push_back({last_index, start_task(environment.runtime, tasks,
+                                                  upload_and_notify(replica, index + 1, last_index,
+                                                                    completion_signal))});
+        continue;
+      }
+    }
+    if (uploads.empty() && is_replaced) {
+      co_return make_error(ErrorCode::kUnavailable, "another replica now archives database_id={}",
+                           replica->get_database_id());
+    }
+    if (uploads.empty()) co_return status;
+    if (!uploads.front().status.is_ready()) {
+      co_await completion_signal.wait_until(environment.runtime.get_time() + kUploadPollInterval);
+      continue;
+    }
+    if (status) status = co_await uploads.front().status;
+    if (status) replica->advance_archived_index(uploads.front().last_index);
+    uploads.pop_front();
+  }
+}
+
+bool is_route_leader(const Replica& replica) {
+  const DatabaseRoute* route = replica.find_route();
+  return route != nullptr && route->log.is_leader(replica.get_environment().self.location);
+}
+
+Task<> JournalCleaner::run() {
+  environment_.tasks.spawn(archive_before_release());
+  Journal& journal = environment_.journal;
+  Backoff backoff(environment_.runtime, 20ms, 1s);
+  while (true) {
+    if (!exceeds_target_size() && !exceeds_target_entry_count() && !journal.has_retired_segment() &&
+        !journal.lacks_space()) {
+      co_await journal.wait_for_growth();
+      continue;
+    }
+    std::optional<Journal::ClosedSegment> segment = journal.find_oldest_closed_segment();
+    if (!segment) {
+      // Small entries can reach their limit before their segment is full.
+      if (exceeds_target_entry_count() && !journal.has_retired_segment()) {
+        journal.close_segments(journal.get_last_sequence());
+      }
+      co_await backoff.sleep();
+      continue;
+    }
+    const uint64_t earlier_copied_bytes = copied_bytes_;
+    if (const Status status = co_await clean_segment(std::move(*segment)); !status) {
+      log_warning("journal_release_failed",
+                  {{"journal_bytes", journal.get_live_bytes()}, {"error", status.error()}});
+      co_await backoff.sleep();
+      continue;
+    }
+    copied_bytes_history_.push_back(earlier_copied_bytes);
+    while (copied_bytes_history_.size() * environment_.options.segment_bytes >
+           journal.get_live_bytes()) {
+      copied_bytes_history_.pop_front();
+    }
+    // Cleaning that frees little, for example because no log can commit, must not spin.
+    if (copied_bytes_ - earlier_copied_bytes > environment_.options.segment_bytes / 2 &&
+        is_under_pressure()) {
+      co_await backoff.sleep();
+    } else {
+      backoff.reset();
+    }
+  }
+}
+
+bool JournalCleaner::exceeds_target_entry_count() const {
+  return environment_.entry_count > environment_.options.max_entry_count / 2;
+}
+
+bool JournalCleaner::is_under_pressure() const {
+  return environment_.journal.get_live_bytes() > environment_.options.max_journal_bytes / 2 ||
+         exceeds_target_entry_count() || environment_.journal.lacks_space();
+}
+
+uint64_t JournalCleaner::count_live_copied_bytes() const {
+  return copied_bytes_history_.empty() ? 0 : copied_bytes_ - copied_bytes_history_.front();
+}
+
+uint64_t JournalCleaner::compute_target_bytes() const {
+  const uint64_t retained_bytes = environment_.options.retained_journal_bytes;
+  return std::max(retained_bytes,
+                  retained_bytes / 4 + kInverseCopyFraction * count_live_copied_bytes());
+}
+
+bool JournalCleaner::exceeds_target_size() const {
+  // Each release writes at least one frame, so a journal of two segments would clean itself.
+  const size_t live_bytes = environment_.journal.get_live_bytes();
+  return live_bytes > 2 * environment_.options.segment_bytes &&
+         (is_under_pressure() || live_bytes > compute_target_bytes());
+}
+
+uint64_t JournalCleaner::count_overdue_segments() const {
+  const uint64_t segment_bytes = environment_.options.segment_bytes;
+  const uint64_t live_bytes = environment_.journal.get_live_bytes();
+  const uint64_t kept_bytes = std::min(live_bytes, compute_target_bytes() + segment_bytes);
+  return std::min((live_bytes - kept_bytes) / segment_bytes, kMaxReadBackSegmentCount);
+}
+
+size_t JournalCleaner::compute_tail_limit_bytes() const {
+  if (is_under_pressure()) return 0;
+  const LogOptions& options = environment_.options;
+  // Copies may enlarge the journal by a quarter of its limit. The first half of that is free.
+  const double used_share = 4.0 * kInverseCopyFraction * count_live_copied_bytes() /
+                            static_cast<double>(options.max_journal_bytes);
+  const double factor = std::clamp(2 * (1 - used_share), 0.0, 1.0);
+  return std::max(std::min(options.min_copied_tail_bytes, options.max_copied_tail_bytes),
+                  static_cast<size_t>(factor * factor * options.max_copied_tail_bytes));
+}
+
+// Replicas whose journals advance in step would each upload the same entries. So the leader does
+// that a little before its own release needs it, and the others find the entries archived.
+Task<> JournalCleaner::archive_before_release() {
+  Journal& journal = environment_.journal;
+  const LogOptions& options = environment_.options;
+  for (uint64_t sequence = journal.get_last_sequence();;
+       sequence = journal.find_next_sequence(sequence)) {
+    while ((journal.get_last_sequence() + 1 - sequence) * options.segment_bytes <=
+           std::max<uint64_t>(compute_target_bytes() - options.retained_journal_bytes / 4,
+                              options.segment_bytes)) {
+      co_await journal.wait_for_growth();
+    }
+    co_await prepare_release(journal.list_segment_keys(sequence), sequence);
+  }
+}
+
+Task<> JournalCleaner::prepare_release(std::vector<uint64_t> keys, uint64_t sequence) {
+  // The release repeats a failed upload, and reports it.
+  std::ignore = co_await run_concurrently(
+      environment_.runtime, keys.size(), LogEnvironment::kMaxConcurrentUploads / 2,
+      [&](size_t index) { return archive_led_log(DatabaseId{keys[index]}, sequence); });
+}
+
+Task<Status> JournalCleaner::archive_led_log(DatabaseId database_id, uint64_t sequence) {
+  const ReplicaPtr replica = find_replica_(database_id);
+  if (!replica || !is_route_leader(*replica)) co_return {};
+  const uint64_t archived_index = replica->get_archived_index();
+  const uint64_t tail_bytes = replica->count_bytes(archived_index, replica->get_commit_index());
+  // Below the followers' limit, which the tail could otherwise reach before their release.
+  const size_t limit_bytes = compute_tail_limit_bytes() / 4 * 3;
+  // A whole object is already being uploaded.
+  if (tail_bytes > limit_bytes && tail_bytes < environment_.options.archive_object_bytes &&
+      replica->find_last_index_in_segment(sequence) > archived_index) {
+    CO_RETURN_IF_ERROR(co_await archive_entries(replica, limit_bytes));
+  }
+  // A tail that is too long to be copied has to be flushed before the release.
+  const uint64_t trim_index =
+      std::min(replica->find_last_index_in_segment(sequence), replica->get_archived_index());
+  if (environment_.observer != nullptr && trim_index > replica->get_base_index()) {
+    environment_.observer->prepare_trim(database_id, trim_index);
+  }
+  co_return {};
+}
+
+Task<Status> JournalCleaner::relocate_entries(DatabaseId database_id, uint64_t sequence) {
+  ReplicaPtr replica = find_replica_(database_id);
+  if (!replica) co_return {};
+  const Status status = co_await evacuate_replica(std::move(replica), sequence);
+  co_await yield_to_io(environment_.runtime);
+  co_return status;
+}
+
+Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
+  Journal& journal = environment_.journal;
+  const auto evacuate_key = [&](size_t index) {
+    return relocate_entries(DatabaseId{segment.keys[index]}, segment.sequence);
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(environment_.runtime, segment.keys.size(),
+                                               kMaxConcurrentEvacuations, evacuate_key));
+  report_trimmed_logs(segment.keys);
+  co_await journal.wait_until_durable(journal.get_last_ticket());
+  journal.release_oldest_segment();
+  environment_.findings.report_repair(FindingTarget::kJournal, DatabaseId::kNone,
+                                      format_segment_name(segment.sequence), "replica");
+  co_return {};
+}
+
+// A journal of small entries is always under pressure when it recycles, so the tail of a closed
+// shard stays until appends are close to waiting.
+bool JournalCleaner::can_keep_tail(const Replica& replica, uint64_t published_index) const {
+  const uint64_t tail_bytes = replica.count_bytes(published_index, replica.get_commit_index());
+  if (tail_bytes <= compute_tail_limit_bytes()) return true;
+  const LogOptions& options = environment_.options;
+  return tail_bytes <= kMaxShortTailBytes &&
+         replica.get_commit_index() - published_index <= kMaxShortTailEntryCount &&
+         environment_.entry_count <= options.max_entry_count / 8 * 7 &&
+         environment_.journal.get_live_bytes() <= options.max_journal_bytes / 4 * 3 &&
+         !environment_.journal.lacks_space();
+}
+
+void JournalCleaner::report_trimmed_logs(const std::vector<uint64_t>& keys) {
+  if (environment_.observer == nullptr) return;
+  std::map<Address, WatchLogsRequest> requests;
+  for (const uint64_t key : keys) {
+    const ReplicaPtr replica = find_replica_(DatabaseId{key});
+    if (!replica || replica->find_route() == nullptr || replica->get_base_index() == 0) continue;
+    const LogMember* leader = replica->find_route()->find_log_leader();
+    if (leader == nullptr || is_route_leader(*replica)) continue;
+    requests[leader->location.address].items.push_back(
+        {DatabaseId{key}, ShardId::kNone, {.index = replica->get_base_index()}});
+  }
+  for (const auto& [address, request] : requests) {
+    std::ignore =
+        environment_.context.endpoint.call(address, request, environment_.options.request_timeout);
+  }
+}
+
+Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t sequence) {
+  co_await wait_for_leader_archive(*replica, replica->find_last_index_in_segment(sequence));
+  const uint64_t last_index = replica->find_last_index_in_segment(sequence);
+  if (last_index == replica->get_base_index() && !replica->has_checkpoint_in_segment(sequence)) {
+    co_return {};
+  }
+  if (last_index > replica->get_archived_index()) {
+    CO_RETURN_IF_ERROR(co_await archive_entries(replica, compute_tail_limit_bytes()));
+  }
+  uint64_t trim_index = std::min(last_index, replica->get_archived_index());
+  if (environment_.observer != nullptr && trim_index > replica->get_base_index()) {
+    // The archive must not be the only copy of the entries that a shard has not published.
+    const uint64_t published_index =
+        std::max(replica->get_base_index(),
+                 environment_.observer->prepare_trim(replica->get_database_id(), trim_index));
+    if (can_keep_tail(*replica, published_index)) trim_index = published_index;
+  }
+  if (trim_index > verifier_.get_verified_index(*replica)) {
+    // Includes the segments whose release is overdue, so that their objects are read concurrently.
+    const uint64_t due_index =
+        std::min(replica->find_last_index_in_segment(sequence + count_overdue_segments()),
+                 replica->get_archived_index());
+    CO_RETURN_IF_ERROR(co_await verifier_.verify_entries(replica, std::max(trim_index, due_index)));
+    if (HistoryGuard* guard = environment_.context.history_guard) {
+      guard->get_object_store().request_own_marker();
+    }
+  }
+  // The replica can have left the log meanwhile.
+  replica->trim(std::min(trim_index, replica->get_archived_index()));
+  const size_t unsynced_bytes = environment_.journal.get_unsynced_bytes();
+  replica->write_checkpoint();
+  copied_bytes_ += environment_.journal.get_unsynced_bytes() - unsynced_bytes;
+  co_return co_await copy_entries(replica, sequence);
+}
+
+Task<Status> JournalCleaner::copy_entries(ReplicaPtr replica, uint64_t sequence) {
+  Journal& journal = environment_.journal;
+  const uint64_t last_pinned_index = replica->find_last_index_in_segment(sequence);
+  for (uint64_t index = 0;;) {
+    index = std::max(index, replica->get_base_index());
+    const uint64_t last_index = std::min(last_pinned_index, replica->get_last_index());
+    if (index >= last_index) co_return {};
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<StoredEntry> entries,
+        co_await read_journal_entries(
+            replica, index + 1,
+            replica->find_batch_end(index + 1, last_index, environment_.options.max_frame_bytes)));
+    const size_t unsynced_bytes = journal.get_unsynced_bytes();
+    for (const StoredEntry& entry : entries) {
+      replica->rewrite_entry(entry.summary.get_position(), entry.payload);
+    }
+    copied_bytes_ += journal.get_unsynced_bytes() - unsynced_bytes;
+    index += entries.size();
+    if (index < last_index) co_await journal.wait_until_durable(replica->get_last_ticket());
+  }
+}
+
+}  // namespace pagestore

@@ -1,0 +1,124 @@
+#include "shard/ingest/stream_channels.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "net/byte_stream.h"
+#include "protocol/stream_messages.h"
+#include "shard/padded_probe.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kProbeInterval = 500ms;
+// An unused address is reported for this long, so that the controller does not move shards back.
+constexpr Duration kReportDuration = 5min;
+// Thousands of waiting streams would otherwise saturate the log servers for which they wait.
+constexpr Duration kProbeTokenInterval = 4ms;
+constexpr int kMaxProbeTokenCount = 128;
+// The small probe takes the middle third of the padded one's time, so that a log server that
+// pauses or resumes answers both or neither.
+constexpr Duration kSmallProbeTimeout = 1s;
+constexpr Duration kPaddedProbeTimeout = 3 * kSmallProbeTimeout;
+constexpr size_t kMinLargeFrameBytes = kMiB;
+constexpr Duration kMaxReceiveGap =
+    1s;  // Within a frame; above TCP's usual retransmission timeout.
+
+}  // namespace
+
+RpcChannelPtr StreamChannels::get_channel(const Address& address) {
+  RpcChannelPtr channel = endpoint_.get_channel(address);
+  if (std::exchange(channels_[address], channel) != channel) {
+    close_times_.erase(address);
+    tasks_.spawn(monitor_channel(address, channel));
+  }
+  return channel;
+}
+
+bool StreamChannels::take_probe_token() {
+  const TimePoint now = runtime_.get_time();
+  if (probe_token_time_ >= now + kMaxProbeTokenCount * kProbeTokenInterval) return false;
+  probe_token_time_ = std::max(probe_token_time_, now) + kProbeTokenInterval;
+  return true;
+}
+
+bool StreamChannels::is_transferring_frame(const Address& address) const {
+  const auto entry = channels_.find(address);
+  if (entry == channels_.end()) return false;
+  ByteStream* const stream = find_byte_stream(*entry->second);
+  return stream != nullptr &&
+         (frame_assembler_.has_partial_frame(*entry->second) ||
+          stream->get_incomplete_frame_bytes() >= kMinLargeFrameBytes) &&
+         stream->has_received_within(kMaxReceiveGap);
+}
+
+bool StreamChannels::is_unreachable(const Address& address, Duration min_duration) {
+  const PeerMonitor::Outage* outage = monitor_.find_outage(address);
+  const auto loss = large_packet_losses_.find(address);
+  return ((outage != nullptr && runtime_.get_time() - outage->start_time >= min_duration) ||
+          (loss != large_packet_losses_.end() && loss->second)) &&
+         !is_transferring_frame(address);
+}
+
+std::vector<Address> StreamChannels::list_unreachable_addresses(Duration min_duration) {
+  const TimePoint oldest_time = runtime_.get_time() - kReportDuration;
+  absl::erase_if(close_times_, [&](const auto& entry) { return entry.second < oldest_time; });
+  std::vector<Address> addresses;
+  if (!monitor_.has_outage() && large_packet_losses_.empty()) return addresses;
+  for (const auto& [address, channel] : channels_) addresses.push_back(address);
+  for (const auto& [address, close_time] : close_times_) addresses.push_back(address);
+  std::erase_if(addresses,
+                [&](const Address& address) { return !is_unreachable(address, min_duration); });
+  return addresses;
+}
+
+Task<> StreamChannels::monitor_channel(Address address, RpcChannelPtr channel) {
+  TaskGroup probe_task;
+  probe_task.spawn(send_probes(address));
+  co_await channel->wait_until_closed();
+  if (const auto entry = channels_.find(address);
+      entry != channels_.end() && entry->second == channel) {
+    channels_.erase(entry);
+    close_times_[address] = runtime_.get_time();
+  }
+  monitor_.report_failure(address, *channel, {ErrorCode::kUnavailable, "the channel is closed"});
+  if (large_packet_losses_.emplace(address, false).second) {
+    tasks_.spawn(check_large_packets(address));
+  }
+  on_close_(address, *channel);
+}
+
+// A lost large packet stalls its connection until that is closed, and the next connection answers
+// the monitor's small probes again.
+Task<> StreamChannels::check_large_packets(Address address) {
+  do {
+    co_await sleep_for(runtime_, kProbeInterval);
+    const RpcChannelPtr channel = endpoint_.open_channel(address);
+    const absl::Cleanup close_channel = [&] { channel->close(); };
+    // A partition that ends during the probes would otherwise look like the loss.
+    if (!co_await channel->call(ProbeRequest{}, kSmallProbeTimeout)) break;
+    bool has_small_reply = false;
+    TaskGroup small_probe;
+    small_probe.spawn(send_small_probe(address, has_small_reply));
+    if (co_await send_padded_probe(channel, 0, kPaddedProbeTimeout) || channel->is_closed()) break;
+    large_packet_losses_[address] = has_small_reply;
+  } while (large_packet_losses_[address] &&
+           (channels_.contains(address) || close_times_.contains(address)));
+  large_packet_losses_.erase(address);
+}
+
+Task<> StreamChannels::send_small_probe(Address address, bool& has_reply) {
+  co_await sleep_for(runtime_, kSmallProbeTimeout);
+  const RpcChannelPtr channel = endpoint_.open_channel(address);
+  const absl::Cleanup close_channel = [&] { channel->close(); };
+  has_reply = (co_await channel->call(ProbeRequest{}, kSmallProbeTimeout)).has_value();
+}
+
+Task<> StreamChannels::send_probes(Address address) {
+  while (true) {
+    co_await sleep_for(runtime_, kProbeInterval);
+    // The endpoint closes the channel if the probe times out with nothing received.
+    monitor_.check_silence(address);
+  }
+}
+
+}  // namespace pagestore
