@@ -1,7 +1,7 @@
 # Outcome of the other bugs that were known at 0.3.0
 
 The review that listed [the losses](outcome-of-known-losses.md) also listed 122 other ways to break a promise. This is their state before the next release, compiled by a model from the code, the tests and the linked files.
-It omits three that concern only speed. "Expected failure" means that the bug is open, has such a test, and is among the [known issues](../README.md#known-issues). A stated limit is in the manual, and breaks no promise.
+It omits three that concern only speed. "Expected failure" means that the bug is open, has such a test, and is among the [known issues](../docs/known-issues.md). A stated limit is in the manual, and breaks no promise.
 **Unresolved** means none of these: the bug has no fix and no test, and is not refuted. A run that did not reproduce it is no refutation. [The suspected bugs](suspected-bugs.md) and the known issues have those.
 
 ## Security

@@ -1,6 +1,6 @@
 # Suspected bugs
 
-Ways to break a promise that were read in the code or seen once, and that nobody has reproduced. The README has the [known issues](../README.md#known-issues).
+Ways to break a promise that were read in the code or seen once, and that nobody has reproduced. The manual has the [known issues](../docs/known-issues.md).
 The rows come from a review of the project's documents at release 0.3.0, by a model. Two tables say what has become of [the losses](outcome-of-known-losses.md) and [the other bugs](outcome-of-known-bugs.md) since.
 
 ## Leads to a loss or a wrong answer

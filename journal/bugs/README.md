@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: its symptom, cause, fix and test. The groups follow keywords in the file names.
-The [known issues](../../README.md#known-issues) list the open ones.
+The [known issues](../../docs/known-issues.md) list the open ones.
 
 ## Mounts, computes and restore
 

@@ -35,11 +35,19 @@ def test_broken_links_are_reported(tmp_path):
     assert list(list_broken_links(path)) == ["#other", "missing.md"]
 
 
-def test_known_issues_link_the_journal_file_of_every_open_bug():
-    known_issues = (REPOSITORY_DIRECTORY / "README.md").read_text().split("## Known issues")[1]
+def test_readme_has_at_most_1200_words():
+    assert len((REPOSITORY_DIRECTORY / "README.md").read_text().split()) <= 1200
+
+
+def test_known_issues_or_assumptions_link_the_journal_file_of_every_open_bug():
+    known_issues = (REPOSITORY_DIRECTORY / "docs/known-issues.md").read_text()
+    architecture = (REPOSITORY_DIRECTORY / "docs/architecture.md").read_text()
+    assumptions = architecture.split("\n### Assumptions\n")[1].split("\n#")[0]
+    text = known_issues + assumptions
     journal_names = {
         name
         for path in REPOSITORY_DIRECTORY.glob("tests/*/test_*.py")
         for name in re.findall(r'open_bug\(\s*"([\w-]+)"', path.read_text())
     }
-    assert [name for name in journal_names if f"(journal/bugs/{name}.md" not in known_issues] == []
+    assert journal_names
+    assert [name for name in journal_names if f"(../journal/bugs/{name}.md" not in text] == []

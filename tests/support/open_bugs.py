@@ -1,4 +1,4 @@
-"""Marks the tests of the bugs among the known issues of README.md."""
+"""Marks the tests of the bugs in docs/known-issues.md, and of faults beyond the assumptions."""
 
 from collections.abc import Callable
 
