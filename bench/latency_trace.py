@@ -172,6 +172,14 @@ def print_stages(trace: Trace, report: JsonObject, window_ns: range) -> None:
     )
 
 
+def print_loops(trace: Trace, threads: dict[int, ThreadUsage], window_ns: range) -> None:
+    print("loops", end="")
+    for group in LOOP_GROUPS:
+        thread_ids = {key for key, usage in threads.items() if usage.group == group}
+        print("", group[0], trace_analysis.format_loops(trace, thread_ids, window_ns), end="")
+    print()
+
+
 def print_profile(path: Path, trace: Trace, threads: dict[int, ThreadUsage], groups: str) -> None:
     samples_by_group: dict[str, list[profile_analysis.Sample]] = {}
     for sample in profile_analysis.load_samples(path):
@@ -226,13 +234,7 @@ def main() -> None:
         threads = first.threads | last.threads
         if trace:  # Releases before 0.3.0 write none.
             print_stages(trace, report, window_ns)
-            print("loops", end="")
-            for group in LOOP_GROUPS:
-                thread_ids = {key for key, usage in threads.items() if usage.group == group}
-                print(
-                    "", group[0], trace_analysis.format_loops(trace, thread_ids, window_ns), end=""
-                )
-            print()
+            print_loops(trace, threads, window_ns)
         if options.profile_at is not None:
             print_profile(directory / "perf.data", trace, threads, options.profile_groups)
     sys.exit(1 if report["errors"] else 0)

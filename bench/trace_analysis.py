@@ -29,6 +29,12 @@ class Event(enum.IntEnum):
     ENTRY_PROPOSED = 11
     ENTRY_COMMITTED = 12
     APPEND_ANSWERED = 13
+    APPEND_RECEIVED = 14
+    APPEND_PREPARED = 15
+    ENTRY_STORED = 16
+    FRAME_SYNCED = 17
+    END_SYNCED = 18
+    ENTRIES_SENT = 19
 
 
 # The time, the three arguments and the thread ID.

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/blocking_file.h"
+#include <filesystem>
 
 namespace pagestore::bench {
 namespace {
@@ -18,12 +18,14 @@ std::string get_parse_error(const std::string& text) {
 }
 
 TEST(WorkloadTest, EveryShippedWorkloadParses) {
-  const std::vector<std::string> names = list_file_names(WORKLOAD_DIRECTORY).value();
-  ASSERT_THAT(names, testing::Contains("main.toml"));
-  for (const std::string& name : names) {
-    const Result<Workload> workload = load_workload(WORKLOAD_DIRECTORY "/" + name);
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(WORKLOAD_DIRECTORY)) {
+    if (entry.is_directory()) continue;
+    names.push_back(entry.path().filename());
+    const Result<Workload> workload = load_workload(entry.path());
     EXPECT_TRUE(workload) << workload.error().message;
   }
+  EXPECT_THAT(names, testing::IsSupersetOf({"main.toml", "commit.toml"}));
 }
 
 TEST(WorkloadTest, FleetHasThirtyThousandDatabasesOfWhichMostAreIdle) {

@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/trace.h"
 
 namespace pagestore {
 namespace {
@@ -251,6 +252,8 @@ void Journal::complete_frame(const PendingFrame& frame) {
   if (!is_healthy_) log_info("journal_write_recovered");
   is_healthy_ = true;
   progress_time_ = runtime_.get_time();
+  trace_event(TraceEvent::kFrameSynced, synced_ticket_ + frame.record_count,
+              frame.start_time.time_since_epoch().count(), frame.payload_bytes);
   meter_.add_write(frame.payload_bytes, frame.start_time, progress_time_);
   durable_offset_ = frame.end_offset;
   synced_end_ = {sequence_, durable_offset_};

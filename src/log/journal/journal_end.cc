@@ -1,5 +1,6 @@
 // Keeps the durable end of the journal close behind its synced frames.
 #include "base/log.h"
+#include "base/trace.h"
 #include "log/journal/journal.h"
 
 namespace pagestore {
@@ -44,6 +45,7 @@ Task<> Journal::store_durable_ends() {
     }
     if (std::exchange(has_end_write_failed_, false)) log_info("journal_write_recovered");
     meter_.add_write(kDirectIoAlignment, *end_write_start_time_, runtime_.get_time());
+    trace_event(TraceEvent::kEndSynced, ticket, end_write_start_time_->time_since_epoch().count());
     end_write_start_time_.reset();
     durable_end_ = end;
     durable_ticket_ = ticket;

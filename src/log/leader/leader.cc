@@ -130,7 +130,8 @@ uint64_t Leader::replicate_entry(const LogState& state, const EncodedEntry& enco
       if (const auto self = weak_self.lock()) self->send_entries();
     });
   }
-  trace_event(TraceEvent::kEntryProposed, state.tail.position.index, state.tail.position.lsn.value);
+  trace_event(TraceEvent::kEntryProposed, state.tail.position.index, state.tail.position.lsn.value,
+              state.tail.sequence);
   unsent_payloads_.push_back(encoded.uncompressed_payload);
   const LogState& previous = replica_->get_last_state();
   replica_->store_entry(

@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "base/quote.h"
 #include "base/test_hook.h"
+#include "base/trace.h"
 #include "log/archive/archive_release.h"
 #include "log/archive/epoch_starts.h"
 #include "log/finding_requests.h"
@@ -231,6 +232,7 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
                                                      CompressedAppend compressed) {
   std::optional<DurationObserver<Runtime>> observer(std::in_place, append_durations,
                                                     environment_.runtime);
+  trace_event(TraceEvent::kAppendReceived, request.entry.sequence);
   const size_t byte_count = count_content_bytes(request.entry.content);
   if (byte_count > kMaxAppendBytes) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -397,9 +399,12 @@ Task<Status> Leader::validate_and_replicate() {
   LogState state = replica_->get_last_state();
   state.tail.position.epoch = epoch_;
   const auto prepared = std::make_shared<Result<std::vector<PreparedAppend>>>();
-  auto prepare = [prepared, tail = state.tail, appends = std::move(appends),
+  const auto times = std::make_shared<std::array<TimePoint, 2>>();
+  auto prepare = [prepared, times, tail = state.tail, appends = std::move(appends),
                   compresses_all = environment_.is_link_limited()]() mutable {
+    times->front() = std::chrono::steady_clock::now();
     *prepared = prepare_appends(tail, std::move(appends), compresses_all);
+    times->back() = std::chrono::steady_clock::now();
   };
   if (!batch.front()->part && byte_count <= environment_.options.max_inline_append_bytes) {
     prepare();
@@ -422,6 +427,9 @@ Task<Status> Leader::validate_and_replicate() {
   }
   for (size_t index = 0; *prepared && index < (*prepared)->size(); ++index) {
     const auto& [tail, encoded] = (**prepared)[index];
+    trace_event(TraceEvent::kAppendPrepared, tail.sequence,
+                times->front().time_since_epoch().count(),
+                times->back().time_since_epoch().count());
     state.tail = tail;
     replicate_entry(state, encoded);
     batch[index]->position = tail.position;

@@ -1,6 +1,7 @@
 #include "log/replication/peer_link.h"
 
 #include "base/log.h"
+#include "base/trace.h"
 #include "log/replication/follower_stream.h"
 #include "log/traffic_counters.h"
 
@@ -203,6 +204,7 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
   unanswered_bytes_ += batch.byte_count;
   ++unanswered_request_count_;
   batch.request.recipient = peer_;
+  trace_event(TraceEvent::kEntriesSent, batch.sent_items.back().last_index, batch.byte_count);
   replicated_bytes.Increment(static_cast<double>(batch.byte_count));
   const TimePoint send_time = environment_.runtime.get_time();
   const uint64_t received_frame_count = channel->get_received_frame_count();
