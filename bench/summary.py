@@ -66,6 +66,8 @@ def format_summary(report: JsonObject) -> str:
         "passes": (report.get("catch_up") or {}).get("passes"),
         "blocks_per_miss": storage.get("blocks_per_miss"),
         "write_amplification": storage.get("write_amplification"),
+        "network": (report.get("network") or {}).get("bytes_per_log_byte"),
+        "store_requests/s": (report.get("store_requests") or {}).get("requests_per_s"),
         "cores": format_server_usage(report, "cpu_cores"),
         "MiB": format_server_usage(report, "max_memory_mib"),
         "steal": report.get("steal_cores"),

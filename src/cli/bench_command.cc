@@ -1,3 +1,4 @@
+#include "base/environment.h"
 #include "cli/client_command.h"
 #include "cli/print_text.h"
 #include "tools/bench/report.h"
@@ -5,6 +6,11 @@
 
 namespace pagestore {
 namespace {
+
+bool has_running_cluster(const GlobalOptions& options) {
+  return !options.controller_addresses.empty() || !options.cluster_directory.empty() ||
+         !get_environment_variable("PAGESTORE_CONTROLLER").empty();
+}
 
 class BenchCommand : public Command {
  public:
@@ -19,6 +25,8 @@ class BenchCommand : public Command {
                        "Reduce the sizes and the rates to this machine's cores, memory and disk");
     arguments.add_flag("--plaintext", is_plaintext_,
                        "Start the temporary cluster without TLS and tokens, to measure their cost");
+    arguments.add_option("--s3-latency-factor", "FACTOR", s3_latency_factor_,
+                         "Give the temporary cluster a model of S3; 1 has S3's latency, 0 none");
     arguments.add_option("--write-wal", "DIR", wal_directory_,
                          "Write the first database's WAL as segment files, without a cluster");
     arguments.add_option("--part", "NUMBER/COUNT", part_text_,
@@ -29,10 +37,19 @@ class BenchCommand : public Command {
   }
 
   Status check_usage(const GlobalOptions& options) override {
-    if (is_plaintext_ &&
-        !(options.cluster_directory.empty() && options.controller_addresses.empty())) {
+    if (is_plaintext_ && has_running_cluster(options)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "--plaintext is for a temporary cluster; use `cluster up --plaintext`");
+    }
+    if (s3_latency_factor_ && has_running_cluster(options)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--s3-latency-factor is for a temporary cluster");
+    }
+    if (s3_latency_factor_ &&
+        !(*s3_latency_factor_ >= 0 && *s3_latency_factor_ <= bench::kMaxS3LatencyFactor)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--s3-latency-factor is {}, but must be between 0 and {}",
+                        *s3_latency_factor_, bench::kMaxS3LatencyFactor);
     }
     if (duration_seconds_ && !(*duration_seconds_ >= 0.1 && *duration_seconds_ <= 604'800)) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -63,7 +80,7 @@ class BenchCommand : public Command {
     bench::BenchmarkTarget target;
     ASSIGN_OR_RETURN(target.part, bench::parse_part(part_text_));
     if (options.controller_addresses.empty()) target.cluster_directory = options.cluster_directory;
-    if (!options.controller_addresses.empty() || !options.cluster_directory.empty()) {
+    if (has_running_cluster(options)) {
       ASSIGN_OR_RETURN(const ClientOptions client_options, make_client_options(options));
       target.seed_addresses = client_options.seed_addresses;
       target.credential_sources = find_credential_sources(options);
@@ -82,6 +99,7 @@ class BenchCommand : public Command {
   Result<bench::Workload> load_adjusted_workload(const GlobalOptions& options) {
     ASSIGN_OR_RETURN(bench::Workload workload, bench::load_workload(workload_path_));
     workload.cluster.uses_tls = !is_plaintext_;
+    if (s3_latency_factor_) workload.s3_latency_factor = s3_latency_factor_;
     workload.seed = seed_.value_or(workload.seed);
     if (duration_seconds_) bench::set_duration(workload, *duration_seconds_);
     if (scales_to_machine_) {
@@ -116,6 +134,7 @@ class BenchCommand : public Command {
   std::string workload_path_;
   std::optional<uint64_t> seed_;
   std::optional<double> duration_seconds_;
+  std::optional<double> s3_latency_factor_;
   double scale_ = 1;
   bool scales_to_machine_ = false;
   bool is_plaintext_ = false;

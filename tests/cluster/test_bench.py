@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -253,6 +254,44 @@ def test_own_cluster_measures_the_floors_and_is_removed(tmp_path, write_workload
         assert line in result.stdout
     assert list(tmp_path.iterdir()) == [workload]
     assert list_processes_that_name(tmp_path) == []
+
+
+def test_s3_model_counts_requests_and_bytes_by_cause(tmp_path, write_workload):
+    # The split stores the children's manifests during the measurement.
+    workload = write_workload(WORKLOAD + '[[timeline]]\nat_seconds = 0.1\naction = "split"')
+    arguments = ["--workload", workload, "--json", "--s3-latency-factor=0.1", "--duration=6"]
+    result = run_bench(*arguments, TMPDIR=str(tmp_path))
+
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    assert report["store_requests"]["counts_by_cause"]["manifest"]["put"] > 0
+    assert {"replication", "streams"} <= report["network"]["by_cause"].keys()
+    assert list(tmp_path.iterdir()) == [workload]
+
+
+def test_controller_variable_selects_a_running_cluster(start_cluster, write_workload):
+    cluster = start_cluster("--shard-servers=2", "--workers=1", "--memory-mib=512")
+    environment = {
+        "PAGESTORE_CONTROLLER": ",".join(cluster.list_seed_addresses()),
+        "PAGESTORE_CREDENTIALS": str(cluster.directory / "credentials"),
+    }
+    result = run_bench("--workload", write_workload(WORKLOAD), "--duration=0.5", **environment)
+
+    assert result.returncode == 0, result.stderr
+    assert cluster.run_json("database", "show", "busy")["name"] == "busy"
+
+
+def test_commit_trace_has_every_stage(tmp_path, write_workload):
+    command = [sys.executable, "-m", "bench.commit_trace", "--program", PROGRAM, "--duration=4"]
+    output = subprocess.check_output(
+        [*command, "--trace-directory", tmp_path, "--workload", write_workload(WORKLOAD)],
+        cwd=REPOSITORY_DIRECTORY,
+        env=os.environ | {"PAGESTORE_CLUSTER": "", "TMPDIR": str(tmp_path)},
+        text=True,
+    )
+    lines = {line.split()[0]: line.split()[1:] for line in output.splitlines()}
+    assert len(lines["median"]) == len(lines["stages"])
+    assert int(lines["median"][lines["stages"].index("frame")]) > 0
 
 
 @pytest.mark.parametrize("program", ["bench", "demo"])

@@ -7,6 +7,7 @@
 #include "node/cluster_layout.h"
 #include "tools/bench/blocking_client.h"
 #include "tools/bench/generator_fleet.h"
+#include "tools/bench/network_report.h"
 
 namespace pagestore::bench {
 namespace {
@@ -41,6 +42,7 @@ class TemporaryCluster {
     if (directory_.empty()) return;
     const Status status = LocalCluster(directory_).stop();
     if (!status) fmt::print(stderr, "cannot stop the cluster {}: {}\n", directory_, status.error());
+    s3_model_.reset();
     std::error_code error;
     for (const std::string& path : created_directories_) std::filesystem::remove_all(path, error);
   }
@@ -48,6 +50,9 @@ class TemporaryCluster {
   Result<BenchmarkTarget> start_cluster(const Workload& workload) {
     LocalClusterOptions options = workload.cluster;
     ASSIGN_OR_RETURN(directory_, create_directory(get_temporary_directory()));
+    if (workload.s3_latency_factor) {
+      ASSIGN_OR_RETURN(options.object_store_location, start_s3_model(workload));
+    }
     if (!workload.journal_directory.empty()) {
       RETURN_IF_ERROR(link_data_directories(options, "log-server", workload.journal_directory));
     }
@@ -65,7 +70,22 @@ class TemporaryCluster {
                            ClientCredentialSources::locate_files(status.authority_directory)};
   }
 
+  [[nodiscard]] const s3_model::S3Model* find_s3_model() const { return s3_model_.get(); }
+
  private:
+  // Returns the location of the object store.
+  Result<std::string> start_s3_model(const Workload& workload) {
+    // The nodes inherit these. The model accepts any key.
+    setenv("AWS_ACCESS_KEY_ID", "benchmark", 1);
+    setenv("AWS_SECRET_ACCESS_KEY", "benchmark", 1);
+    ASSIGN_OR_RETURN(const std::string directory,
+                     create_directory(get_data_directory(workload.layer_directory)));
+    ASSIGN_OR_RETURN(s3_model_,
+                     s3_model::S3Model::start("127.0.0.1:0", s3_model::make_local_table(directory),
+                                              {.latency_factor = *workload.s3_latency_factor}));
+    return fmt::format("http://{}/pagestore", s3_model_->get_address());
+  }
+
   Result<std::string> create_directory(const std::string& parent_directory) {
     std::string path = parent_directory + "/pagestore-bench-XXXXXX";
     if (mkdtemp(path.data()) == nullptr) return make_system_error("mkdtemp " + path);
@@ -91,17 +111,20 @@ class TemporaryCluster {
 
   std::string directory_;
   std::vector<std::string> created_directories_;
+  std::unique_ptr<s3_model::S3Model> s3_model_;
 };
 
 class Coordinator {
  public:
   Coordinator(const Workload& workload, const std::vector<DatabaseSpec>& databases,
-              const GeneratorFleet& fleet, const BenchmarkTarget& target, LogRelay* log_relay)
+              const GeneratorFleet& fleet, const BenchmarkTarget& target, LogRelay* log_relay,
+              const s3_model::S3Model* s3_model)
       : workload_(workload),
         databases_(databases),
         fleet_(fleet),
         shared_state_(fleet.get_shared_state()),
         cluster_{target.seed_addresses, target.credential_sources},
+        s3_model_(s3_model),
         part_(target.part),
         floor_directory_(get_data_directory(target.cluster_directory)),
         busy_polls_(
@@ -130,7 +153,7 @@ class Coordinator {
     result_.objects_by_second = object_monitor_.get_samples();
     result_.log_traffic = log_traffic_monitor_.get_increases();
     result_.storage_counters = storage_monitor_.get_increases();
-    result_.stream_counters = stream_monitor_.get_increases();
+    result_.log_counters = log_monitor_.get_increases();
     return std::move(result_);
   }
 
@@ -156,6 +179,7 @@ class Coordinator {
 
   Status run_preload() {
     const TimePoint start_time = get_current_time();
+    result_.preload_start_unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     TimePoint print_time = start_time;
     RETURN_IF_ERROR(fleet_.broadcast_command(SetupCommand{
         cluster_.seed_addresses, cluster_.credential_sources, cluster_.name_suffix, busy_polls_}));
@@ -246,7 +270,10 @@ class Coordinator {
       if (sample_count_ == 0 || seconds == workload_.duration_seconds) {
         log_traffic_monitor_.add_sample(cluster_);
         storage_monitor_.sample_nodes(status.nodes);
-        stream_monitor_.sample_nodes(status.nodes);
+        log_monitor_.sample_nodes(status.nodes);
+        if (s3_model_ != nullptr) {
+          result_.store_counts = subtract_counts(s3_model_->get_counts(), result_.store_counts);
+        }
       }
       ++sample_count_;
     }
@@ -285,6 +312,7 @@ class Coordinator {
   const GeneratorFleet& fleet_;
   SharedState& shared_state_;
   ClusterAccess cluster_;
+  const s3_model::S3Model* s3_model_;  // Null with another object store.
   BenchmarkPart part_;
   std::string floor_directory_;
   bool busy_polls_;
@@ -294,7 +322,7 @@ class Coordinator {
   ObjectMonitor object_monitor_;
   StorageMonitor storage_monitor_;
   LogTrafficMonitor log_traffic_monitor_;
-  StorageMonitor stream_monitor_{"log-server", "pagestore_stream_"};
+  StorageMonitor log_monitor_{"log-server", "pagestore_"};
   size_t sample_count_ = 0;
   uint64_t printed_log_bytes_ = 0;
   uint64_t printed_read_count_ = 0;
@@ -333,7 +361,9 @@ Result<BenchmarkResult> run_benchmark(const Workload& workload, const BenchmarkT
       ASSIGN_OR_RETURN(log_relay, LogRelay::start(actual_target.cluster_directory));
     }
   }
-  return Coordinator(workload, databases, *fleet, actual_target, log_relay.get()).run_phases();
+  return Coordinator(workload, databases, *fleet, actual_target, log_relay.get(),
+                     temporary_cluster.find_s3_model())
+      .run_phases();
 }
 
 Result<MachineResources> measure_machine(const std::string& cluster_directory) {

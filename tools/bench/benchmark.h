@@ -8,6 +8,7 @@
 #include "tools/bench/resource_monitor.h"
 #include "tools/bench/storage_monitor.h"
 #include "tools/bench/timeline.h"
+#include "tools/s3_model/s3_model.h"
 
 namespace pagestore::bench {
 
@@ -26,6 +27,7 @@ struct BenchmarkResult {
   uint64_t wrong_reads = 0;
   uint64_t failed_reads = 0;
   uint64_t preloaded_bytes = 0;
+  uint64_t preload_start_unix_ms = 0;  // 0 in a merged result.
   double preload_seconds = 0;
   uint32_t part_count = 1;
   uint64_t start_unix_ms = 0;    // Of the measurement, in the earliest part.
@@ -39,7 +41,8 @@ struct BenchmarkResult {
   std::vector<ObjectSample> objects_by_second;  // Empty unless a local directory was monitored.
   LogTrafficByServer log_traffic;               // Empty unless the workload has one database.
   StorageCounters storage_counters;             // Empty unless the cluster is local.
-  StorageCounters stream_counters;              // Likewise, of the log servers.
+  StorageCounters log_counters;                 // Likewise, of the log servers.
+  s3_model::CountsByCause store_counts;         // Empty without Workload::s3_latency_factor.
 };
 
 // Prints progress on standard error. SIGINT, SIGTERM and SIGHUP make it clean up and fail. The

@@ -3,7 +3,7 @@
 
 #include <condition_variable>
 
-#include "runtime/scheduler.h"
+#include "runtime/synchronization.h"
 
 namespace pagestore::bench {
 
@@ -27,6 +27,13 @@ inline void sleep_until(const std::stop_token& stop_token, TimePoint time) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_until(lock, stop_token, time, [] { return false; });
+}
+
+// Returns at once if time has passed.
+inline Task<> sleep_until_time(Scheduler& scheduler, TimePoint time) {
+  for (TimePoint now = get_current_time(); now < time; now = get_current_time()) {
+    co_await sleep_for(scheduler, time - now);
+  }
 }
 
 }  // namespace pagestore::bench

@@ -1,30 +1,22 @@
 #pragma once
 
-#include "client/client.h"
 #include "tools/bench/answer_checker.h"
-#include "tools/bench/recorder.h"
+#include "tools/bench/writer_loop.h"
 
 namespace pagestore::bench {
 
-// What all databases of one generator process share. Used on its event loop only.
+// What all databases of one generator process share. Used on its first event loop.
 struct DriverContext {
   const Workload& workload;
-  Runtime& runtime;
-  Client& client;
-  Client* read_client;  // Has Workload::read_timeout_seconds. Null without that.
+  SystemRuntime& runtime;
+  Client& read_client;
+  WriterLoop& writer_loop;
   AnswerChecker& checker;
   const SharedState& shared_state;
   LiveCounters& counters;
   Statistics statistics;
   MeasurementWindow window;
   size_t outstanding_read_count = 0;
-
-  // Returns at once if time has passed.
-  Task<> sleep_until(TimePoint time) {
-    for (TimePoint now = get_current_time(); now < time; now = get_current_time()) {
-      co_await sleep_for(runtime, time - now);
-    }
-  }
 };
 
 }  // namespace pagestore::bench

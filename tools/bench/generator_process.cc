@@ -10,6 +10,7 @@ namespace pagestore::bench {
 namespace {
 
 constexpr size_t kConcurrentPreloads = 2;
+constexpr Duration kBusyPollDuration = 10ms;
 
 // Returns a pool that runs the pipelines and the checker. A database of several partitions gets a
 // thread for each of its jobs.
@@ -83,17 +84,16 @@ Status run_generator(const Workload& workload, const std::vector<DatabaseSpec>& 
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
   runtime->enable_step_monitor();
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
-  Client client(*runtime, *endpoint, {.seed_addresses = setup.seed_addresses});
-  std::optional<Client> read_client;
+  ClientOptions read_options{setup.seed_addresses};
   if (workload.read_timeout_seconds) {
-    read_client.emplace(
-        *runtime, *endpoint,
-        ClientOptions{setup.seed_addresses, to_duration(*workload.read_timeout_seconds)});
+    read_options.retry_timeout = to_duration(*workload.read_timeout_seconds);
   }
+  Client read_client(*runtime, *endpoint, read_options);
+  ASSIGN_OR_RETURN(const auto writer_loop, WriterLoop::start(*runtime, setup.seed_addresses));
   LiveCounters& counters = shared_state.counters[generator_index];
   AnswerChecker checker(counters);
-  DriverContext context{workload, *runtime,     client,   read_client ? &*read_client : nullptr,
-                        checker,  shared_state, counters, make_empty_statistics(workload)};
+  DriverContext context{workload, *runtime,     read_client, *writer_loop,
+                        checker,  shared_state, counters,    make_empty_statistics(workload)};
   std::vector<const DatabaseSpec*> specs;
   std::deque<AppendPipeline> pipelines;
   std::deque<DatabaseDriver> drivers;
@@ -109,7 +109,10 @@ Status run_generator(const Workload& workload, const std::vector<DatabaseSpec>& 
                      runtime->run_task(receive_start_command(*runtime, socket)));
     context.window.start_time = TimePoint(Duration(start.measurement_start_ns));
     context.window.end_time = context.window.get_time_at(workload.duration_seconds);
-    if (setup.busy_polls) runtime->set_busy_poll_duration(10ms);
+    if (setup.busy_polls) {
+      runtime->set_busy_poll_duration(kBusyPollDuration);
+      writer_loop->set_busy_poll_duration(kBusyPollDuration);
+    }
     run_load(*runtime, drivers, context.statistics);
   }
   checker.check_queued_answers();

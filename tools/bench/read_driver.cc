@@ -103,7 +103,7 @@ Task<> ReadDriver::run_schedule(ReadClass read_class) {
   while (const std::optional<double> seconds = schedule.take_next_time()) {
     const TimePoint scheduled_time = window.get_time_at(*seconds);
     overdue_count = scheduled_time > get_current_time() ? 0 : overdue_count + 1;
-    if (overdue_count == 0) co_await context_.sleep_until(scheduled_time);
+    if (overdue_count == 0) co_await sleep_until_time(context_.runtime, scheduled_time);
     if (overdue_count % kMaxReadsWithoutPolling == kMaxReadsWithoutPolling - 1) {
       co_await yield_to_io(context_.runtime);
     }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "sharding/logical_shard.h"
+#include "tools/bench/network_report.h"
 
 namespace pagestore::bench {
 namespace {
@@ -16,8 +17,6 @@ size_t count_parent_workers(const SplitShardRequest::Response& split) {
                               map.get_shard(map.get_shard(split.left_id).parent_id))
       .size();
 }
-
-double round_figure(double value) { return std::round(value * 1000) / 1000; }
 
 Json describe_quantile(const Histogram& histogram, double fraction) {
   return histogram.count == 0 ? Json() : Json(histogram.get_quantile(fraction));
@@ -155,8 +154,8 @@ Json describe_objects(const std::vector<ObjectSample>& samples, ObjectUsage Obje
 }
 
 Json describe_catch_up(StorageCounters counters) {
-  const double routed_bytes = counters["catch_up_bytes_total"];
-  const double distinct_bytes = counters["catch_up_distinct_bytes_total"];
+  const double routed_bytes = counters["stream_catch_up_bytes_total"];
+  const double distinct_bytes = counters["stream_catch_up_distinct_bytes_total"];
   return {
       {"routed_mb", round_figure(routed_bytes / 1e6)},
       {"passes", distinct_bytes > 0 ? Json(round_figure(routed_bytes / distinct_bytes)) : Json()}};
@@ -226,6 +225,7 @@ Json describe_totals(const Workload& workload, const BenchmarkResult& result,
           {"duration_seconds", seconds},
           {"start_unix_ms", result.start_unix_ms},
           {"start_spread_ms", result.start_spread_ms},
+          {"preload_start_unix_ms", result.preload_start_unix_ms},
           {"preload_mb", round_figure(result.preloaded_bytes / 1e6)},
           {"preload_seconds", round_figure(result.preload_seconds)},
           {"records_per_s", round_figure(total.record_count / seconds)},
@@ -251,6 +251,8 @@ Json describe_totals(const Workload& workload, const BenchmarkResult& result,
 }
 
 }  // namespace
+
+double round_figure(double value) { return std::round(value * 1000) / 1000; }
 
 Json describe_latencies(const Histogram& histogram) {
   return {{"count", histogram.count},
@@ -330,7 +332,11 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
   }
   if (!result.storage_counters.empty()) {
     report["storage"] = describe_storage(result.storage_counters, total.log_bytes);
-    report["catch_up"] = describe_catch_up(result.stream_counters);
+    report["catch_up"] = describe_catch_up(result.log_counters);
+    if (total.log_bytes > 0) report["network"] = describe_network(result, total.log_bytes);
+  }
+  if (!result.store_counts.empty()) {
+    report["store_requests"] = describe_store_requests(result.store_counts, seconds);
   }
   return report;
 }

@@ -14,6 +14,8 @@ using Json = nlohmann::ordered_json;
 // Returns the main figures of report as text.
 [[nodiscard]] std::string format_summary(const Json& report);
 
+// Rounds to three decimal places.
+[[nodiscard]] double round_figure(double value);
 [[nodiscard]] Json describe_latencies(const Histogram& histogram);
 [[nodiscard]] Json describe_storage(StorageCounters counters, double log_bytes);
 

@@ -82,6 +82,15 @@ std::string format_roles(const Json& report) {
     text += fmt::format("Bytes sent by the busiest log server for each byte of log: {}\n",
                         get_text(*traffic, "max_sent_per_log_byte"));
   }
+  if (const auto network = report.find("network"); network != report.end()) {
+    text += fmt::format("Bytes between servers for each byte of log: {} {}\n",
+                        get_text(*network, "bytes_per_log_byte"), get_text(*network, "by_cause"));
+  }
+  if (const auto requests = report.find("store_requests"); requests != report.end()) {
+    text +=
+        fmt::format("Requests to the object store: {}/s; in all {}\n",
+                    get_text(*requests, "requests_per_s"), get_text(*requests, "counts_by_cause"));
+  }
   if (const auto storage = report.find("storage"); storage != report.end()) {
     text +=
         fmt::format("Page cache misses per read: {}; data blocks per miss: {}, per read: {}\n",

@@ -95,6 +95,7 @@ struct TimelineEvent {
 
 constexpr size_t kMaxTimelineEvents = 256;
 constexpr size_t kMaxGeneratorCount = 1000;
+constexpr double kMaxS3LatencyFactor = 100;
 
 struct Workload {
   uint64_t seed = 1;
@@ -111,6 +112,8 @@ struct Workload {
   // of the shard servers and the object store.
   std::string journal_directory;
   std::string layer_directory;
+  // If present, the object store of a temporary cluster is the S3 model with this latency_factor.
+  std::optional<double> s3_latency_factor;
   std::vector<DatabaseGroup> groups;
   std::vector<TimelineEvent> timeline;  // In ascending order of time.
 };

@@ -49,6 +49,10 @@ void read_cluster(TableReader reader, bool has_scripted_split, Workload& workloa
   std::string object_store_location;
   reader.read_string("object_store", object_store_location);
   if (!object_store_location.empty()) options.object_store_location = object_store_location;
+  reader.read_number("s3_latency_factor", workload.s3_latency_factor, 0, kMaxS3LatencyFactor);
+  if (workload.s3_latency_factor && options.object_store_location) {
+    reader.report_error("s3_latency_factor", "cannot be combined with object_store");
+  }
 }
 
 void read_rate_curve(TableReader& reader, std::string_view key, double max_rate, RateCurve& curve) {
