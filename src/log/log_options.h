@@ -46,16 +46,22 @@ struct LogOptions {
   // Appends wait while the journal is larger than this, or indexes more entries than this.
   size_t max_journal_bytes = 4 * kGiB;
   size_t max_entry_count = 4'000'000;
-  // Appends wait while the worker has more bytes than this on their way to its disk.
+  // Bytes on their way to the worker's disk. The appends of a log wait while it has more of them
+  // than four times what is left of this.
   size_t max_unsynced_bytes = 128 * kMiB;
   // Appends to one log wait while it has more uncommitted bytes than this.
   size_t max_uncommitted_bytes = 64 * kMiB;
+  // A serving shard may lag by this much, or by ShardCredit::kMaxLagDuration if that is more.
+  // Below the 8 MiB between two reports of a shard, a throttled writer waits for the last to
+  // expire.
+  uint64_t min_shard_lag_bytes = 24 * kMiB;
   // Uncommitted entries, over all logs, that stay in memory to be routed ahead of their commit.
   size_t max_announced_bytes = 256 * kMiB;
   // Reads of large entries by clients wait while such replies of this size are built or unsent.
   // Fetches of large entries from the archive have the same limit.
   size_t max_large_reply_bytes = 512 * kMiB;
-  // Appends are refused while the worker holds more waiting appends than this.
+  // The appends that wait in the worker. Those of a log are refused while it holds more than four
+  // times what is left of this.
   size_t max_waiting_append_bytes = 512 * kMiB;
   // A chunk in parts that would be larger with its raw WAL is stored without it.
   size_t max_bytes_with_raw_wal = SIZE_MAX;

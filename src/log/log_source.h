@@ -5,6 +5,7 @@
 
 #include "protocol/log_delegation.h"
 #include "protocol/log_messages.h"
+#include "protocol/stream_messages.h"
 
 namespace pagestore {
 
@@ -50,6 +51,12 @@ class LogSource {
   virtual Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId database_id,
                                                               uint64_t first_index,
                                                               size_t max_bytes) = 0;
+
+  // If this replica leads the log, a shard's report grants or withholds the credit of its writer.
+  virtual void apply_progress(uint64_t channel_id, const StreamProgress& report) = 0;
+  // Ends the effect of the reports of shard_id, or of all shards, on that channel.
+  virtual void remove_progress(DatabaseId database_id, uint64_t channel_id,
+                               std::optional<ShardId> shard_id) = 0;
 };
 
 class LogObserver {
@@ -78,10 +85,6 @@ class LogObserver {
 
   // The worker no longer has a replica of this log.
   virtual void on_remove(DatabaseId database_id) = 0;
-
-  // Returns true while a consumer lags too far. The leader then delays new appends, and asks
-  // again every few milliseconds.
-  [[nodiscard]] virtual bool should_throttle(DatabaseId database_id) = 0;
 };
 
 }  // namespace pagestore

@@ -79,6 +79,11 @@ class LogWorkerImpl final : public LogWorker {
 
   void set_observer(LogObserver& observer) override { environment_.observer = &observer; }
 
+  [[nodiscard]] WriterThrottle get_writer_throttle(DatabaseId database_id) const override {
+    const auto leader = table_.find_leader(database_id);
+    return leader ? leader->get_writer_throttle() : WriterThrottle{};
+  }
+
   const LogStatus* find_status(DatabaseId database_id) override {
     const ReplicaPtr replica = table_.find_member_replica(database_id);
     return replica ? replica->find_status() : nullptr;
@@ -115,6 +120,21 @@ class LogWorkerImpl final : public LogWorker {
                                                       size_t max_bytes) override {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(database_id));
     co_return co_await read_committed_entries(replica, first_index, max_bytes);
+  }
+
+  void apply_progress(uint64_t channel_id, const StreamProgress& report) override {
+    if (const auto leader = table_.find_leader(report.database_id)) {
+      leader->get_admission().apply_progress(channel_id, report);
+    }
+  }
+
+  void remove_progress(DatabaseId database_id, uint64_t channel_id,
+                       std::optional<ShardId> shard_id) override {
+    const auto leader = table_.find_leader(database_id);
+    if (!leader) return;
+    leader->get_admission().remove_shard_credits([&](uint64_t channel, ShardId shard) {
+      return channel == channel_id && shard == shard_id.value_or(shard);
+    });
   }
 
  private:

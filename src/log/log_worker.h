@@ -5,6 +5,7 @@
 #include "log/log_options.h"
 #include "log/log_source.h"
 #include "metadata/worker_context.h"
+#include "protocol/writer_throttle.h"
 
 namespace pagestore {
 
@@ -20,6 +21,8 @@ class LogWorker : public LogSource {
 
   // Call before returning to the event loop. The destructor does not call observer.
   virtual void set_observer(LogObserver& observer) = 0;
+  // Has no cause unless this worker leads the log.
+  [[nodiscard]] virtual WriterThrottle get_writer_throttle(DatabaseId database_id) const = 0;
 };
 
 }  // namespace pagestore

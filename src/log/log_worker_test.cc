@@ -97,16 +97,6 @@ TEST(LogWorkerTest, SplitDecisionIsFinalAndReachesWriter) {
             ErrorCode::kConflict);
 }
 
-TEST(LogWorkerTest, ThrottlingDelaysAppend) {
-  LogScenario log;
-  log.history.is_throttling = true;
-  auto response = log.call_leader(log.make_append());
-  log.simulator.run_for(100ms);
-  EXPECT_FALSE(response.is_ready());
-  log.history.is_throttling = false;
-  EXPECT_TRUE(log.simulator.run_task(std::move(response), 10ms));
-}
-
 TEST(LogWorkerTest, EntryLargerThanSegmentSurvivesRestart) {
   LogScenario log;
   log.simulator.get_object_store_state().faults.is_unavailable = true;

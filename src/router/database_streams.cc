@@ -54,28 +54,16 @@ void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChanne
   catch_up_cursors_.add_subscriber(subscriber);
 }
 
-void DatabaseStreams::unsubscribe(const RpcChannel& channel, ShardId shard_id, bool is_temporary) {
-  if (!is_temporary) writer_limits_.erase({channel.get_id(), shard_id});
+void DatabaseStreams::unsubscribe(const RpcChannel& channel, ShardId shard_id) {
   if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
     set_mode(*subscriber, Mode::kEnded);
   }
 }
 
-void DatabaseStreams::apply_progress(const RpcChannel& channel, const StreamProgress& report) {
-  const LogStatus* status = context_.source.find_status(context_.database_id);
-  if (status == nullptr) return;
-  if (const SubscriberPtr subscriber = find_subscriber(channel, report.shard_id)) {
+void DatabaseStreams::mark_primary(const RpcChannel& channel, ShardId shard_id) {
+  if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
     subscriber->is_secondary = false;
   }
-  appended_end_.lsn = std::max(appended_end_.lsn, status->commit_position.lsn);
-  const TimePoint now = context_.scheduler.get_time();
-  if (const auto previous = std::exchange(rate_sample_, std::pair(now, appended_end_.lsn));
-      previous && previous->second <= appended_end_.lsn) {
-    log_rate_.add_sample(appended_end_.lsn - previous->second, now - previous->first);
-    appended_end_.bytes_per_second = log_rate_.get_rate();
-  }
-  writer_limits_[{channel.get_id(), report.shard_id}].apply_report(
-      report, appended_end_, now, context_.options.min_lag_limit_bytes);
 }
 
 // remove_channel is not called for a channel whose subscription was refused, so it gets no state.
@@ -91,8 +79,6 @@ void DatabaseStreams::remove_channel(const RpcChannel& channel) {
   }
   update_live_targets();  // Releases the channel.
   frame_batcher_.remove_channel(channel);
-  absl::erase_if(writer_limits_,
-                 [&](const auto& entry) { return entry.first.first == channel.get_id(); });
 }
 
 void DatabaseStreams::make_live(Subscriber& subscriber) {
@@ -116,7 +102,6 @@ void DatabaseStreams::end_stream(Subscriber& subscriber, const Error& cause) {
 void DatabaseStreams::finish_stream(Subscriber& subscriber, const ShardMap& map) {
   const bool was_live = subscriber.mode == Mode::kLive;
   set_mode(subscriber, Mode::kEnded);
-  writer_limits_.erase({subscriber.channel->get_id(), subscriber.shard_id});
   const ShardInfo* left = map.find_left_child(subscriber.shard_id);
   if (left == nullptr) return;
   for (const ShardId child_id : {left->id, get_right_child_id(left->id)}) {
@@ -201,10 +186,6 @@ void DatabaseStreams::send_early_frames() {
 }
 
 void DatabaseStreams::on_unretained_append(const LogEntry& entry) {
-  appended_end_.lsn = entry.position.lsn;
-  if (const auto* append = std::get_if<AppendEntry>(&entry.body)) {
-    appended_end_.byte_count += count_content_bytes(append->content);
-  }
   uncommitted_entries_.erase(uncommitted_entries_.lower_bound(entry.position.index),
                              uncommitted_entries_.end());
 }
@@ -282,13 +263,6 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
       start_catch_up(subscriber);
     }
   }
-}
-
-bool DatabaseStreams::should_throttle() {
-  const TimePoint now = context_.scheduler.get_time();
-  return std::ranges::any_of(writer_limits_, [&](const auto& entry) {
-    return entry.second.is_exceeded(appended_end_, now);
-  });
 }
 
 bool DatabaseStreams::release_idle_cursor() {

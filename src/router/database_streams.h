@@ -5,7 +5,6 @@
 
 #include "router/catch_up_cursors.h"
 #include "router/live_cursor.h"
-#include "router/writer_limit.h"
 
 namespace pagestore {
 
@@ -21,19 +20,18 @@ class DatabaseStreams : private CatchUpObserver {
 
   // request.position is at or below the commit position.
   void subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel);
-  void unsubscribe(const RpcChannel& channel, ShardId shard_id, bool is_temporary);
-  // The sender's stream may be at another log replica.
-  void apply_progress(const RpcChannel& channel, const StreamProgress& report);
+  void unsubscribe(const RpcChannel& channel, ShardId shard_id);
+  // The shard has reported its progress, so it serves reads. Its stream may be elsewhere.
+  void mark_primary(const RpcChannel& channel, ShardId shard_id);
   void record_demand(const RpcChannelPtr& channel, const StreamDemand& demand);
   void remove_channel(const RpcChannel& channel);
   void end_all_streams(const Error& cause);
-  [[nodiscard]] bool is_unused() const { return subscribers_.empty() && writer_limits_.empty(); }
+  [[nodiscard]] bool is_unused() const { return subscribers_.empty(); }
 
   // As in LogObserver.
   void on_append(const LogEntryPtr& entry);
   void on_unretained_append(const LogEntry& entry);
   void on_commit(const std::vector<LogEntryPtr>& entries);
-  [[nodiscard]] bool should_throttle();
 
   // Frees the live cursor if no entry was committed since the last call. Returns true if it is
   // free.
@@ -64,10 +62,6 @@ class DatabaseStreams : private CatchUpObserver {
   const StreamContext context_;
 
   std::vector<SubscriberPtr> subscribers_;
-  AppendedEnd appended_end_;
-  RateMeter log_rate_{WriterLimit::kMaxLagDuration};
-  std::optional<std::pair<TimePoint, Lsn>> rate_sample_;  // Of the last report of any shard.
-  absl::btree_map<std::pair<uint64_t, ShardId>, WriterLimit> writer_limits_;  // By channel ID.
 
   // Derived from subscribers_ by update_live_targets.
   bool are_live_targets_current_ = true;

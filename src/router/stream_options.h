@@ -7,10 +7,6 @@ namespace pagestore {
 struct StreamOptions {
   // A live subscriber whose channel has queued more than this moves to a catch-up cursor.
   size_t max_queued_bytes = 64 * kMiB;
-  // A serving shard may lag by this much, or by WriterLimit::kMaxLagDuration if that is more.
-  // Below the 8 MiB between two reports of a shard, a throttled writer waits for the last to
-  // expire.
-  uint64_t min_lag_limit_bytes = 24 * kMiB;
   // Log bytes that a catch-up cursor routes, on the thread pool, in one step; up to 16 times
   // as many while it is far behind.
   size_t catch_up_step_bytes = 512 * kKiB;

@@ -43,15 +43,21 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
       });
   handlers_.handle_notification<Unsubscribe>(
       [this](const Unsubscribe& request, const RpcChannelPtr& channel) {
+        if (!request.is_temporary) {
+          source_.remove_progress(request.database_id, channel->get_id(), request.shard_id);
+        }
         if (DatabaseStreams* streams = find_streams(request.database_id)) {
-          streams->unsubscribe(*channel, request.shard_id, request.is_temporary);
+          streams->unsubscribe(*channel, request.shard_id);
           if (streams->is_unused()) databases_.erase(request.database_id);
         }
       });
   handlers_.handle_notification<StreamProgress>(
       [this](const StreamProgress& report, const RpcChannelPtr& channel) {
-        if (const LogStatus* status = source_.find_status(report.database_id)) {
-          attach_channel(report.database_id, status->map, channel).apply_progress(*channel, report);
+        if (source_.find_status(report.database_id) == nullptr) return;
+        attach_channel(report.database_id, channel);
+        source_.apply_progress(channel->get_id(), report);
+        if (DatabaseStreams* streams = find_streams(report.database_id)) {
+          streams->mark_primary(*channel, report.shard_id);
         }
       });
 }
@@ -87,21 +93,21 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
       status->commit_position.lsn > request.position.lsn + options_.max_leader_catch_up_bytes;
   if (response.is_referred) co_return response;
   channel->allow_parallel_writes();
-  attach_channel(request.database_id, response.map, channel).subscribe(request, channel);
+  attach_channel(request.database_id, channel);
+  std::unique_ptr<DatabaseStreams>& streams = databases_[request.database_id];
+  if (!streams) {
+    streams = std::make_unique<DatabaseStreams>(StreamContext{scheduler_, source_, options_,
+                                                              catch_up_limits_, request.database_id,
+                                                              request.stripe_size_pages});
+  }
+  streams->subscribe(request, channel);
   co_return response;
 }
 
-DatabaseStreams& StreamServer::attach_channel(DatabaseId database_id, const ShardMap& map,
-                                              const RpcChannelPtr& channel) {
+void StreamServer::attach_channel(DatabaseId database_id, const RpcChannelPtr& channel) {
   const auto [entry, is_new_channel] = database_ids_by_channel_.try_emplace(channel->get_id());
   entry->second.insert(database_id);
   if (is_new_channel) tasks_.spawn(remove_channel_on_close(channel));
-  std::unique_ptr<DatabaseStreams>& streams = databases_[database_id];
-  if (!streams) {
-    streams = std::make_unique<DatabaseStreams>(StreamContext{
-        scheduler_, source_, options_, catch_up_limits_, database_id, map.stripe_size_pages});
-  }
-  return *streams;
 }
 
 Task<Result<uint64_t>> StreamServer::get_commit_index(ProbeStreamRequest request,
@@ -123,6 +129,7 @@ Task<> StreamServer::remove_channel_on_close(RpcChannelPtr channel) {
   co_await channel->wait_until_closed();
   const auto entry = database_ids_by_channel_.extract(channel->get_id());
   for (const DatabaseId database_id : entry.mapped()) {
+    source_.remove_progress(database_id, channel->get_id(), std::nullopt);
     if (DatabaseStreams* streams = find_streams(database_id)) streams->remove_channel(*channel);
   }
 }
@@ -154,11 +161,6 @@ void StreamServer::on_remove(DatabaseId database_id) {
     streams->end_all_streams({ErrorCode::kUnavailable, "the log replica has been removed"});
     databases_.erase(database_id);
   }
-}
-
-bool StreamServer::should_throttle(DatabaseId database_id) {
-  DatabaseStreams* streams = find_streams(database_id);
-  return streams != nullptr && streams->should_throttle();
 }
 
 Task<> StreamServer::release_idle_cursors() {

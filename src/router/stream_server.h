@@ -26,7 +26,6 @@ class StreamServer : public LogObserver {
   }
   bool needs_entries(DatabaseId database_id) override;
   void on_remove(DatabaseId database_id) override;
-  [[nodiscard]] bool should_throttle(DatabaseId database_id) override;
 
  private:
   Task<Result<SubscribeRequest::Response>> subscribe(SubscribeRequest request,
@@ -34,9 +33,8 @@ class StreamServer : public LogObserver {
   Task<Result<WatchLogsRequest::Response>> watch_logs(WatchLogsRequest request,
                                                       RpcChannelPtr channel);
   Task<Result<uint64_t>> get_commit_index(ProbeStreamRequest request, RpcChannelPtr channel);
-  // Returns the streams of the database, which forget channel when it closes.
-  DatabaseStreams& attach_channel(DatabaseId database_id, const ShardMap& map,
-                                  const RpcChannelPtr& channel);
+  // The database's streams and credits then forget channel when it closes.
+  void attach_channel(DatabaseId database_id, const RpcChannelPtr& channel);
   Task<> wait_for_delegated_commit(DatabaseId database_id, uint64_t index);
   Task<> remove_channel_on_close(RpcChannelPtr channel);
   Task<> release_idle_cursors();

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "base/metrics.h"
 #include "postgres/wal_test_support.h"
@@ -37,6 +38,15 @@ class MemoryLog : public LogSource {
     co_return std::vector{entries.at(first_index - 1)};
   }
 
+  void apply_progress(uint64_t /*channel_id*/, const StreamProgress& report) override {
+    reporting_shard_ids.insert(report.shard_id);
+  }
+
+  void remove_progress(DatabaseId /*database_id*/, uint64_t /*channel_id*/,
+                       std::optional<ShardId> shard_id) override {
+    std::erase_if(reporting_shard_ids, [&](ShardId id) { return id == shard_id.value_or(id); });
+  }
+
   LogEntryPtr make_wal_entry(postgres::WalWriter& writer, uint64_t epoch,
                              BlockNumber first_block = 0) const {
     const postgres::WalCursor cursor = writer.get_cursor();
@@ -52,6 +62,7 @@ class MemoryLog : public LogSource {
   LogStatus status{.commit_position = {.lsn = postgres::make_initial_cursor().end_lsn},
                    .map = make_initial_map(4, kStripeSizePages).value()};
   std::vector<LogEntryPtr> entries;
+  std::set<ShardId> reporting_shard_ids;
   uint64_t journal_bytes = 0;
   size_t read_count = 0;
   bool is_route_leader = false;
@@ -158,9 +169,7 @@ class StreamServerTest : public testing::Test {
   StreamServer server{log_runtime,
                       *log_endpoint,
                       log,
-                      {.max_queued_bytes = 2 * kMiB,
-                       .min_lag_limit_bytes = 20 * kKiB,
-                       .catch_up_step_bytes = 16 * kKiB}};
+                      {.max_queued_bytes = 2 * kMiB, .catch_up_step_bytes = 16 * kKiB}};
   postgres::WalWriter writer;
   std::map<ShardId, Stream> streams;
   size_t frame_count = 0;
@@ -414,26 +423,20 @@ TEST_F(StreamServerTest, RefusesOtherStripeSizeRangeAndUncommittedPosition) {
   EXPECT_EQ(get_code({kDatabaseId, ShardId{1}, range, 1, {.index = 1}}), ErrorCode::kUnavailable);
 }
 
-TEST_F(StreamServerTest, LaggingShardThrottlesWriterUntilItSeemsDead) {
+TEST_F(StreamServerTest, ReportAppliesUntilFinalUnsubscriptionOrClosure) {
   ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
-  commit_wal(1, 1s);
+  ASSERT_TRUE(simulator.run_task(subscribe(2, 0)));
+  // Shard 3 has its stream at another log replica.
+  for (const uint32_t shard_number : {1, 2, 3}) {
+    channel->notify(StreamProgress{kDatabaseId, ShardId{shard_number}});
+  }
   channel->notify(Unsubscribe{kDatabaseId, ShardId{1}, /*is_temporary=*/true});
-  channel->notify(StreamProgress{kDatabaseId, ShardId{1}, get_position(1).lsn});
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{2}, /*is_temporary=*/false});
   simulator.run_for(10ms);
-  commit_wal(2);
-  EXPECT_FALSE(server.should_throttle(kDatabaseId));
-  commit_wal(20);
-  EXPECT_TRUE(server.should_throttle(kDatabaseId));
-  simulator.run_for(WriterLimit::kReportLifetime);
-  EXPECT_FALSE(server.should_throttle(kDatabaseId));
-}
-
-TEST_F(StreamServerTest, ShardThatSubscribesElsewhereThrottlesWriter) {
-  commit_wal(1, 1s);
-  channel->notify(StreamProgress{kDatabaseId, ShardId{1}, get_position(1).lsn});
+  EXPECT_THAT(log.reporting_shard_ids, testing::ElementsAre(ShardId{1}, ShardId{3}));
+  channel->close();
   simulator.run_for(10ms);
-  commit_wal(22);
-  EXPECT_TRUE(server.should_throttle(kDatabaseId));
+  EXPECT_THAT(log.reporting_shard_ids, testing::IsEmpty());
 }
 
 TEST_F(StreamServerTest, LiveSubscriberGetsCommitWhoseEntriesAreNotInMemory) {

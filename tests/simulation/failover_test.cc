@@ -478,7 +478,7 @@ TEST_F(FailoverTest, ShardsOfKilledServerShareOnePassAndDelayNoCommit) {
 
 TEST_F(FailoverTest, NewPrimaryThatIsSlowerThanLogPacesWriterBeforeReadsTimeOut) {
   // The limits are scaled down with the rate of the log.
-  options.stream.min_lag_limit_bytes = 768 * kKiB;
+  options.log.min_shard_lag_bytes = 768 * kKiB;
   options.stream.max_queued_bytes = 256 * kKiB;
   network.get_faults().socket_buffer_bytes = 64 * kKiB;
   start_load();

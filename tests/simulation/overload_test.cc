@@ -44,7 +44,7 @@ class OverloadTest : public SmallClusterFixture {
   OverloadTest() {
     options.shard.storage.image_delta_count = 32;
     options.shard.storage.dependent_image_piece_count = 256;
-    options.stream.min_lag_limit_bytes = 8 * kMiB;
+    options.log.min_shard_lag_bytes = 8 * kMiB;
     options.controller.warm_replica_reads_per_second = 0;
     options.controller.worker_reads_per_second = 0;
     shard_server = &start_cluster();

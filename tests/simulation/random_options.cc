@@ -113,9 +113,11 @@ generator::ComputeOptions draw_compute_options(RandomSource& random) {
 }  // namespace
 
 ServerOptions draw_server_options(RandomSource& random) {
-  return {.log = draw_log_options(random),
-          .stream = {.max_queued_bytes = draw_scaled(random, 4 * kKiB, 256 * kKiB),
-                     .min_lag_limit_bytes = draw_scaled(random, 64 * kKiB, 4 * kMiB),
+  LogOptions log = draw_log_options(random);
+  const size_t max_queued_bytes = draw_scaled(random, 4 * kKiB, 256 * kKiB);
+  log.min_shard_lag_bytes = draw_scaled(random, 64 * kKiB, 4 * kMiB);
+  return {.log = log,
+          .stream = {.max_queued_bytes = max_queued_bytes,
                      .catch_up_step_bytes = draw_scaled(random, 2 * kKiB, 64 * kKiB),
                      .max_leader_catch_up_bytes = draw_scaled(random, 4 * kKiB, 256 * kKiB),
                      .tail_limits = {.max_entry_count = draw_scaled<uint64_t>(random, 1, 256)}},

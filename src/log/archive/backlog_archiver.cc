@@ -34,21 +34,6 @@ Task<> archive_backlog(ReplicaPtr replica) {
 
 }  // namespace
 
-bool ArchivePacer::should_wait(const Replica& replica) {
-  constexpr Duration kProgressTimeout = 1s;
-  const LogEnvironment& environment = replica.get_environment();
-  const uint64_t backlog_bytes = replica.count_unarchived_bytes();
-  if (archived_index_ != replica.get_archived_index()) {
-    archived_index_ = replica.get_archived_index();
-    max_backlog_bytes_ = backlog_bytes + environment.options.archive_object_bytes / 2;
-  }
-  return environment.shares_disk_with_archive.value_or(false) &&
-         environment.journal.is_disk_limited() &&
-         backlog_bytes > std::max(max_backlog_bytes_, environment.options.cache_bytes / 2) &&
-         !replica.get_slot(replica.get_archived_index() + 1).cached_payload.expired() &&
-         environment.runtime.get_time() < replica.get_archive_time() + kProgressTimeout;
-}
-
 void start_archiving_backlog(const ReplicaPtr& replica) {
   LogEnvironment& environment = replica->get_environment();
   if (should_archive(*replica) && environment.archiving_replicas.insert(replica.get()).second) {

@@ -29,7 +29,7 @@ Journal::Journal(Runtime& runtime, std::string directory, std::string_view disk_
       crc_seed_(compute_crc32c(to_bytes(disk_uuid))),
       end_file_(runtime.get_disk(), directory, crc_seed_),
       growth_signal_(runtime),
-      pool_(runtime, std::move(directory), options, growth_signal_),
+      pool_(runtime, std::move(directory), options, growth_signal_, capacity_signal_),
       append_signal_(runtime),
       completion_signal_(runtime) {
   CHECK(options.segment_bytes >= kDirectIoAlignment &&
@@ -78,6 +78,7 @@ void Journal::release_oldest_segment() {
   released_segments_.insert(segments_.extract(segments_.begin()));
   first_live_sequence_ = segments_.begin()->first;
   append_signal_.notify_all();
+  capacity_signal_.notify_all();
 }
 
 bool Journal::is_healthy() const {
@@ -195,6 +196,7 @@ Task<> Journal::abandon_segment() {
   if (durable_offset_ == 0) {
     pool_.remove_file(segment->second.storage);
     segments_.erase(segment);
+    capacity_signal_.notify_all();
   }
 }
 
@@ -274,6 +276,7 @@ void Journal::complete_frame(const PendingFrame& frame) {
     if (pending.on_synced) pending.on_synced(synced_ticket_, std::move(pending.record.location));
   }
   sync_waiters_.notify_through(synced_ticket_);
+  capacity_signal_.notify_all();
   while (!released_segments_.empty() &&
          released_segments_.begin()->first < frame.first_live_sequence) {
     const uint64_t sequence = released_segments_.begin()->first;

@@ -97,6 +97,8 @@ class Journal {
   // Becomes ready when the journal starts another segment or may lack space, and after each 1/16 of
   // max_entry_count records.
   Future<bool> wait_for_growth() { return growth_signal_.wait(); }
+  // Becomes ready when the unsynced or the live bytes may have fallen, or space may have returned.
+  Future<bool> wait_for_capacity_change() { return capacity_signal_.wait(); }
 
   [[nodiscard]] std::vector<uint64_t> get_live_sequences() const;
   // Returns kCorruption or kNotFound if a durable frame of the live segment cannot be recovered.
@@ -214,6 +216,7 @@ class Journal {
   uint32_t crc_seed_;
   DurableEndFile end_file_;
   Signal growth_signal_;
+  Signal capacity_signal_{runtime_};
   SegmentPool pool_;
   DiskMeter meter_{options_.disk_limit};
   std::map<uint64_t, Segment> segments_;

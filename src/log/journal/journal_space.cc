@@ -32,6 +32,7 @@ Task<Status> Journal::reserve_space(size_t byte_count) {
   const absl::Cleanup finish_call = [&] {
     --reserving_call_count_;
     reserving_bytes_ -= byte_count;
+    capacity_signal_.notify_all();
   };
   const Semaphore::Permit permit = co_await reservation_mutex_.acquire();
   // The callers that have queued behind an allocation must not all append in one step.

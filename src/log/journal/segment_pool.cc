@@ -31,11 +31,12 @@ Buffer make_zeros(size_t byte_count) {
 }  // namespace
 
 SegmentPool::SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options,
-                         Signal& failure_signal)
+                         Signal& failure_signal, Signal& space_signal)
     : runtime_(runtime),
       directory_(std::move(directory)),
       options_(options),
-      failure_signal_(failure_signal) {}
+      failure_signal_(failure_signal),
+      space_signal_(space_signal) {}
 
 Task<Result<std::vector<SegmentFile>>> SegmentPool::open_files() {
   Disk& disk = runtime_.get_disk();
@@ -76,7 +77,7 @@ Task<> SegmentPool::probe_free_space() {
 
 bool SegmentPool::try_claim_files(size_t file_count) {
   if (file_count > 0 && !has_spare_files(file_count)) return false;
-  claimed_file_count_ = file_count;
+  if (std::exchange(claimed_file_count_, file_count) > file_count) space_signal_.notify_all();
   return true;
 }
 
@@ -111,6 +112,7 @@ Task<Result<SegmentFile>> SegmentPool::take_file() {
 
 void SegmentPool::recycle_file(SegmentFile segment) {
   spare_files_.push_back(std::move(segment));
+  space_signal_.notify_all();
   if (removal_.get_task_count() == 0) removal_.spawn(remove_surplus_files());
 }
 
@@ -209,6 +211,7 @@ Task<Status> SegmentPool::add_spare_file() {
 }
 
 void SegmentPool::record_preparation(const Status& status) {
+  space_signal_.notify_all();
   if (!std::exchange(has_preparation_failed_, !status) && !status) {
     log_warning("journal_segment_preparation_failed", {{"error", status.error()}});
   }

@@ -29,9 +29,10 @@ struct SegmentFile {
 // reserve for a full disk.
 class SegmentPool {
  public:
-  // failure_signal is notified when a spare file cannot be written.
+  // failure_signal is notified when a spare file cannot be written, and space_signal when
+  // is_exhausted may have become false.
   SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options,
-              Signal& failure_signal);
+              Signal& failure_signal, Signal& space_signal);
 
   // Creates the directory, and returns the files in it. The caller recycles those it does not need.
   Task<Result<std::vector<SegmentFile>>> open_files();
@@ -85,6 +86,7 @@ class SegmentPool {
   std::string directory_;
   const LogOptions& options_;
   Signal& failure_signal_;
+  Signal& space_signal_;
   bool has_preparation_failed_ = false;
   bool is_providing_ = false;  // An entry waits, so new files are not zeroed.
   size_t claimed_file_count_ = 0;

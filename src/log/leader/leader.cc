@@ -1,8 +1,6 @@
 // Replication, commit and membership.
 #include "log/leader/leader.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/trace.h"
 #include "log/archive/backlog_archiver.h"
 #include "log/archive/epoch_starts.h"
@@ -40,10 +38,14 @@ void Leader::start() {
   mark_active();
   if (replica_->get_promised_epoch() != epoch_) {
     is_stopped_ = true;
-    return;
+    return admission_.stop(check_leading().error());
   }
   replica_->set_listeners({.on_synced = [this] { advance_commit_index(); },
-                           .on_archived = [this] { schedule_streams(); },
+                           .on_archived =
+                               [this] {
+                                 schedule_streams();
+                                 admission_.grant_credits();
+                               },
                            .on_step_down = [this] { stop(); }});
   // The previous leader's link was the limit, so this one's probably is.
   LogDelegation delegation = replica_->get_delegation();
@@ -63,6 +65,7 @@ void Leader::stop() {
     for (const auto& [value, waiter] : *waiters) waiter.promise.set_value(check_leading());
     waiters->clear();
   }
+  admission_.stop(check_leading().error());
   entry_waiters_.fail_all();
   expiry_timer_.cancel();
   staged_chunk_ = nullptr;
@@ -94,10 +97,12 @@ Task<> Leader::become_leader([[maybe_unused]] std::shared_ptr<Leader> self) {
   if (archive_tail && replica_->get_last_index() == 0) start_archived_log(*archive_tail, *voters);
   const bool omits_own_entry = is_defect_enabled(environment_.defects.commits_without_own_epoch) &&
                                replica_->get_last_state().map;
-  first_own_index_ = replica_->get_last_index() + (omits_own_entry ? 0 : 1);
+  commits_.start_epoch(replica_->get_commit_index(),
+                       replica_->get_last_index() + (omits_own_entry ? 0 : 1));
   voters_ = std::make_shared<const Voters>(*voters);
   if (branch_point && replica_->get_last_index() == 0) start_branch_log(*branch_point, *voters);
-  ready_index_ = omits_own_entry ? first_own_index_ : propose_voters(std::move(*voters));
+  ready_index_ =
+      omits_own_entry ? commits_.get_first_own_index() : propose_voters(std::move(*voters));
   if (LogState state = make_next_state(); !state.map) {
     const ShardMap& map = replica_->find_route()->map;
     state.map = std::make_shared<const ShardMap>(map);
@@ -170,6 +175,7 @@ uint64_t Leader::propose_voters(Voters voters) {
 void Leader::handle_route_change() {
   mark_active();
   if (is_stopped_) return;
+  admission_.handle_route_change();
   if (election_) return election_->retry_now();
   update_streams();
   reconcile_membership();
@@ -270,20 +276,33 @@ void Leader::reconcile_membership() {
   update_streams();
 }
 
-// Returns the highest value that a majority of the voters has reached.
-template <typename Getter>
-uint64_t Leader::find_quorum_value(uint64_t own_value, Getter get_value) const {
-  absl::InlinedVector<uint64_t, 5> values;
+bool Leader::has_majority(bool counts_self,
+                          absl::FunctionRef<bool(const FollowerStream&)> is_satisfied) const {
+  const size_t voter_count = std::ranges::count_if(get_voters(), [&](const LogMember& voter) {
+    if (is_same_member(voter, environment_.self)) return counts_self;
+    const FollowerStream* stream = find_stream(voter);
+    return stream != nullptr && is_satisfied(*stream);
+  });
+  return voter_count >= get_majority(get_voters().size());
+}
+
+VoterValues<VoterProgress> Leader::collect_progress() const {
+  const bool counts_unsynced = is_defect_enabled(environment_.defects.acknowledges_before_sync);
+  VoterValues<VoterProgress> voters;
   for (const LogMember& voter : get_voters()) {
+    VoterProgress& progress = voters.emplace_back();
     if (is_same_member(voter, environment_.self)) {
-      values.push_back(own_value);
-    } else {
-      const FollowerStream* stream = find_stream(voter);
-      values.push_back(stream != nullptr ? get_value(*stream) : 0);
+      progress = {counts_unsynced ? replica_->get_last_index() : replica_->get_synced_index(),
+                  own_durable_index_, commits_.get_current_round()};
+    } else if (const FollowerStream* stream = find_stream(voter)) {
+      progress = {stream->get_counted_index(), stream->get_durable_index(),
+                  stream->get_confirmed_round()};
+    }
+    if (counts_unsynced || is_defect_enabled(environment_.defects.commits_without_durable_end)) {
+      progress.durable_index = progress.synced_index;
     }
   }
-  std::ranges::sort(values, std::greater());
-  return values[get_majority(values.size()) - 1];
+  return voters;
 }
 
 Task<> Leader::store_own_durable_end([[maybe_unused]] std::shared_ptr<Leader> self) {
@@ -299,16 +318,11 @@ void Leader::on_follower_progress() { advance_commit_index(); }
 
 void Leader::advance_commit_index() {
   if (!voters_ || is_stopped_) return;
-  const bool counts_unsynced = is_defect_enabled(environment_.defects.acknowledges_before_sync);
-  const uint64_t own_index =
-      counts_unsynced ? replica_->get_last_index() : replica_->get_synced_index();
-  if (replica_->is_recovering() && own_index >= first_own_index_) replica_->finish_recovery();
-  // Without the ends, damage of every copy would look like a power loss during the write.
-  const uint64_t index =
-      counts_unsynced || is_defect_enabled(environment_.defects.commits_without_durable_end)
-          ? find_quorum_value(own_index, std::mem_fn(&FollowerStream::get_counted_index))
-          : find_quorum_value(own_durable_index_, std::mem_fn(&FollowerStream::get_durable_index));
-  if (index >= first_own_index_ && index > replica_->get_commit_index()) {
+  if (replica_->is_recovering() && replica_->get_synced_index() >= commits_.get_first_own_index()) {
+    replica_->finish_recovery();
+  }
+  if (commits_.apply_progress(collect_progress(), replica_->get_last_index())) {
+    const uint64_t index = commits_.get_commit_index();
     trace_event(TraceEvent::kEntryCommitted, index);
     update_delegation();
     replica_->advance_commit_index(index);
@@ -316,6 +330,7 @@ void Leader::advance_commit_index() {
     send_commit_index_to_primary_source();
     mark_active();
     start_archiving_backlog(replica_);
+    admission_.grant_credits();
     if (is_stopped_) return;
   }
   const auto release_waiters = [](Waiters& waiters, uint64_t reached_value) {
@@ -325,12 +340,7 @@ void Leader::advance_commit_index() {
   };
   release_waiters(commit_waiters_, replica_->get_commit_index());
   entry_waiters_.notify_through(replica_->get_commit_index());
-  if (!confirmation_waiters_.empty()) {
-    release_waiters(confirmation_waiters_,
-                    find_quorum_value(confirmation_round_, [](const FollowerStream& stream) {
-                      return stream.get_confirmed_round();
-                    }));
-  }
+  release_waiters(confirmation_waiters_, commits_.get_confirmed_round());
   reconcile_membership();
   if (replica_->get_synced_index() > std::max(own_durable_index_, replica_->get_commit_index()) &&
       !std::exchange(is_storing_durable_end_, true)) {
@@ -346,7 +356,7 @@ Future<Status> Leader::wait_for_commit(uint64_t index) {
 
 Future<Status> Leader::confirm_leadership() {
   if (is_stopped_) return make_ready_future(check_leading());
-  Future<Status> future = add_waiter(confirmation_waiters_, ++confirmation_round_);
+  Future<Status> future = add_waiter(confirmation_waiters_, commits_.start_confirmation_round());
   for (const auto& stream : streams_) {
     stream->schedule();
     stream->get_link().send_soon();
@@ -396,12 +406,12 @@ void Leader::probe_follower_space() {
 }
 
 bool Leader::is_only_full_journal() const {
-  const auto has_space = [](const FollowerStream& stream) -> uint64_t {
+  const auto has_space = [](const FollowerStream& stream) {
     return stream.get_link().is_reachable() && stream.has_journal_space();
   };
   return environment_.runtime.get_time() < space_probe_time_ + 2 * kSpaceProbeInterval &&
          (is_journal_full(environment_) || environment_.journal.is_disk_full()) &&
-         find_quorum_value(0, has_space) == 1;
+         has_majority(/*counts_self=*/false, has_space);
 }
 
 bool Leader::needs_new_leader() const {
@@ -414,14 +424,14 @@ bool Leader::needs_new_leader() const {
   if (election_) return election_->is_isolated() || election_->is_stalled();
   const bool is_waiting =
       replica_->get_commit_index() < replica_->get_last_index() || !confirmation_waiters_.empty();
-  const auto is_reachable = [](const FollowerStream& stream) -> uint64_t {
+  const auto is_reachable = [](const FollowerStream& stream) {
     return stream.get_link().is_reachable();
   };
   const bool has_left =
       find_member(get_voters(), environment_.self) == nullptr &&
       find_member(replica_->find_route()->log.members, environment_.self) == nullptr;
   return has_left || is_only_full_journal() ||
-         (is_waiting && find_quorum_value(1, is_reachable) == 0);
+         (is_waiting && !has_majority(/*counts_self=*/true, is_reachable));
 }
 
 std::optional<LogActivity> Leader::poll_activity() {

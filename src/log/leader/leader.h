@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
-#include "log/archive/backlog_archiver.h"
+#include "log/leader/append_admission.h"
 #include "log/leader/append_preparation.h"
-#include "log/leader/rate_limiter.h"
+#include "log/leader/commit_tracker.h"
 #include "log/replication/election.h"
 #include "log/replication/follower_stream.h"
 #include "protocol/branch_messages.h"
@@ -39,6 +39,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
   // Returns nothing, and clears the activity, once the log has been idle for a few seconds.
   [[nodiscard]] std::optional<LogActivity> poll_activity();
+  [[nodiscard]] AppendAdmission& get_admission() { return admission_; }
+  [[nodiscard]] WriterThrottle get_writer_throttle() const { return admission_.get_throttle(); }
 
   // leader_requests.cc
   // Without replaced_epoch, it replaces any writer. With channel, see OpenMarkedWriterRequest.
@@ -109,13 +111,18 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] const LogMember* choose_removed_voter() const;
   [[nodiscard]] FollowerStream* find_stream(const LogMember& member) const;
   [[nodiscard]] bool is_caught_up(const LogMember& member) const;
-  template <typename Getter>
-  [[nodiscard]] uint64_t find_quorum_value(uint64_t own_value, Getter get_value) const;
+  // Returns true if is_satisfied holds for a majority of the voters. counts_self stands for this
+  // one.
+  [[nodiscard]] bool has_majority(
+      bool counts_self, absl::FunctionRef<bool(const FollowerStream&)> is_satisfied) const;
+  [[nodiscard]] VoterValues<VoterProgress> collect_progress() const;
   Task<> store_own_durable_end(std::shared_ptr<Leader> self);
   void advance_commit_index();
   void on_follower_progress() override;
   void on_newer_epoch() override { stop(); }
-  [[nodiscard]] uint64_t get_confirmation_round() const override { return confirmation_round_; }
+  [[nodiscard]] uint64_t get_confirmation_round() const override {
+    return commits_.get_current_round();
+  }
   Future<Status> wait_for_commit(uint64_t index);
   // Succeeds if no newer leader had committed anything at the call.
   Future<Status> confirm_leadership();
@@ -146,11 +153,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // Precedes each final refusal, which may depend on entries that are uncommitted or outdated.
   Task<Status> confirm_tail();
   [[nodiscard]] Status check_log_is_open() const;
-  Task<Status> wait_for_capacity(TimePoint deadline);
-  Task<Status> wait_for_consumers(TimePoint deadline);
-  [[nodiscard]] uint64_t get_rate_limit() const;
-  Status check_rate_limit();
-  Task<> wait_for_rate_limit(uint64_t end_offset);
+  // Takes the credit for an entry without WAL, and then proposal_mutex_.
+  Task<Result<Semaphore::Permit>> acquire_control_permit();
   Task<Result<LogPosition>> propose_append(WaitingAppend append);
   // Returns the first waiting append, and those that can be proposed with it.
   [[nodiscard]] std::vector<WaitingAppend*> collect_batch() const;
@@ -159,6 +163,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // Returns true if an entry waits for this journal, and the followers alone could commit it.
   [[nodiscard]] bool is_only_full_journal() const;
   void probe_follower_space();
+  // Returns true for a repetition and for an append of a replaced writer, which need no credit.
+  [[nodiscard]] bool is_known_append(const AppendEntry& entry) const;
   [[nodiscard]] Result<bool> is_repeated(const AppendEntry& entry) const;
 
   // leader_compute_files.cc
@@ -188,7 +194,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
 
   // Set when the election is won.
   std::shared_ptr<const Voters> voters_;
-  uint64_t first_own_index_ = 0;
+  CommitTracker commits_;
   uint64_t ready_index_ = 0;  // Clients are served once this is committed.
   uint64_t membership_index_ = 0;
   std::vector<LogPosition> epoch_starts_;  // Of its own epoch and of earlier ones.
@@ -205,17 +211,14 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   std::vector<LogPosition> finding_positions_;
   Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.
   bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
-  std::list<WaitingAppend*> waiting_appends_;   // Those that hold or await proposal_mutex_.
-  TimePoint throttle_time_ = TimePoint::min();  // When an append has last waited for a consumer.
-  ArchivePacer archive_pacer_;
-  LogRateLimiter rate_limiter_;
+  std::list<WaitingAppend*> waiting_appends_;  // Those that hold or await proposal_mutex_.
+  AppendAdmission admission_{*replica_, [this] { probe_follower_space(); }};
   std::shared_ptr<StagedChunk> staged_chunk_;
   int bulk_revocation_count_ = 0;  // Since the last completed chunk.
   Timer staging_timer_{environment_.runtime};
   Semaphore release_mutex_;
   // When an entry that waits for the journal has last asked the followers for their space.
   TimePoint space_probe_time_ = TimePoint::min();
-  uint64_t confirmation_round_ = 0;
   Waiters commit_waiters_;
   Waiters confirmation_waiters_;
   PositionWaiters<uint64_t> entry_waiters_{environment_.runtime};  // Of readers.

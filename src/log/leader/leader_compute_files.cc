@@ -36,11 +36,9 @@ Task<Result<EmptyResponse>> Leader::save_compute_files(SaveComputeFilesRequest r
                          size, kMaxComputeFileBytes);
   }
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
-  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
   uint64_t writer_epoch = 0;
   {
-    const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
-    CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
+    CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_control_permit());
     LogState state = make_next_state();
     writer_epoch = state.tail.writer_epoch;
     if (request.writer_epoch == writer_epoch &&
@@ -83,9 +81,8 @@ Task<> Leader::store_writer_presence([[maybe_unused]] std::shared_ptr<Leader> se
   ++presence_task_count_;
   const absl::Cleanup finish = [this] { --presence_task_count_; };
   if (!co_await wait_until_ready()) co_return;
-  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
-  const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
-  if (!co_await wait_for_capacity(deadline)) co_return;
+  const Result<Semaphore::Permit> permit = co_await acquire_control_permit();
+  if (!permit) co_return;
   LogState state = make_next_state();
   const bool is_connected = !writer_channels_->empty();
   if (has_writer_marker(state) == is_connected) co_return;

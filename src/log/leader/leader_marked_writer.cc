@@ -76,9 +76,7 @@ bool Leader::is_open_writer_mark_outdated() const {
 
 Task<Status> Leader::update_open_writer_mark() {
   if (!is_open_writer_mark_outdated()) co_return {};
-  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
-  const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
-  CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_control_permit());
   if (!is_open_writer_mark_outdated()) co_return {};
   LogState state = make_next_state();
   set_open_writer_mark(state, !has_open_writer_mark(state));

@@ -23,20 +23,9 @@ namespace {
 
 DurationHistogram append_durations("log_append_seconds",
                                    "Time from an append's arrival to its answer");
-Counter& throttled_seconds =
-    get_counter("log_throttled_seconds_total", "Time for which appends waited for shards.");
-Counter& archive_wait_seconds =
-    get_counter("log_archive_wait_seconds_total", "Time for which appends waited for the archive.");
-Counter& rate_limited_appends = get_counter(
-    "log_rate_limited_appends_total", "Appends whose acknowledgement waited for a rate limit.");
 Counter& appended_bytes =
     get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
 
-constexpr Duration kPollInterval = 2ms;
-constexpr Duration kPacingDuration = 1s;
-// Twice what a writer sends without an acknowledgement.
-constexpr size_t kMaxUnreleasedBytes = 32 * kMiB;
-constexpr Duration kMaxRateLimitSleep = 100ms;  // The limit can change meanwhile.
 constexpr size_t kMaxUrgentBytes = 4 * kMiB;
 constexpr size_t kAppendOverheadBytes = 2 * kKiB;  // Coroutine frames.
 
@@ -85,85 +74,11 @@ Task<Status> Leader::confirm_tail() {
   co_return co_await confirm_leadership();
 }
 
-Task<Status> Leader::wait_for_capacity(TimePoint deadline) {
-  const LogOptions& options = environment_.options;
-  const Journal& journal = environment_.journal;
-  constexpr Duration kMaxFullJournalWait = 1s;  // A release normally takes less.
-  const TimePoint start_time = environment_.runtime.get_time();
-  while (true) {
-    CO_RETURN_IF_ERROR(check_leading());
-    const uint64_t uncommitted_bytes =
-        replica_->count_bytes(replica_->get_commit_index(), replica_->get_last_index());
-    if (uncommitted_bytes <= options.max_uncommitted_bytes &&
-        journal.get_unsynced_bytes() <= options.max_unsynced_bytes &&
-        !is_journal_full(environment_)) {
-      co_return {};
-    }
-    if (is_journal_full(environment_) &&
-        environment_.runtime.get_time() >= start_time + kMaxFullJournalWait) {
-      probe_follower_space();
-    }
-    if (environment_.runtime.get_time() >= deadline) {
-      co_return make_error(ErrorCode::kOverloaded,
-                           "the log is full: uncommitted_bytes={} unsynced_bytes={} "
-                           "journal_bytes={} entry_count={} is_disk_full={}",
-                           uncommitted_bytes, journal.get_unsynced_bytes(),
-                           journal.get_live_bytes(), environment_.entry_count,
-                           journal.lacks_space());
-    }
-    co_await sleep_for(environment_.runtime, kPollInterval);
-  }
-}
-
-Task<Status> Leader::wait_for_consumers(TimePoint deadline) {
-  while (!is_stopped_ && environment_.observer != nullptr &&
-         environment_.observer->should_throttle(replica_->get_database_id())) {
-    if (environment_.runtime.get_time() >= deadline) {
-      co_return make_error(ErrorCode::kOverloaded,
-                           "the shards of database_id={} ingest more slowly than it is written",
-                           replica_->get_database_id());
-    }
-    co_await sleep_for(environment_.runtime, kPollInterval);
-    throttle_time_ = environment_.runtime.get_time();
-    throttled_seconds.Increment(std::chrono::duration<double>(kPollInterval).count());
-  }
-  const TimePoint archive_deadline = deadline - environment_.options.request_timeout / 2;
-  while (archive_pacer_.should_wait(*replica_) &&
-         environment_.runtime.get_time() < archive_deadline) {
-    co_await sleep_for(environment_.runtime, kPollInterval);
-    archive_wait_seconds.Increment(kPollInterval / 1.0s);
-  }
-  co_return {};
-}
-
-uint64_t Leader::get_rate_limit() const {
-  const DatabaseRoute* route = replica_->find_route();
-  return route != nullptr ? route->max_log_bytes_per_second : 0;
-}
-
-Status Leader::check_rate_limit() {
-  const uint64_t byte_count = rate_limiter_.count_unreleased_bytes(
-      rate_limiter_.get_end_offset(), get_rate_limit(), environment_.runtime.get_time());
-  if (byte_count <= kMaxUnreleasedBytes) return {};
-  const DatabaseRoute& route = *replica_->find_route();
-  return make_error(ErrorCode::kOverloaded,
-                    "database {} is byte_count={} ahead of max_log_bytes_per_second={}{}",
-                    quote_text(route.name), byte_count, route.max_log_bytes_per_second,
-                    route.exceeds_size_limit ? ", the rate above its size limit" : "");
-}
-
-// Delays the acknowledgement and not the proposal, so that a limited writer holds neither
-// proposal_mutex_ nor the memory that the worker's logs share.
-Task<> Leader::wait_for_rate_limit(uint64_t end_offset) {
-  for (bool is_first_wait = true; !is_stopped_; is_first_wait = false) {
-    const uint64_t rate = get_rate_limit();
-    const uint64_t byte_count =
-        rate_limiter_.count_unreleased_bytes(end_offset, rate, environment_.runtime.get_time());
-    if (byte_count == 0) break;
-    if (is_first_wait) rate_limited_appends.Increment();
-    const Duration duration = 1ms * static_cast<int64_t>(1000 * byte_count / rate + 1);
-    co_await sleep_for(environment_.runtime, std::min(duration, kMaxRateLimitSleep));
-  }
+Task<Result<Semaphore::Permit>> Leader::acquire_control_permit() {
+  CO_ASSIGN_OR_RETURN(const auto credit, co_await admission_.acquire_control_credit());
+  Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+  CO_RETURN_IF_ERROR(check_leading());
+  co_return permit;
 }
 
 bool Leader::has_replaced_name() const {
@@ -203,13 +118,11 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
     co_await sleep_for(environment_.runtime, 10ms);
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   if (has_replaced_name()) CO_RETURN_IF_ERROR(co_await confirm_rename());
-  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
   LogState state;
   bool is_opened = false;
   {
-    const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+    CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_control_permit());
     CO_RETURN_IF_ERROR(check_log_is_open());
-    CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
     state = replica_->get_last_state();
     is_opened = !replaced_epoch || *replaced_epoch == state.tail.writer_epoch;
     if (is_opened) {
@@ -218,6 +131,7 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
       state.tail.sequence = 0;
       set_open_writer_mark(state, channel != nullptr);
       propose(state, WriterEntry{state.tail.writer_epoch});
+      admission_.release_waiting_appends();
       if (channel) watch_marked_writer(state.tail.writer_epoch, channel);
     }
   }
@@ -246,13 +160,12 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
                          wal->start_lsn);
   }
   const LogTail& tail = replica_->get_last_state().tail;
-  const bool is_limited = get_rate_limit() != 0 &&
+  const bool is_limited = admission_.has_rate_limit() &&
                           request.entry.writer_epoch == tail.writer_epoch &&
                           request.entry.sequence > tail.sequence;
-  if (is_limited) CO_RETURN_IF_ERROR(check_rate_limit());
+  if (is_limited) CO_RETURN_IF_ERROR(admission_.check_rate_limit());
   // Unlike the content, this is also held during the wait for the commit.
-  environment_.waiting_append_bytes += kAppendOverheadBytes;
-  const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= kAppendOverheadBytes; };
+  CO_ASSIGN_OR_RETURN(const auto overhead, admission_.reserve_memory(kAppendOverheadBytes));
   const LogRateLimiter::ChunkId chunk_id(request.entry.writer_epoch, request.entry.sequence);
   WaitingAppend waiting{{std::move(request.entry), std::move(compressed)}, byte_count, part};
   const Result<LogPosition> position = co_await propose_append(std::move(waiting));
@@ -260,11 +173,8 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
     if (!is_transient(position.error().code)) CO_RETURN_IF_ERROR(co_await confirm_tail());
     co_return Failure(position.error());
   }
-  uint64_t end_offset = 0;
-  if (is_limited) {
-    end_offset = part ? rate_limiter_.charge_part(chunk_id, part->offset, byte_count)
-                      : rate_limiter_.charge_bytes(byte_count);
-  }
+  const uint64_t end_offset =
+      is_limited ? admission_.charge_rate_limit(chunk_id, part, byte_count) : 0;
   CO_RETURN_IF_ERROR(co_await wait_for_commit(position->index));
 
   AppendRequest::Response response{position->lsn};
@@ -273,8 +183,14 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
   const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
   if (map && map->version > request.map_version) response.map = *map;
   observer.reset();
-  if (is_limited) co_await wait_for_rate_limit(end_offset);
+  if (is_limited) co_await admission_.wait_for_rate_limit(end_offset);
   co_return response;
+}
+
+bool Leader::is_known_append(const AppendEntry& entry) const {
+  const LogTail& tail = replica_->get_last_state().tail;
+  return voters_ && std::pair(entry.writer_epoch, entry.sequence) <=
+                        std::pair(tail.writer_epoch, tail.sequence);
 }
 
 Result<bool> Leader::is_repeated(const AppendEntry& entry) const {
@@ -302,19 +218,18 @@ Result<bool> Leader::is_repeated(const AppendEntry& entry) const {
 // Returns the position of the entry, the last one after a repetition, or the committed one after a
 // part that is only staged.
 Task<Result<LogPosition>> Leader::propose_append(WaitingAppend append) {
-  const LogOptions& options = environment_.options;
-  if (environment_.waiting_append_bytes > options.max_waiting_append_bytes) {
-    co_return make_error(ErrorCode::kOverloaded, "waiting_append_bytes={} exceeds the limit of {}",
-                         environment_.waiting_append_bytes, options.max_waiting_append_bytes);
+  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
+  CO_ASSIGN_OR_RETURN(
+      const auto memory,
+      admission_.reserve_memory(append.byte_count + append.received.compressed.frames.size()));
+  std::optional<AppendAdmission::Credit> credit;
+  if (!is_known_append(append.received.entry)) {
+    CO_ASSIGN_OR_RETURN(auto granted, co_await admission_.acquire_append_credit(
+                                          append.byte_count + kAppendOverheadBytes));
+    credit.emplace(std::move(granted));
   }
-  const size_t held_bytes = append.byte_count + append.received.compressed.frames.size();
-  environment_.waiting_append_bytes += held_bytes;
   const auto list_entry = waiting_appends_.insert(waiting_appends_.end(), &append);
-  const absl::Cleanup release = [&] {
-    environment_.waiting_append_bytes -= held_bytes;
-    waiting_appends_.erase(list_entry);
-  };
-  const TimePoint deadline = environment_.runtime.get_time() + options.request_timeout;
+  const absl::Cleanup remove_entry = [&] { waiting_appends_.erase(list_entry); };
   const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
   CHECK(list_entry == waiting_appends_.begin());
   if (append.position) co_return *append.position;
@@ -327,8 +242,7 @@ Task<Result<LogPosition>> Leader::propose_append(WaitingAppend append) {
   if (is_repetition) co_return replica_->get_last_state().tail.position;
   CO_RETURN_IF_ERROR(check_log_is_open());
   if (is_epoch_start_due_) co_await record_epoch_start();
-  CO_RETURN_IF_ERROR(co_await wait_for_consumers(deadline));
-  CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
+  CO_RETURN_IF_ERROR(check_leading());
 
   std::shared_ptr<StagedChunk> completed_chunk;
   if (append.part) {
@@ -343,12 +257,7 @@ Task<Result<LogPosition>> Leader::propose_append(WaitingAppend append) {
   co_return *append.position;
 }
 
-// The limits of a writer are checked only for the first append. So a writer that shards pace gets
-// no batches, which would reach them as bursts.
 std::vector<Leader::WaitingAppend*> Leader::collect_batch() const {
-  if (environment_.runtime.get_time() < throttle_time_ + kPacingDuration) {
-    return {waiting_appends_.front()};
-  }
   std::vector<WaitingAppend*> batch;
   const AppendEntry& first = waiting_appends_.front()->received.entry;
   size_t byte_count = 0;
@@ -433,6 +342,7 @@ Task<Status> Leader::validate_and_replicate() {
     state.tail = tail;
     replicate_entry(state, encoded);
     batch[index]->position = tail.position;
+    admission_.record_append(count_content_bytes(batch[index]->received.entry.content));
     appended_bytes.Increment(static_cast<double>(batch[index]->byte_count));
   }
   reconcile_membership();
@@ -457,6 +367,11 @@ Task<Result<ShardMap>> Leader::change_map(MapChange change) {
   }
   if (is_changed) {
     CO_RETURN_IF_ERROR(co_await wait_for_commit(replica_->get_last_index()));
+    admission_.remove_shard_credits([&map](uint64_t /*channel_id*/, ShardId shard_id) {
+      const ShardInfo* shard = map->find_shard(shard_id);
+      return shard == nullptr || shard->state == ShardState::kSealed ||
+             shard->state == ShardState::kAborted;
+    });
   } else {
     CO_RETURN_IF_ERROR(co_await confirm_tail());
   }
@@ -467,11 +382,9 @@ Task<Result<bool>> Leader::append_finding(LogFinding finding) {
   constexpr size_t kMaxFindingDistance = 256;
   CO_RETURN_IF_ERROR(validate_finding(finding));
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
-  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
   uint64_t index = 0;
   {
-    const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
-    CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
+    CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_control_permit());
     LogState state = make_next_state();
     const LogPosition previous = std::exchange(*state.tail.last_finding, state.tail.position);
     finding.is_shared = has_failure_through(finding, *state.tail.shared_lsn);

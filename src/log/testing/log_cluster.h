@@ -35,7 +35,6 @@ class CommitHistory : public LogObserver {
     for (const LogEntryPtr& entry : entries) add_entry(database_id, *entry);
   }
   void on_remove(DatabaseId /*database_id*/) override { ++removal_count; }
-  bool should_throttle(DatabaseId /*database_id*/) override { return is_throttling; }
 
   void add_entry(DatabaseId database_id, const LogEntry& entry) {
     const auto [known, is_new] = logs[database_id].emplace(entry.position.index, entry);
@@ -51,7 +50,6 @@ class CommitHistory : public LogObserver {
   std::map<DatabaseId, std::map<uint64_t, LogEntry>> logs;
   std::string first_violation;
   size_t removal_count = 0;
-  bool is_throttling = false;
 };
 
 class LogServer {

@@ -1,4 +1,4 @@
-#include "router/writer_limit.h"
+#include "log/leader/shard_credit.h"
 
 #include <algorithm>
 #include <cmath>
@@ -46,18 +46,18 @@ void RateMeter::add_sample(uint64_t byte_count, Duration duration) {
   seconds_ = seconds_ * weight + to_seconds(duration);
 }
 
-double WriterLimit::RateLimit::get_allowed_position(TimePoint now) const {
+double ShardCredit::RateLimit::get_allowed_position(TimePoint now) const {
   return allowed_position + bytes_per_second * to_seconds(now - time);
 }
 
-void WriterLimit::set_rate(std::optional<RateLimit>& limit, double bytes_per_second,
+void ShardCredit::set_rate(std::optional<RateLimit>& limit, double bytes_per_second,
                            uint64_t position, TimePoint now) {
   double allowed_position = static_cast<double>(position) + bytes_per_second * kBurstSeconds;
   if (limit) allowed_position = std::min(allowed_position, limit->get_allowed_position(now));
   limit = {bytes_per_second, allowed_position, now};
 }
 
-void WriterLimit::apply_report(const StreamProgress& report, const AppendedEnd& end, TimePoint now,
+void ShardCredit::apply_report(const StreamProgress& report, const AppendedEnd& end, TimePoint now,
                                uint64_t min_lag_bytes) {
   if (report_time_ && is_current(now)) {
     const uint64_t ingested_bytes = compute_distance(reported_lsn_, report.lsn);
@@ -89,7 +89,7 @@ void WriterLimit::apply_report(const StreamProgress& report, const AppendedEnd& 
 
 // min_lag_bytes covers the log between two infrequent reports. A shard under write pressure reports
 // frequently, and can need minutes to ingest that many bytes.
-void WriterLimit::update_lag_limit(bool has_pressure, Lsn end_lsn, TimePoint now,
+void ShardCredit::update_lag_limit(bool has_pressure, Lsn end_lsn, TimePoint now,
                                    uint64_t min_lag_bytes) {
   has_pressure |= unpressured_rate_ > 0 && now - pressure_time_ < kMaxPressurePause;
   const uint64_t normal_lag_bytes = std::max(static_cast<uint64_t>(recent_bytes_),
@@ -102,7 +102,7 @@ void WriterLimit::update_lag_limit(bool has_pressure, Lsn end_lsn, TimePoint now
 }
 
 // A rate, unlike a short window, does not stop the writer when the shard pauses.
-void WriterLimit::update_saturation_limit(bool is_saturated, Lsn end_lsn, TimePoint now) {
+void ShardCredit::update_saturation_limit(bool is_saturated, Lsn end_lsn, TimePoint now) {
   if (is_saturated) saturation_end_time_ = now;
   if (now - saturation_end_time_ > StreamProgress::kSaturationLimitDuration)
     saturation_limit_.reset();
@@ -125,7 +125,7 @@ void WriterLimit::update_saturation_limit(bool is_saturated, Lsn end_lsn, TimePo
 }
 
 // The pressure settles where the writer matches the flushes, so their rate need not be known.
-void WriterLimit::update_pressure_limit(double pressure, uint64_t byte_count, TimePoint now) {
+void ShardCredit::update_pressure_limit(double pressure, uint64_t byte_count, TimePoint now) {
   if (pressure == 0) return pressure_limit_.reset();
   const double rate = std::max(kMinBytesPerSecond, kRateHeadroom * writer_rate_.get_rate());
   // The growth is bounded, because one large append looks like a high rate.
@@ -137,13 +137,23 @@ void WriterLimit::update_pressure_limit(double pressure, uint64_t byte_count, Ti
   set_rate(pressure_limit_, unpressured_rate_ * (1 - pressure) * (1 - pressure), byte_count, now);
 }
 
-bool WriterLimit::is_exceeded(const AppendedEnd& end, TimePoint now) const {
-  const auto exceeds = [now](const std::optional<RateLimit>& limit, uint64_t position) {
-    return limit && static_cast<double>(position) >= limit->get_allowed_position(now);
-  };
-  return is_current(now) &&
-         (end.lsn > reported_lsn_ + allowed_lag_bytes_ ||
-          exceeds(saturation_limit_, end.lsn.value) || exceeds(pressure_limit_, end.byte_count));
+std::optional<CreditDenial> ShardCredit::find_denial(const AppendedEnd& end, TimePoint now) const {
+  if (!is_current(now)) return std::nullopt;
+  const TimePoint expiry_time = *report_time_ + kReportLifetime;
+  for (const auto& [limit, position, cause] :
+       {std::tuple(pressure_limit_, end.byte_count, ThrottleCause::kShardWritePressure),
+        std::tuple(saturation_limit_, end.lsn.value, ThrottleCause::kShardLoad)}) {
+    if (!limit) continue;
+    const double missing_bytes = static_cast<double>(position) - limit->get_allowed_position(now);
+    if (missing_bytes < 0) continue;
+    if (missing_bytes >= limit->bytes_per_second * to_seconds(expiry_time - now)) {
+      return CreditDenial{cause, expiry_time};
+    }
+    const auto delay = std::chrono::ceil<Duration>(1s * (missing_bytes / limit->bytes_per_second));
+    return CreditDenial{cause, now + delay + 1us};
+  }
+  if (end.lsn <= reported_lsn_ + allowed_lag_bytes_) return std::nullopt;
+  return CreditDenial{ThrottleCause::kShardLag, expiry_time};
 }
 
 }  // namespace pagestore

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/stream_messages.h"
+#include "protocol/writer_throttle.h"
 
 namespace pagestore {
 
@@ -27,10 +28,18 @@ struct AppendedEnd {
   double bytes_per_second = 0;  // The recent growth of lsn.
 };
 
-// How far the progress reports of one serving shard let the writer go. There are three limits: a
-// rate while the shard's event loop is saturated, a rate under write pressure, and a bound on the
-// lag for all other causes. See journal/backpressure.md.
-class WriterLimit {
+// A consumer of the log grants no credit now.
+struct CreditDenial {
+  ThrottleCause cause = ThrottleCause::kNone;
+  // When the consumer may grant it without any further event.
+  TimePoint retry_time = kNoDeadline;
+  ShardId shard_id = ShardId::kNone;
+};
+
+// The credit that the progress reports of one serving shard grant to the writer. It accrues at a
+// rate while the shard's event loop is saturated or the shard has write pressure, and always ends
+// at a bound on the lag. See journal/backpressure.md.
+class ShardCredit {
  public:
   // A shard may lag by the log that it ingests in about this time.
   static constexpr Duration kMaxLagDuration = 500ms;
@@ -42,7 +51,12 @@ class WriterLimit {
   void apply_report(const StreamProgress& report, const AppendedEnd& end, TimePoint now,
                     uint64_t min_lag_bytes);
 
-  [[nodiscard]] bool is_exceeded(const AppendedEnd& end, TimePoint now) const;
+  // Returns nothing if an append may follow end. The denial has no shard_id.
+  [[nodiscard]] std::optional<CreditDenial> find_denial(const AppendedEnd& end,
+                                                        TimePoint now) const;
+  [[nodiscard]] bool is_current(TimePoint now) const {
+    return report_time_ && now - *report_time_ < kReportLifetime;
+  }
 
  private:
   // A token bucket for a position in the log. The excess of a large append is a debt.
@@ -54,9 +68,6 @@ class WriterLimit {
     [[nodiscard]] double get_allowed_position(TimePoint now) const;
   };
 
-  [[nodiscard]] bool is_current(TimePoint now) const {
-    return report_time_ && now - *report_time_ < kReportLifetime;
-  }
   static void set_rate(std::optional<RateLimit>& limit, double bytes_per_second, uint64_t position,
                        TimePoint now);
   void update_lag_limit(bool has_pressure, Lsn end_lsn, TimePoint now, uint64_t min_lag_bytes);
