@@ -5,7 +5,7 @@ Found by the seeds from 11,000,000 on, with the last change of a server before v
 
 | Seed | Failure | What is known |
 |---|---|---|
-| 11036553 | The run never ends | A log server's disk is full, and then unwritable. Virtual time stops, and one sample of the stack is in `JournalCleaner::prepare_release`, so the cleaner probably repeats without a wait |
+| 11036553 | The run never ends | A log server's disk is full, and then unwritable. Virtual time stops, and one sample of the stack is in `JournalCleaner::prepare_release`, so the cleaner probably repeats without a wait. [Since fixed](bug-cleaner-visits-skipped-segments.md) |
 | 11042821, 11044683 | After an overload, reads are still refused as `overloaded` | Not traced |
 | 11048920, 11051447 | A slow read of every key, and a shard behind its writer, as in the next two rows | Not traced |
 | 11015727, 11033530 | After an overload, a read of the newest LSN fails, because its shard has not replayed that far | The shard servers still run 16 times slower, and the shard is 179 and 56 kB behind the writer. So the writer was not slowed enough; why was not traced |

@@ -86,10 +86,12 @@ class Journal {
     if (segment == segments_.end()) return {};
     return {segment->second.keys.begin(), segment->second.keys.end()};
   }
-  // Returns the first live segment above sequence, or sequence + 1 if there is none yet.
+  // Returns the first live segment above sequence. Without one, it returns the last segment, which
+  // a failed write has removed, or sequence + 1 if that is higher. It never counts through the
+  // numbers that skip_segments has left out.
   [[nodiscard]] uint64_t find_next_sequence(uint64_t sequence) const {
     const auto segment = segments_.upper_bound(sequence);
-    return segment == segments_.end() ? sequence + 1 : segment->first;
+    return segment == segments_.end() ? std::max(sequence + 1, sequence_) : segment->first;
   }
   [[nodiscard]] uint64_t get_last_sequence() const { return sequence_; }
   // Gives the oldest segment up. Whatever replaces its records must be durable.

@@ -104,6 +104,26 @@ TEST(JournalTest, CrashKeepsPrefixWithEveryDurableRecordAndReportsNoDamage) {
   }
 }
 
+TEST(JournalTest, NextSequenceJumpsOverSkippedSegmentsAfterFailedFirstWrite) {
+  constexpr uint64_t kSkippedSequence = uint64_t{1} << 32;
+  JournalFixture fixture;
+  Journal& journal = *fixture.journal;
+  fixture.append_durably(1);
+  const uint64_t live_sequence = journal.get_last_sequence();
+  journal.skip_segments(kSkippedSequence);
+  fixture.append(1000);
+  while (journal.get_last_sequence() == live_sequence)
+    fixture.simulator.run_task(journal.wait_for_growth());
+  fixture.node.get_disk().get_faults().write_failure_probability = 1;
+  fixture.simulator.run_for(1s);
+  ASSERT_THAT(journal.get_live_sequences(), testing::ElementsAre(live_sequence));
+
+  const uint64_t last_sequence = journal.get_last_sequence();
+  ASSERT_GT(last_sequence, kSkippedSequence);
+  EXPECT_EQ(journal.find_next_sequence(live_sequence), last_sequence);
+  EXPECT_EQ(journal.find_next_sequence(last_sequence), last_sequence + 1);
+}
+
 TEST(JournalTest, RestartOnFullDiskContinuesLastSegmentWithoutItsTornTail) {
   for (uint64_t seed = 1; seed <= 500; ++seed) {
     SCOPED_TRACE(seed);
