@@ -613,6 +613,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A restarted leader dropped the tail of a shard that was down](bug-restarted-leader-drops-unreported-tail.md)
 - [A log with one server down waits after its leader restarts](bug-restarted-leader-needs-third-replica.md)
 - [Restarts on a full disk used up the journal's reserve](bug-restarts-use-up-journal-reserve.md)
+- [The journal's cleaner counted through 2^32 skipped segment numbers](bug-cleaner-visits-skipped-segments.md)
 - [A rolled-back and a lost disk shortened a log without an error](bug-rollback-shortens-log.md)
 - [A rolled-back log leader made a shard serve a failed page](bug-rolled-back-leader-reports-empty-tail.md)
 - [A second `node mark-lost` ends a log whose three disks are intact](bug-second-mark-lost-stops-log.md)
@@ -740,6 +741,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A client takes a rollback of etcd for the deletion of its database](bug-rollback-reported-as-deletion.md)
 - [A shared layer keeps pages of a deleted parent](bug-shared-layer-keeps-deleted-pages.md)
 - [As shipped, a node trusted every local user](bug-shipped-nodes-trust-local-users.md)
+- [A node without `credentials` served every database to every local user](bug-node-without-credentials-serves-everyone.md)
 - [A tenant can exceed its size limit](bug-size-limit-can-be-overridden.md)
 - [A shard that waits for its publications lags for seconds without slowing the writer](bug-slow-publications-prolong-lag.md)
 - [The status page linked a split to the database that had taken its name](bug-split-row-keeps-former-name.md)

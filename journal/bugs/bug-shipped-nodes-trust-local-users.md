@@ -8,7 +8,7 @@
 
 **Fix.** They name `/etc/pagestore/credentials`, so a node does not start before the installation's step that fills it.
 
-**Not bugs.** `cluster up --plaintext`, a configuration without the key, and an `http://` URL are explicit choices. With credentials, an etcd endpoint without a scheme uses HTTPS, and S3 has no default.
+**Not bugs.** `cluster up --plaintext` and an `http://` URL are explicit choices. A configuration without the key was taken for one too, and is [now refused](bug-node-without-credentials-serves-everyone.md). With credentials, an etcd endpoint without a scheme uses HTTPS, and S3 has no default.
 
 **Test.** `test_example_file_requires_credentials` in `tests/cluster/test_configuration.py`.
 

@@ -24,6 +24,18 @@ Status parse_choice(std::string_view text, std::initializer_list<std::string_vie
   return {};
 }
 
+// Returns the number of seconds if text is an integer with a unit of time.
+std::optional<std::string> convert_time_unit(std::string_view text) {
+  static constexpr std::array<std::pair<std::string_view, uint64_t>, 5> kUnits{
+      {{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 24 * 3600}}};
+  for (const auto& [unit, seconds] : kUnits) {
+    uint32_t count = 0;
+    if (text.ends_with(unit) && parse_argument(text.substr(0, text.size() - unit.size()), count))
+      return std::to_string(count * seconds);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Status parse_argument(std::string_view text, std::string& value) {
@@ -135,15 +147,9 @@ void ArgumentList::add_check(std::function<Status()> check) {
 }
 
 void ArgumentList::accept_time_units() {
-  static constexpr std::array<std::pair<std::string_view, uint64_t>, 5> kUnits{
-      {{"s", 1}, {"m", 60}, {"min", 60}, {"h", 3600}, {"d", 24 * 3600}}};
   Argument& argument = arguments_.back();
   argument.parse = [parse = argument.parse](std::string_view text) {
-    for (const auto& [unit, seconds] : kUnits) {
-      uint32_t count = 0;
-      if (text.ends_with(unit) && parse_argument(text.substr(0, text.size() - unit.size()), count))
-        return parse(std::to_string(count * seconds));
-    }
+    if (const auto seconds = convert_time_unit(text)) return parse(*seconds);
     Status status = parse(text);
     if (!status) status.error().message += "; an integer can have the unit s, m, min, h or d";
     return status;
@@ -169,7 +175,7 @@ void ArgumentList::require_range(double minimum, double maximum) {
   argument.parse = [parse = argument.parse, minimum, maximum](std::string_view text) -> Status {
     RETURN_IF_ERROR(parse(text));
     double number = 0;
-    RETURN_IF_ERROR(parse_argument(text, number));
+    RETURN_IF_ERROR(parse_argument(convert_time_unit(text).value_or(std::string(text)), number));
     if (number >= minimum && number <= maximum) return {};
     return make_error(ErrorCode::kInvalidArgument, "{} is {}", text,
                       number < minimum ? fmt::format("below the minimum of {}", minimum)

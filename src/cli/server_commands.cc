@@ -2,6 +2,7 @@
 #include "cli/client_command.h"
 #include "metadata/node_registration.h"
 #include "node/node_host.h"
+#include "security/local_registry.h"
 
 namespace pagestore {
 namespace {
@@ -13,6 +14,12 @@ void require_text(ArgumentList& arguments, const std::string& value) {
     if (!value.empty()) return {};
     return make_error(ErrorCode::kInvalidArgument, "the value is empty");
   });
+}
+
+Failure make_missing_credentials_error() {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a node needs --credentials DIR, or the key credentials. With --plaintext, or "
+                    "plaintext = true, it instead serves every database to every local user");
 }
 
 void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& options) {
@@ -78,6 +85,8 @@ class ServerCommand final : public Command {
     });
     arguments.add_option("--advertise-host", "HOST", options_.advertised_host,
                          "The host that others connect to (default that of --listen)");
+    arguments.add_flag("--plaintext", is_plaintext_,
+                       "Run without credentials: every local user has the rights of a node");
     arguments.add_option("--zone", "NAME", options_.zone, "Failure domain");
     arguments.add_option("--log-format", "FORMAT", options_.log_format, "json (default) or text");
     arguments.add_option("--log-level", "LEVEL", options_.log_level,
@@ -128,12 +137,25 @@ class ServerCommand final : public Command {
 
   [[nodiscard]] bool accepts_config_file() const override { return true; }
 
-  Status check_usage(const GlobalOptions& /*options*/) override {
-    return check_node_options(options_);
+  Status check_usage(const GlobalOptions& options) override {
+    RETURN_IF_ERROR(check_node_options(options_));
+    const bool has_credentials = !options.credentials_directory.empty();
+    if (is_plaintext_ && has_credentials) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--plaintext and --credentials exclude each other, as do their keys");
+    }
+    if (is_plaintext_ || has_credentials || !find_local_authority(options_.etcd_endpoints).empty())
+      return {};
+    return make_missing_credentials_error();
   }
 
   Status run(const GlobalOptions& options) override {
-    ASSIGN_OR_RETURN(options_.credentials, load_node_credentials(options, options_.etcd_endpoints));
+    if (!is_plaintext_) {
+      ASSIGN_OR_RETURN(options_.credentials,
+                       load_node_credentials(options, options_.etcd_endpoints));
+      // The local cluster can have stopped since check_usage.
+      if (options_.credentials == nullptr) return make_missing_credentials_error();
+    }
     return run_node(options_);
   }
 
@@ -144,6 +166,7 @@ class ServerCommand final : public Command {
 
  private:
   NodeOptions options_{.role = kRole};
+  bool is_plaintext_ = false;
 };
 
 const CommandRegistration<ServerCommand<NodeRole::kController>> kControllerRegistration(

@@ -303,7 +303,7 @@ std::vector<std::string> ClusterLayout::make_command_line(const LocalNode& node)
       "--data-directory=" + get_data_directory(node),
       fmt::format("--etcd={}", fmt::join(list_addresses(kEtcdRole), ",")),
       "--object-store=" + get_object_store_location()};
-  if (uses_tls) arguments.push_back("--credentials=" + get_node_credentials_path());
+  arguments.push_back(uses_tls ? "--credentials=" + get_node_credentials_path() : "--plaintext");
   if (node.role != to_string(NodeRole::kController)) {
     arguments.push_back(fmt::format("--workers={}", node.worker_count));
   }

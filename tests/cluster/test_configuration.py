@@ -57,6 +57,31 @@ def test_example_file_requires_credentials(role):
     assert settings["credentials"] == "/etc/pagestore/credentials"
 
 
+@pytest.mark.parametrize("role", ROLES)
+@pytest.mark.parametrize("line", ["", "plaintext = false"])
+def test_node_needs_credentials_or_plaintext(network, tmp_path, monkeypatch, role, line):
+    monkeypatch.chdir(tmp_path)
+    path = tmp_path / "node.toml"
+    path.write_text(REQUIRED_KEYS + line)
+    for options in (["--check-config"], []):
+        result = run_program(role, f"--config={path}", *options)
+        assert result.returncode == 2
+        assert "--credentials" in result.stderr and "plaintext = true" in result.stderr
+    assert list(tmp_path.iterdir()) == [path]
+    credentials_option = f"--credentials={issue_credentials(tmp_path)}"
+    assert check_config(path, credentials_option, role=role).returncode == 0
+    assert check_config(path, "--plaintext", role=role).returncode == 0
+    result = check_config(path, "--plaintext", credentials_option, role=role)
+    assert result.returncode == 2 and "exclude each other" in result.stderr
+
+
+def test_duration_with_a_minimum_takes_a_unit(tmp_path):
+    path = tmp_path / "node.toml"
+    path.write_text(REQUIRED_KEYS)
+    assert check_config(path, "--plaintext", "--scrub-interval=24h").returncode == 0
+    assert "0h is below the minimum" in check_config(path, "--scrub-interval=0h").stderr
+
+
 @pytest.mark.parametrize(
     ("line", "expected_message"),
     [
@@ -94,7 +119,7 @@ def test_missing_key_missing_file_and_utf16_are_named(tmp_path):
     assert "save it as UTF-8" in check_config(path).stderr
     path.write_text(REQUIRED_KEYS.replace('name = "n1"', ""))
     assert f"--name is required, or the key name in {path}" in check_config(path).stderr
-    assert check_config(path, "--name=n1").returncode == 0
+    assert check_config(path, "--name=n1", "--plaintext").returncode == 0
 
 
 def test_manual_lists_every_key():

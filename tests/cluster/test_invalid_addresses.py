@@ -10,7 +10,7 @@ from tests.support.cluster import BUILD_DIRECTORY
 def check_config(tmp_path, key, value):
     options = {"name": "a", "data-directory": tmp_path, "object-store": tmp_path}
     options |= {"etcd": "127.0.0.1:13001", key: value}
-    command = [BUILD_DIRECTORY / "pagestore", "log-server", "--check-config"]
+    command = [BUILD_DIRECTORY / "pagestore", "log-server", "--check-config", "--plaintext"]
     command += [f"--{name}={text}" for name, text in options.items()]
     return subprocess.call(command, timeout=120)
 

@@ -28,6 +28,7 @@ def test_invalid_value_is_a_usage_error(network, tmp_path, name):
         "data-directory": f'"{tmp_path}/data"',
         "etcd": '["127.0.0.1:13599"]',
         "object-store": f'"{tmp_path}/objects"',
+        "plaintext": "true",
         "workers": "1",
         "memory-mib": "256",
     } | INVALID_SETTINGS[name]

@@ -219,7 +219,7 @@ def test_incomplete_settings_are_refused(minio, new_cluster, tmp_path):
         (endpoint | {"AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "profiles")}, "profiles:2: "),
     ]
     new_cluster.start("--plaintext", *SIZE_OPTIONS)
-    arguments = ["--name=new", f"--etcd={new_cluster.get_node('etcd-1').address}"]
+    arguments = ["--name=new", "--plaintext", f"--etcd={new_cluster.get_node('etcd-1').address}"]
     arguments += ["--object-store=s3://pages", f"--data-directory={tmp_path}/new"]
     base_environment = new_cluster.environment
     for environment, expected_text in cases:
