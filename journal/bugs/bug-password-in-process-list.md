@@ -1,10 +1,14 @@
-# A password in `--source` is briefly in the process list
+# A password in `--source` was in the process list
 
-**Found by** a review of the known limits, by a model, and reproduced. **Open; no fix is possible in the program.**
+**Found by** a review of the known limits, by a model, and reproduced. **Fixed** by a refusal.
 
-**Symptom.** Every local user can read `/proc/PID/cmdline` between the start of the command and its overwriting of the argument.
+**Symptom.** Every local user could read the password in `/proc/PID/cmdline` until the command had overwritten it. Under `sudo` or a shell wrapper, the parent process showed it for the whole run.
 
-**Cause and proof.** The kernel publishes the arguments in `execve`, before any instruction of the program runs. A refusal of the password would come just as late.
-`passfile`, `PGPASSFILE` and `PGPASSWORD` avoid it. A second reader, a model, has confirmed the proof. Only the machine's operator can close the interval, by mounting `/proc` with `hidepid`.
+**The wrong proof.** This file said that no fix is possible, because the kernel publishes the arguments before the program's first instruction, so that a refusal comes just as late. That holds for one call.
+But a refused command line does not end up in a script or a unit, which would show the password at every start. Overwriting it also hid the problem from the author of the script.
 
-**Test.** `test_process_list_never_shows_the_password` in `tests/security/test_passwords_in_usage_errors.py` holds the process in the dynamic linker, and is expected to fail.
+**Fix.** A `--source` for which libpq reports a secret option that is not empty (`password`, `sslpassword`) is a usage error that names `passfile`. The overwriting is deleted.
+libpq parses the value, so URIs, escapes and spaces need no rule here. A search for the text `password=` would have missed `pass%77ord=` and `user:secret@`.
+A string that libpq cannot parse fails later, with a message that does not quote it. The follower's file may still contain a password, because it is no argument.
+
+**Tests.** `test_source_with_a_password_is_refused` in `tests/security/test_passwords_in_usage_errors.py`. It replaces a test that held the process in the dynamic linker, which no program can pass.

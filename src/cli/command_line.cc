@@ -39,14 +39,20 @@ const std::map<std::string, std::string> kGroupDescriptions{
     {"wal", "Append PostgreSQL WAL"},
 };
 
+Failure make_password_error() {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the value has a password, which every local user can read in the process "
+                    "list. For --source, keep it in a password file, and name that with "
+                    "passfile=FILE or PGPASSFILE");
+}
+
 // Refuses a secret before the error of a parser or of a command can quote it.
 Status check_value_has_no_secret(std::string_view text) {
   if (text.find("://") != std::string_view::npos) RETURN_IF_ERROR(check_url_has_no_secret(text));
   std::string compact_text(text);
   std::erase_if(compact_text, absl::ascii_isspace);
   if (compact_text.find("password=") == std::string::npos) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the value has a password, which only the quoted value of --source may have");
+  return make_password_error();
 }
 
 // An unquoted connection string consists of any number of arguments.
@@ -71,8 +77,12 @@ std::string describe_without_values(const std::vector<std::string>& arguments) {
 
 void add_argument(CLI::App& parser, const Argument& argument, bool checks_presence) {
   const auto parse = [argument](const std::string& text) {
-    const bool accepts_secret = argument.name == kSourceOption || argument.is_trailing;
-    Status status = accepts_secret ? Status() : check_value_has_no_secret(text);
+    Status status;
+    if (argument.name == kSourceOption) {
+      if (wal_source::has_secret(text)) status = make_password_error();
+    } else if (!argument.is_trailing) {
+      status = check_value_has_no_secret(text);
+    }
     if (status) status = argument.parse(text);
     if (!status) throw CLI::ValidationError(argument.name, status.error().message);
   };
@@ -133,17 +143,6 @@ Status apply_setting(const ArgumentList& arguments, const std::string& setting) 
   return status;
 }
 
-// Overwrites a connection string with a password in the memory that `ps` shows.
-void hide_passwords(std::span<char*> arguments) {
-  for (size_t index = 1; index < arguments.size(); ++index) {
-    const std::string_view text = arguments[index];
-    const bool has_value = text.starts_with(kSourceOption) || arguments[index - 1] == kSourceOption;
-    if (has_value && wal_source::may_contain_password(text)) {
-      std::fill_n(arguments[index], text.size(), 'x');
-    }
-  }
-}
-
 // CLI11 would take the next argument as the value of "--name=".
 void refuse_empty_values(std::span<char*> arguments) {
   for (const std::string_view text : arguments) {
@@ -198,7 +197,6 @@ class CommandLine {
       print_text(stderr, "{}\nRun with --help for more information.\n", message);
       return kUsageStatus;
     }
-    hide_passwords(std::span(arguments, argument_count));
     const Subcommand& selected = *std::ranges::find_if(
         commands_, [](const Subcommand& entry) { return entry.parser->parsed(); });
     Command& command = *selected.command;

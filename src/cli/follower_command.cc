@@ -37,13 +37,17 @@ class FollowerCommand final : public Command {
     install_stop_handlers();
     install_reload_handler();
     raise_descriptor_limit();  // Each database has an event loop and its connections.
-    ASSIGN_OR_RETURN(const auto server,
-                     HttpServer::start(configuration_.metrics_host, configuration_.metrics_port,
-                                       nullptr, [this](const auto& request, const auto& respond) {
-                                         respond(answer_request(request));
-                                       }));
-    log_info("follower_started", {{"database_count", configuration_.databases.size()},
-                                  {"metrics_port", server->get_port()}});
+    std::unique_ptr<HttpServer> server;
+    if (configuration_.serves_metrics) {
+      ASSIGN_OR_RETURN(server,
+                       HttpServer::start(configuration_.metrics_host, configuration_.metrics_port,
+                                         nullptr, [this](const auto& request, const auto& respond) {
+                                           respond(answer_request(request));
+                                         }));
+    }
+    log_info("follower_started",
+             {{"database_count", configuration_.databases.size()},
+              {"metrics_port", server ? std::to_string(server->get_port()) : "none"}});
     for (bool is_settled = false; !is_stop_requested();
          std::this_thread::sleep_for(kPollInterval)) {
       if (take_reload_request()) {
@@ -67,7 +71,8 @@ class FollowerCommand final : public Command {
     const std::scoped_lock lock(mutex_);
     has_failed_reload_ = !loaded;
     if (!loaded) return log_error("reload_failed", {{"error", loaded.error()}});
-    if (loaded->metrics_host != configuration_.metrics_host ||
+    if (loaded->serves_metrics != configuration_.serves_metrics ||
+        loaded->metrics_host != configuration_.metrics_host ||
         loaded->metrics_port != configuration_.metrics_port) {
       log_warning("restart_needed", {{"keys", "metrics-host, metrics-port"}});
     }

@@ -75,6 +75,8 @@ Result<FollowerConfiguration> load_follower_configuration(const std::string& pat
     TableReader reader(document, "", status);
     read_controller_addresses(reader, cluster_options);
     read_default_string(reader, "ca-file", cluster_options.ca_file);
+    configuration.serves_metrics =
+        document.contains("metrics-host") || document.contains("metrics-port");
     reader.read_string("metrics-host", configuration.metrics_host);
     reader.read_number("metrics-port", configuration.metrics_port, 0, UINT16_MAX);
     reader.read_tables("databases", [&](TableReader& element) {

@@ -19,6 +19,8 @@ struct FollowedDatabase {
 };
 
 struct FollowerConfiguration {
+  // The port has no authentication, so only a file with one of the following keys opens it.
+  bool serves_metrics = false;
   std::string metrics_host = "127.0.0.1";
   uint32_t metrics_port = 7010;
   std::vector<FollowedDatabase> databases;

@@ -24,21 +24,29 @@ std::string_view remove_newline(std::string_view message) {
   return message.substr(0, message.find_last_not_of('\n') + 1);
 }
 
+// Returns true if conninfo is valid, and sets an option for which predicate is true.
+template <typename Predicate>
+bool has_option(const std::string& conninfo, Predicate predicate) {
+  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> options(
+      PQconninfoParse(conninfo.c_str(), nullptr), PQconninfoFree);
+  for (const auto* option = options.get(); option != nullptr && option->keyword != nullptr;
+       ++option) {
+    if (option->val != nullptr && predicate(*option)) return true;
+  }
+  return false;
+}
+
 // Returns true if libpq may take a part of the password for another option, which errors quote.
 // That happens after an empty value, and in a URI whose password has an unescaped "/" or "@".
 bool has_misparsed_password(const std::string& conninfo) {
-  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> options(
-      PQconninfoParse(conninfo.c_str(), nullptr), PQconninfoFree);
   const bool is_uri = conninfo.starts_with("postgres");
-  for (const auto* option = options.get(); option != nullptr && option->keyword != nullptr;
-       ++option) {
-    const std::string_view keyword = option->keyword;
-    if (option->val == nullptr || keyword.ends_with("password")) continue;
-    const std::string_view value = option->val;
-    if (value.find("password=") != std::string_view::npos) return true;
-    if (is_uri && keyword != "user" && value.find('@') != std::string_view::npos) return true;
-  }
-  return false;
+  return has_option(conninfo, [is_uri](const PQconninfoOption& option) {
+    const std::string_view keyword = option.keyword;
+    const std::string_view value = option.val;
+    if (keyword.ends_with("password")) return false;
+    return value.find("password=") != std::string_view::npos ||
+           (is_uri && keyword != "user" && value.find('@') != std::string_view::npos);
+  });
 }
 
 ErrorCode classify_sql_state(std::string_view state) {
@@ -70,6 +78,12 @@ Result<ReplicationConnection::Message> parse_message(const Buffer& bytes) {
 }
 
 }  // namespace
+
+bool has_secret(const std::string& conninfo) {
+  return has_option(conninfo, [](const PQconninfoOption& option) {
+    return option.dispchar[0] == '*' && option.val[0] != '\0';
+  });
+}
 
 Result<std::unique_ptr<ReplicationConnection>> ReplicationConnection::connect(
     const std::string& conninfo, const Endpoint& endpoint) {

@@ -23,6 +23,10 @@ namespace pagestore::wal_source {
          conninfo.find('@') != std::string_view::npos;
 }
 
+// Returns true if conninfo is valid, and sets an option that libpq marks as secret, such as
+// password or sslpassword, to a value that is not empty.
+[[nodiscard]] bool has_secret(const std::string& conninfo);
+
 // Every wait is bounded. An error that another connection may not repeat is kUnavailable. One
 // thread calls the methods, except that any thread may call send_status.
 class ReplicationConnection {

@@ -1,13 +1,10 @@
-"""Usage errors and process arguments of commands that get a connection string."""
+"""Usage errors of commands that get a connection string."""
 
-import os
 import subprocess
-from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import BUILD_DIRECTORY, wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.cluster import BUILD_DIRECTORY
 
 PASSWORD = "correct-horse-7431"
 SOURCE = f"host=/nonexistent user=replicator password={PASSWORD}"
@@ -16,6 +13,12 @@ SPLIT_SOURCE = ["host=/nonexistent", "password", "=", "'a", f"{PASSWORD}'"]
 TOKEN = f"eyJhbGciOiJFZERTQSJ9.e30.{PASSWORD}"
 TOKEN_OPTION = f"--token-file={TOKEN}"
 NODE = ["log-server", "--check-config", "--name=a", "--data-directory=a"]
+
+
+def run_program(cluster_directory, *arguments):
+    command = [BUILD_DIRECTORY / "pagestore", *arguments]
+    environment = {"PAGESTORE_CLUSTER": str(cluster_directory)}
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60)
 
 
 @pytest.mark.parametrize(
@@ -64,22 +67,39 @@ NODE = ["log-server", "--check-config", "--name=a", "--data-directory=a"]
     ],
 )
 def test_usage_error_omits_the_password(tmp_path, arguments):
-    command = [BUILD_DIRECTORY / "pagestore", *arguments]
-    environment = {"PAGESTORE_CLUSTER": str(tmp_path)}
-    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60)
+    result = run_program(tmp_path, *arguments)
     assert result.returncode != 0
-    check_promise(PASSWORD not in result.stdout + result.stderr, result.stderr)
+    assert PASSWORD not in result.stdout + result.stderr
 
 
-@open_bug("bug-password-in-process-list")
-def test_process_list_never_shows_the_password(tmp_path):
-    # The dynamic linker waits for a writer of this FIFO, so the process stays before its main.
-    os.mkfifo(tmp_path / "library")
-    command = [BUILD_DIRECTORY / "pagestore", "wal", "follow", "shop", f"--source={SOURCE}"]
-    with subprocess.Popen(command, env={"LD_PRELOAD": str(tmp_path / "library")}) as process:
-        try:
-            path = Path(f"/proc/{process.pid}/cmdline")
-            wait_until(lambda: b"follow\0shop" in path.read_bytes(), "the program is loaded")
-            check_promise(PASSWORD not in path.read_text(), "the process list has the password")
-        finally:
-            process.kill()
+@pytest.mark.parametrize(
+    "command", [["wal", "follow", "shop"], ["database", "create", "shop", "--shards=1"]]
+)
+@pytest.mark.parametrize(
+    "source",
+    [
+        SOURCE,
+        URI,
+        f"host=/nonexistent password = '{PASSWORD}'",
+        f"host=/nonexistent sslpassword={PASSWORD}",
+        f"postgresql://%2Fnonexistent/shop?pass%77ord={PASSWORD}",
+    ],
+    ids=["keyword", "uri", "spaces", "key_password", "escaped_parameter"],
+)
+def test_source_with_a_password_is_refused(tmp_path, command, source):
+    result = run_program(tmp_path, *command, "--source", source)
+    assert result.returncode == 2 and "passfile" in result.stderr
+    assert PASSWORD not in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "host=/nonexistent passfile=/nonexistent/passwords",
+        "host=/nonexistent password=''",
+        "postgresql://replicator@%2Fnonexistent/passwords",
+    ],
+)
+def test_source_without_a_password_is_accepted(tmp_path, source):
+    result = run_program(tmp_path, "wal", "follow", "shop", "--source", source)
+    assert result.returncode == 1 and "cluster" in result.stderr

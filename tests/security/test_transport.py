@@ -114,7 +114,9 @@ def test_node_refuses_unsafe_settings(tmp_path):
             return program.run(*arguments, check=False).stderr.decode()
 
     credentials_option = f"--credentials={tmp_path}/n"
-    assert "needs TLS and tokens" in start_node("--listen=0.0.0.0:0", "--advertise-host=127.0.0.1")
+    assert "needs TLS and tokens" in start_node(
+        "--plaintext", "--listen=0.0.0.0:0", "--advertise-host=127.0.0.1"
+    )
     assert "not valid for the advertised" in start_node(credentials_option, "--advertise-host=h")
     (tmp_path / "n/node.key").chmod(0o644)
     assert "chmod 600" in start_node(credentials_option)
@@ -168,7 +170,9 @@ def test_secrets_stay_out_of_logs_arguments_and_metrics(tmp_path):
         cluster.run("shard", "split", "a", "--shard=1")
         wait_until(lambda: minio.find_paths("**/*.layer"), "the parent has flushed")
 
-        source = f"host={tmp_path} password=test-secret"
+        (tmp_path / "passwords").touch(0o600)
+        (tmp_path / "passwords").write_text("*:*:*:*:test-secret\n")
+        source = f"host={tmp_path} passfile={tmp_path}/passwords"
         follower = cluster.start_command("wal", "follow", "a", "--source", source)
         texts.append(follower.stderr.readline())
         for source in ("password=a test-secret", "postgres://u:test-secret%zz@/"):
