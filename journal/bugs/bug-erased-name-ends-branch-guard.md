@@ -1,20 +1,26 @@
-# A branch with the name of an erased database takes the WAL that it has undone
+# A branch with the name of an erased database took the WAL that it had undone
 
-Open. It remains of [an earlier fix](bug-wal-follow-moves-to-renamed-branch.md). Reproduced in 2 of 2 runs by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
+**Fixed.** It remained of [an earlier fix](bug-wal-follow-moves-to-renamed-branch.md). Reproduced in 2 of 2 runs by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
 
-## How it shows
+## How it showed
 
-The branch `shop` gets its source's WAL, is deleted, and is created again from its parent. `wal append shop` is refused for about a minute, and then appends the undone WAL with exit status 0.
+The branch `shop` got its source's WAL, was deleted, and was created again from its parent. `wal append shop` was refused for about a minute, and then appended the undone WAL with exit status 0.
 
 ## Cause
 
-The controller computes `may_have_reused_name` from its present catalog, which loses the deleted database's record at the end of its erasure. The branch's record does not store that result.
+The commands asked for `--database-id` only if the controller found that the name had been used before. It computed that from its present catalog, which loses a deleted database's record at the end of its erasure.
 
 ## Options
 
-None was built. Storing the result at the creation misses a branch that is created after the erasure. The cluster would have to keep every deleted name for good, although a deletion promises to erase it.
-Requiring `--database-id` for every branch, as the `follower` service does, ends the class, but breaks each script that appends to a new branch as the manual of 0.3.0 describes.
+| Option | Result |
+|---|---|
+| Store the answer when the branch is created | Misses a branch that is created after the erasure |
+| Keep every deleted name | A deletion promises to erase it |
+| Require the ID for the first append to every branch, as the `follower` service did | Chosen. It was first rejected because it breaks scripts that append to a new branch; they fail before any change, with the option to add |
+
+The search for former names is deleted. The reply's field stays, always true, so commands of version 8 follow the new rule as soon as the controller is upgraded.
+A source that has left the branch's timeline at the branch point still needs no ID, because it lacks the undone WAL.
 
 ## Test
 
-`test_branch_with_the_name_of_an_erased_database_needs_its_id` in `tests/oracle/test_reused_database_name.py` is an expected failure.
+`test_commands_need_the_id_of_a_branch_whose_name_the_cluster_has_never_seen` in `tests/oracle/test_reused_database_name.py`. It replaces a test that waited 70 s for an erasure, after which the cluster is in the same state.

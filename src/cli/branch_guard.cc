@@ -5,10 +5,8 @@
 namespace pagestore {
 
 std::optional<Error> make_branch_refusal(const Database& database,
-                                         const postgres::WalCursor& cursor,
-                                         GuardedBranches branches) {
-  if (branches == GuardedBranches::kNone || cursor.end_lsn == Lsn{} ||
-      cursor.end_lsn != database.get_route().branch_lsn) {
+                                         const postgres::WalCursor& cursor) {
+  if (cursor.end_lsn == Lsn{} || cursor.end_lsn != database.get_route().branch_lsn) {
     return std::nullopt;
   }
   return make_error(
@@ -20,17 +18,13 @@ std::optional<Error> make_branch_refusal(const Database& database,
       .value();
 }
 
-Task<Status> check_branch_origin(Client& client, const Database& database, GuardedBranches branches,
-                                 Error refusal) {
+Task<Status> check_branch_origin(Client& client, const Database& database, Error refusal) {
   const auto origin =
       co_await client.call_controller(GetOriginRequest{database.get_route().database_id});
   if (!origin && origin.error().code != ErrorCode::kPermissionDenied)
     co_return Failure(origin.error());
   // A recovered database should get the WAL that it has lost.
-  if (origin && (origin->is_recovered ||
-                 (branches == GuardedBranches::kWithReusedName && !origin->may_have_reused_name))) {
-    co_return {};
-  }
+  if (origin && origin->is_recovered) co_return {};
   co_return Failure(std::move(refusal));
 }
 

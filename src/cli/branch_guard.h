@@ -5,16 +5,12 @@
 
 namespace pagestore {
 
-enum class GuardedBranches : uint8_t { kNone, kWithReusedName, kAll };
-
 // Returns the error for a source that continues the timeline of cursor, or nullopt if the log is
-// not that of a branch at its branch point, or branches is kNone.
+// not that of a branch at its branch point.
 [[nodiscard]] std::optional<Error> make_branch_refusal(const Database& database,
-                                                       const postgres::WalCursor& cursor,
-                                                       GuardedBranches branches);
+                                                       const postgres::WalCursor& cursor);
 
-// Returns refusal, unless a controller shows that database is not one of branches.
-Task<Status> check_branch_origin(Client& client, const Database& database, GuardedBranches branches,
-                                 Error refusal);
+// Returns refusal, unless a controller shows that database is a recovered one, not a branch.
+Task<Status> check_branch_origin(Client& client, const Database& database, Error refusal);
 
 }  // namespace pagestore

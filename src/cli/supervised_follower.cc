@@ -92,11 +92,10 @@ GlobalOptions SupervisedFollower::make_options() const {
 Task<Status> SupervisedFollower::run_with_client(ClientContext& context) {
   bind_to_cluster(context.endpoint, cluster_uuid_);
   // The service restarts with a table that can be older than a swap of names.
-  const GuardedBranches guarded_branches =
-      database_.database_id == DatabaseId::kNone ? GuardedBranches::kAll : GuardedBranches::kNone;
+  const bool refuses_branch = database_.database_id == DatabaseId::kNone;
   WalFollower follower(context.system_runtime, context.client, database_.name,
                        last_route_ ? last_route_->database_id : database_.database_id,
-                       guarded_branches, database_.source,
+                       refuses_branch, database_.source,
                        std::bind_front(&SupervisedFollower::record_progress, this), identity_);
   follower.set_former_log(former_log_);
   const Status status = co_await follower.follow_source(kStartupTimeout, stop_source_.get_token());

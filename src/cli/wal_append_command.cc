@@ -103,13 +103,11 @@ class WalAppendCommand : public DatabaseCommand {
       CO_ASSIGN_OR_RETURN(*reader, co_await open_reader(database));
     }
     CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
-    const GuardedBranches branches =
-        has_database_id() ? GuardedBranches::kNone : GuardedBranches::kWithReusedName;
-    if (const auto refusal = make_branch_refusal(database, position.cursor, branches);
-        refusal && postgres::find_timeline(reader->get_history(), position.cursor.end_lsn) ==
-                       position.cursor.timeline) {
-      CO_RETURN_IF_ERROR(
-          co_await check_branch_origin(context.client, database, branches, *refusal));
+    if (const auto refusal = make_branch_refusal(database, position.cursor);
+        refusal && !has_database_id() &&
+        postgres::find_timeline(reader->get_history(), position.cursor.end_lsn) ==
+            position.cursor.timeline) {
+      CO_RETURN_IF_ERROR(co_await check_branch_origin(context.client, database, *refusal));
     }
     CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
     CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());

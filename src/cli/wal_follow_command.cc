@@ -49,13 +49,11 @@ class WalFollowCommand : public ClientCommand {
     install_stop_handlers();
     install_reload_handler();  // There is nothing to reload.
     ProgressReporter reporter("Following", ProgressReporter::Unit::kBytes);
-    WalFollower follower(runtime, context.client, database_name_,
-                         DatabaseId{database_id_.value_or(0)},
-                         database_id_ ? GuardedBranches::kNone : GuardedBranches::kWithReusedName,
-                         source_, [&](const WalFollower::Progress& progress) {
-                           if (progress.appended_bytes != 0)
-                             reporter.add_completed(progress.appended_bytes);
-                         });
+    WalFollower follower(
+        runtime, context.client, database_name_, DatabaseId{database_id_.value_or(0)},
+        /*refuses_branch=*/!database_id_, source_, [&](const WalFollower::Progress& progress) {
+          if (progress.appended_bytes != 0) reporter.add_completed(progress.appended_bytes);
+        });
     const Status status = co_await follower.follow_source(startup_timeout_seconds_ * 1s);
     // The slot can be that of the database whose name the branch has taken.
     if (status || status.error().code != ErrorCode::kConflict)

@@ -117,10 +117,10 @@ Task<Status> WalFollower::follow_once() {
   if (!opened_receiver && source_.branch_refusal &&
       opened_receiver.error().message == source_.branch_refusal->message) {
     const Status origin_status = co_await run_until_stop_or_deadline(
-        check_branch_origin(client_, *database_, guarded_branches_, *source_.branch_refusal));
+        check_branch_origin(client_, *database_, *source_.branch_refusal));
     if (should_stop()) co_return {};
     CO_RETURN_IF_ERROR(origin_status);
-    guarded_branches_ = GuardedBranches::kNone;
+    refuses_branch_ = false;
     co_return co_await follow_once();
   }
   CO_RETURN_IF_ERROR(opened_receiver);
@@ -206,7 +206,8 @@ Task<Status> WalFollower::load_log_position() {
     co_return make_error(ErrorCode::kFenced, "writer_epoch={} has been replaced by writer_epoch={}",
                          writer_epoch_, position.active_writer_epoch);
   }
-  source_.branch_refusal = make_branch_refusal(*database_, position.cursor, guarded_branches_);
+  source_.branch_refusal =
+      refuses_branch_ ? make_branch_refusal(*database_, position.cursor) : std::nullopt;
   known_writer_epoch_ = known_writer_epoch_.value_or(position.active_writer_epoch);
   start_at(position.cursor);
   pending_backup_ = position.pending_backup;

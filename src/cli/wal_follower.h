@@ -33,14 +33,13 @@ class WalFollower {
   };
 
   WalFollower(SystemRuntime& runtime, Client& client, std::string database_name,
-              DatabaseId database_id, GuardedBranches guarded_branches,
-              wal_source::WalReceiver::Options source, ProgressHandler on_progress,
-              std::optional<Identity> identity = std::nullopt)
+              DatabaseId database_id, bool refuses_branch, wal_source::WalReceiver::Options source,
+              ProgressHandler on_progress, std::optional<Identity> identity = std::nullopt)
       : runtime_(runtime),
         client_(client),
         database_name_(std::move(database_name)),
         database_id_(database_id),
-        guarded_branches_(guarded_branches),
+        refuses_branch_(refuses_branch),
         source_(std::move(source)),
         on_progress_(std::move(on_progress)),
         identity_(identity.value_or(Identity{runtime.get_random(), runtime.get_time()})) {}
@@ -78,8 +77,8 @@ class WalFollower {
   SystemRuntime& runtime_;
   Client& client_;
   std::string database_name_;
-  DatabaseId database_id_;            // As for Client::open_database.
-  GuardedBranches guarded_branches_;  // kNone once database_ has passed the check.
+  DatabaseId database_id_;  // As for Client::open_database.
+  bool refuses_branch_;     // False once database_ has passed the check.
   wal_source::WalReceiver::Options source_;
   ProgressHandler on_progress_;
 

@@ -409,18 +409,8 @@ Task<Result<GetOriginRequest::Response>> ActiveController::handle_request(
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   const DatabaseRecord* const database = catalog_.find_database(request.database_id);
   if (database == nullptr) co_return make_missing_database_error(request.database_id);
-  const auto has_had_name = [database](const auto& entry) {
-    const DatabaseRecord& other = entry.second.record;
-    return other.id != database->id &&
-           (other.name == database->name ||
-            std::ranges::count(*other.former_names, database->name) > 0);
-  };
-  if (replaces_unwritten_branch(*database))
-    co_return GetOriginRequest::Response{.may_have_reused_name = true};
-  co_return GetOriginRequest::Response{
-      .is_recovered = database->archive_end->has_value(),
-      .may_have_reused_name = !database->former_names->empty() ||
-                              std::ranges::any_of(catalog_.get_databases(), has_had_name)};
+  co_return GetOriginRequest::Response{.is_recovered = database->archive_end->has_value() &&
+                                                       !replaces_unwritten_branch(*database)};
 }
 
 Task<Result<LimitStatus>> ActiveController::handle_request(GetLimitsRequest request) {

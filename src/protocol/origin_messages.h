@@ -11,9 +11,8 @@ struct GetOriginRequest {
     // `metadata recover --from-archive` has created the database. False if the lost one was a
     // branch without WAL of its own.
     bool is_recovered = false;
-    // It has been renamed, or another database, possibly a deleted one, has had its name. True for
-    // the successor of such a branch, which lacks its former names.
-    bool may_have_reused_name = false;
+    // Commands of version 8 append to a branch without its ID if this is false.
+    bool needs_database_id = true;
   };
 
   DatabaseId database_id = DatabaseId::kNone;

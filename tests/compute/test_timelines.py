@@ -263,7 +263,8 @@ def test_received_segment_of_a_branch_starts_with_the_wal_of_its_ancestors(sourc
         ("grandchild", "last"),
     ]:
         lsn = postgres.parse_lsn(insert_note(primary, name))
-        with sources.cluster.start_command("wal", "follow", name, *source_options) as follower:
+        options = [*source_options, f"--database-id={sources.cluster.show_database(name)['id']}"]
+        with sources.cluster.start_command("wal", "follow", name, *options) as follower:
             wait_until(
                 lambda name=name, lsn=lsn: (
                     postgres.parse_lsn(sources.cluster.show_database(name)["commit_lsn"]) >= lsn

@@ -77,10 +77,16 @@ def test_branch_after_a_switch_refuses_a_diverged_source(sources, has_entry_boun
         sources.append_wal(primary.wal_directory, f"--until-lsn={lsn}")
     sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'later')}")
     sources.cluster.run("database", "branch", "copy", "--from=shop", f"--lsn={lsn}")
+    append = [
+        "wal",
+        "append",
+        "copy",
+        f"--database-id={sources.cluster.show_database('copy')['id']}",
+    ]
 
-    result = sources.cluster.run("wal", "append", "copy", *other.get_wal_options(), check=False)
+    result = sources.cluster.run(*append, *other.get_wal_options(), check=False)
     assert b"diverged history" in result.stderr
-    sources.cluster.run("wal", "append", "copy", *primary.get_wal_options())
+    sources.cluster.run(*append, *primary.get_wal_options())
 
 
 @open_bug("bug-diverged-wal-accepted-after-switch")
