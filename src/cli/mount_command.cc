@@ -1,14 +1,13 @@
-#include <absl/strings/ascii.h>
-#include <sys/utsname.h>
-
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/blocking_file.h"
 #include "base/log.h"
+#include "base/machine.h"
 #include "base/parse_number.h"
 #include "cli/blocking_page_reader.h"
 #include "cli/database_command.h"
+#include "cli/overlay_lease.h"
 #include "cli/overlay_origin.h"
 #include "cli/page_repairs.h"
 #include "cli/partial_tablespaces.h"
@@ -18,6 +17,7 @@
 #include "fuse/mount_point.h"
 #include "mount/mounted_overlay.h"
 #include "postgres/state/restored_settings.h"
+#include "protocol/copy_lease.h"
 
 namespace pagestore {
 namespace {
@@ -26,22 +26,22 @@ using mount::OverlayDescription;
 using mount::OverlayDirectory;
 
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kFinishedCopyLease = std::chrono::seconds(kMinShortenedLeaseSeconds);
 
 mount::DatabaseIdentity get_identity(const Database& database, const RestoreContent& content) {
   return {static_cast<uint64_t>(database.get_route().database_id), content.system_identifier,
           content.state.backup_start_lsn};
 }
 
-// Returns "mount:HOST:PATH". If that is no valid holder, a part of it is followed by its checksum.
-std::string make_lease_holder(const OverlayDirectory& directory) {
-  utsname system{};
-  ::uname(&system);
-  const std::string name =
-      fmt::format("mount:{}:{}", system.nodename, directory.get_path().string());
-  const std::string suffix = fmt::format("#{:08x}", compute_crc32c(to_bytes(name)));
-  std::string holder = name.substr(0, kMaxLeaseHolderBytes - suffix.size());
-  std::ranges::replace_if(holder, std::not_fn(absl::ascii_isprint), '_');
-  return holder == name ? holder : holder + suffix;
+// A copy that fills the disk would also fail the writes of the clone.
+Status check_space_for_copy(const OverlayDirectory& directory, uint64_t page_count) {
+  ASSIGN_OR_RETURN(const uint64_t usable_bytes, measure_usable_disk_bytes(directory.get_path()));
+  if (page_count * kPageSize <= usable_bytes) return {};
+  return make_error(ErrorCode::kIoError,
+                    "the copy needs {} bytes, but overlay_directory={} has only {}; pass "
+                    "--temporary for a clone that fetches only the pages that it reads, or --copy "
+                    "to start the copy nevertheless",
+                    page_count * kPageSize, directory.get_path().string(), usable_bytes);
 }
 
 void log_finished_copy(const mount::Overlay& overlay) {
@@ -92,15 +92,23 @@ class MountCommand : public DatabaseCommand {
     arguments.add_required_option("--mount-point", "DIR", mount_point_, "A new or empty directory");
     arguments.add_option("--owner", "USER", owner_name_,
                          "The owner of the files, who runs PostgreSQL; needs root");
-    arguments.add_flag("--copy", copies_all_pages_,
-                       "Copy all pages in the background, until the overlay needs no cluster");
+    arguments.add_flag("--temporary", is_temporary_,
+                       "Copy no pages in the background, and let the lease expire: the clone can "
+                       "be lost once it has been unmounted for --lease-duration");
+    arguments.add_flag("--copy", forces_copy_,
+                       "Copy all pages also with --temporary, or if they exceed the free space");
     arguments.add_flag(
         "--local-only", is_local_only_,
         "Mount an existing overlay without the cluster; pages that are not local fail with EIO");
-    arguments.add_duration("--lease-duration", durations_.lease,
-                           "How long the cluster retains the LSN after the last renewal");
+    arguments.add_duration("--lease-duration", temporary_lease_,
+                           "With --temporary: how long the cluster retains the LSN after the last "
+                           "renewal");
+    arguments.add_check([this]() -> Status {
+      has_lease_duration_ = true;
+      return {};
+    });
     arguments.require_range(4, 30 * 24 * 3600);
-    arguments.add_duration("--read-timeout", durations_.read_timeout,
+    arguments.add_duration("--read-timeout", read_timeout_,
                            "How long a read waits for the cluster before it fails with EIO");
     arguments.require_range(1, 30);
   }
@@ -108,8 +116,13 @@ class MountCommand : public DatabaseCommand {
   Status check_usage(const GlobalOptions& options) override {
     RETURN_IF_ERROR(target_.parse_options());
     ASSIGN_OR_RETURN(owner_, fuse::FileOwner::find(owner_name_));
+    if (has_lease_duration_ && !is_temporary_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--lease-duration needs --temporary: without that, the lease lasts until "
+                        "the overlay has copied all pages");
+    }
     if (!is_local_only_) return ClientCommand::check_usage(options);
-    if (!copies_all_pages_) return {};
+    if (!forces_copy_) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "--copy needs the cluster, so it excludes --local-only");
   }
@@ -123,8 +136,8 @@ class MountCommand : public DatabaseCommand {
       RETURN_IF_ERROR(check_same_target(*stored_description_));
       ASSIGN_OR_RETURN(const bool is_complete, directory_->is_complete());
       if (is_complete || is_local_only_) {
-        RETURN_IF_ERROR(check_overlay_origin(options, *stored_description_, get_database_name(),
-                                             is_local_only_));
+        RETURN_IF_ERROR(check_overlay_origin(options, *directory_, *stored_description_,
+                                             get_database_name(), is_local_only_));
         return serve_local_pages(options, *directory_, *stored_description_);
       }
     } else if (is_local_only_) {
@@ -146,10 +159,10 @@ class MountCommand : public DatabaseCommand {
       CO_ASSIGN_OR_RETURN(point, co_await target_.resolve_point(context, database));
     }
     // A mount that is refused must not retain the history for the whole duration.
-    const SnapshotDurations initial_durations{std::min(durations_.lease, SnapshotDurations().lease),
-                                              durations_.read_timeout};
+    const SnapshotDurations initial_durations{std::min(temporary_lease_, SnapshotDurations().lease),
+                                              read_timeout_};
     SnapshotReader reader(context, database, point.lsn, SnapshotReader::Lease::kOwn,
-                          initial_durations, make_lease_holder(directory));
+                          initial_durations, make_lease_holder(directory, is_temporary_));
     CO_ASSIGN_OR_RETURN(const RestoreContent content, co_await read_restore_content(reader));
     if (!description) {
       description = {.database = get_identity(database, content),
@@ -164,48 +177,77 @@ class MountCommand : public DatabaseCommand {
                            overlay_path_, get_database_name());
     }
     if (description->database_name.empty()) description->database_name = get_database_name();
-    reader.set_lease_duration(durations_.lease);
     // Only a controller knows whether the lease of an earlier mount still exists.
-    if (const Status status = co_await reader.request_lease(); !status) {
+    if (const Status status = co_await extend_lease(context, database, reader); !status) {
+      // The controller can have granted the lease before its failure.
+      if (!stored_description_) co_await stop_lease_renewal(reader, /*shortens_lease=*/true);
       co_return wrap_error(status.error(),
                            "cannot mount without a lease of lsn={}: {}; --local-only mounts the "
                            "pages that the overlay has",
                            point.lsn, status.error().message);
     }
+    const Status status = co_await serve_overlay(context, database, reader, content, *description);
+    // A new overlay that could not be mounted has no writes.
+    co_await stop_lease_renewal(reader,
+                                is_copy_finished_ || (!stored_description_ && !has_mounted_));
+    if (!is_copy_finished_) {
+      log_info("lease_retained",
+               {{"lsn", description->lsn},
+                {"holder", make_lease_holder(directory, is_temporary_)},
+                {"remedy", "`database release-lease`, if the overlay is discarded"}});
+    }
+    co_return status;
+  }
+
+ private:
+  Task<Status> extend_lease(ClientContext& context, Database& database, SnapshotReader& reader) {
+    lease_duration_ = temporary_lease_;
+    if (!is_temporary_) {
+      CO_ASSIGN_OR_RETURN(lease_duration_, co_await choose_copy_lease_duration(
+                                               context, database.get_route().database_id));
+    }
+    reader.set_lease_duration(lease_duration_);
+    co_return co_await reader.request_lease();
+  }
+
+  Task<> stop_lease_renewal(SnapshotReader& reader, bool shortens_lease) const {
+    if (shortens_lease) reader.set_lease_duration(std::min(lease_duration_, kFinishedCopyLease));
+    return reader.stop_lease_renewal();
+  }
+
+  Task<Status> serve_overlay(ClientContext& context, Database& database, SnapshotReader& reader,
+                             const RestoreContent& content, const OverlayDescription& description) {
+    const OverlayDirectory& directory = *directory_;
     CO_ASSIGN_OR_RETURN(std::set<PageKey> unchecked_keys, directory.read_unchecked_keys());
     if (stored_description_ && !unchecked_keys.empty())
-      CO_RETURN_IF_ERROR(co_await recheck_keys(reader, content, *description, unchecked_keys));
+      CO_RETURN_IF_ERROR(co_await recheck_keys(reader, content, description, unchecked_keys));
     BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader, database,
-                                   point.lsn, content.checksums, content.state,
+                                   description.lsn, content.checksums, content.state,
                                    std::move(unchecked_keys));
     const auto open = [&] {
-      return open_overlay(directory, *description,
+      return open_overlay(directory, description,
                           std::bind_front(&BlockingPageReader::read_pages, &page_reader));
     };
     CO_ASSIGN_OR_RETURN(const auto overlay, co_await reader.run_blocking_work(open));
     install_stop_handlers();
     CO_ASSIGN_OR_RETURN(auto mounted_overlay,
                         mount::MountedOverlay::start(*overlay, mount_point_, owner_));
-    if (copies_all_pages_) mounted_overlay->start_background_copy();
-    print_description(context.options, *description);
+    has_mounted_ = true;
+    if (forces_copy_ || !is_temporary_) mounted_overlay->start_background_copy();
+    print_description(context.options, description);
 
     co_await wait_for_stop(context, reader, *overlay, *mounted_overlay);
     co_await page_reader.cancel_reads();
     mounted_overlay = nullptr;
+    is_copy_finished_ = overlay->is_complete();
     if (std::error_code error; exists(directory.get_data_path() / "postmaster.pid", error)) {
       log_warning("unmounted_under_server",
                   {{"effect", "PostgreSQL has not shut down, and recovers at its next start"}});
     }
-    co_await reader.stop_lease_renewal();
-    log_info("lease_retained",
-             {{"lsn", description->lsn},
-              {"holder", make_lease_holder(directory)},
-              {"remedy", "`database release-lease`, if the overlay is discarded"}});
     const fuse::FileOwnerScope scope(owner_);
     co_return overlay->sync_all_files();
   }
 
- private:
   Status serve_local_pages(const GlobalOptions& options, const OverlayDirectory& directory,
                            const OverlayDescription& description) {
     const auto refuse_fetch = [](const PageKey& /*first_key*/,
@@ -240,6 +282,8 @@ class MountCommand : public DatabaseCommand {
     CO_RETURN_IF_ERROR(co_await check_no_partial_tablespace(reader, content));
     description.major_version = content.major_version;
     remove_unlogged_content(content.relation_forks);
+    if (!is_temporary_ && !forces_copy_)
+      CO_RETURN_IF_ERROR(check_space_for_copy(directory, count_pages(content.relation_forks)));
     std::set<PageKey> unchecked_keys;  // A mount also starts with corrupt pages.
     ClassCatalogs catalogs;
     CO_ASSIGN_OR_RETURN(const auto repairs,
@@ -314,7 +358,7 @@ class MountCommand : public DatabaseCommand {
     bool needs_cluster = true;
     while (!should_unmount() && mounted_overlay.is_serving()) {
       if (overlay.is_complete() && std::exchange(needs_cluster, false)) {
-        co_await reader.stop_lease_renewal();
+        co_await stop_lease_renewal(reader, /*shortens_lease=*/true);
         log_finished_copy(overlay);
       }
       co_await sleep_for(context.runtime, kPollInterval);
@@ -326,13 +370,18 @@ class MountCommand : public DatabaseCommand {
   std::string mount_point_;
   std::optional<std::string> owner_name_;
   fuse::FileOwner owner_;
-  bool copies_all_pages_ = false;
+  bool is_temporary_ = false;
+  bool forces_copy_ = false;
   bool is_local_only_ = false;
   bool has_deferred_unmount_ = false;
   std::optional<OverlayDirectory> directory_;
   std::optional<OverlayDescription> stored_description_;
-  // The writes in an overlay are useless without the LSN, so the lease must outlast an outage.
-  SnapshotDurations durations_{.lease = 24h, .read_timeout = 30s};
+  bool has_mounted_ = false;
+  bool is_copy_finished_ = false;
+  bool has_lease_duration_ = false;
+  Duration temporary_lease_ = 24h;
+  Duration lease_duration_{};
+  Duration read_timeout_ = 30s;
 };
 
 const CommandRegistration<MountCommand> kRegistration(

@@ -4,6 +4,7 @@
 #include "admin/retention_description.h"
 #include "cli/database_command.h"
 #include "postgres/timestamp.h"
+#include "protocol/copy_lease.h"
 
 namespace pagestore {
 namespace {
@@ -13,9 +14,11 @@ std::string format_retention(const RetentionStatus& status) {
                                  status.retention_lsn);
   for (const RetentionStatus::Lease& lease : status.leases) {
     const auto unix_time = static_cast<int64_t>(lease.expiry_unix_time_ms / 1000);
-    text +=
-        fmt::format("lease of LSN {} until {}{}\n", lease.lsn, postgres::make_timestamp(unix_time),
-                    lease.holder.empty() ? "" : ", holder " + lease.holder);
+    const bool is_unlimited = std::cmp_greater_equal(unix_time, kUnlimitedLeaseSeconds);
+    text += fmt::format(
+        "lease of LSN {} until {}{}\n", lease.lsn,
+        is_unlimited ? "its release" : fmt::format("{}", postgres::make_timestamp(unix_time)),
+        lease.holder.empty() ? "" : ", holder " + lease.holder);
   }
   return text;
 }

@@ -106,7 +106,7 @@ def compute_file_checksums(directory: Path) -> dict[str, str]:
 
 def write_overlay(cluster: Cluster, directory: Path, lsn: str) -> dict[str, str]:
     """Leaves an overlay with written and absent pages, and returns its files' checksums."""
-    with mount_overlay(cluster, directory, lsn) as mount_point:
+    with mount_overlay(cluster, directory, lsn, "--temporary") as mount_point:
         with (mount_point / "base/5/16385").open("r+b", buffering=0) as file:
             file.seek(3 * 8192 + 100)
             file.write(b"written in the overlay")

@@ -24,7 +24,9 @@ def test_damage_to_the_bitmap_of_an_upgraded_overlay_gives_no_wrong_page(tmp_pat
     with Cluster(tmp_path / "cluster") as cluster:
         cluster.start()
         for index in range(3):
-            with mount_overlay(cluster, tmp_path, expected["mount_lsn"]) as mount_point:
+            with mount_overlay(
+                cluster, tmp_path, expected["mount_lsn"], "--temporary"
+            ) as mount_point:
                 content = (mount_point / "base/5/16385").read_bytes()
                 assert b"written in the overlay" in content
                 if index == 2:
@@ -33,7 +35,7 @@ def test_damage_to_the_bitmap_of_an_upgraded_overlay_gives_no_wrong_page(tmp_pat
                 description_path.write_bytes(old_description)
         bitmap_path.write_bytes(bytes(bitmap_path.stat().st_size))
         with (
-            mount_overlay(cluster, tmp_path, expected["mount_lsn"]) as mount_point,
+            mount_overlay(cluster, tmp_path, expected["mount_lsn"], "--temporary") as mount_point,
             pytest.raises(OSError, match=os.strerror(errno.EIO)),
         ):
             (mount_point / "base/5/16385").read_bytes()

@@ -35,9 +35,13 @@ class Mount:
         if self.log_path.exists():
             record_events(self.log_path.read_text(errors="replace"))
 
-    def start(self, *options: str) -> Any:
-        """Returns the command's JSON result, or raises RuntimeError with its standard error."""
+    def start(self, *options: str, is_temporary: bool = True) -> Any:
+        """Returns the command's JSON result, or raises RuntimeError with its standard error.
+
+        Only a temporary mount leaves the pages that a test has not read in the cluster.
+        """
         command = [str(self._cluster.program), "--json", *self._arguments, *options]
+        command += ["--temporary"] * is_temporary
         command += [f"--overlay-directory={self.overlay_directory}"]
         command += [f"--mount-point={self.mount_point}"]
         command += [f"--owner={postgres.SERVER_USER}"] if postgres.SERVER_USER else []

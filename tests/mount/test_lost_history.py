@@ -10,7 +10,6 @@ from tests.mount.mounting import Mount
 from tests.mount.test_mount import Source, mount, source
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer, format_lsn
 
 __all__ = ["mount", "source"]
@@ -43,24 +42,6 @@ def test_local_pages_are_readable_after_expiry_of_lease(
         assert clone.run_sql("TABLE results") == "7"
         with pytest.raises(RuntimeError, match="Input/output error"):
             clone.run_sql("SELECT count(text) FROM untouched")
-
-
-@open_bug("bug-unmounted-overlay-loses-pages")
-@pytest.mark.expects_events("lease_failed")
-def test_overlay_mounts_after_expiry_of_lease(start_server, create_database, scratch_directory):
-    source = Source(start_server, create_database, keeps_history=False)
-    with Mount(source.database, source.target_option, scratch_directory) as mount:
-        mount.start("--lease-duration=4")
-        (mount.mount_point / "note").write_text("kept")
-        mount.stop()
-        source.server.mark_lsn()
-        source.database.append()
-        source.database.wait_for_retention()
-        try:
-            mount.start()
-        except RuntimeError as error:
-            check_promise("retention" not in str(error), str(error))
-            raise
 
 
 @pytest.mark.expects_events("lease_failed")

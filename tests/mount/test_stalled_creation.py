@@ -28,7 +28,7 @@ def test_lease_outlasts_a_stalled_sync_of_the_overlay(
     compiler_command.append(f"-DFUNCTION={function_name}")
     subprocess.run([*compiler_command, "-o", library_path], input=STALLED_CALL, check=True)
     command = [cluster.program, "mount", database.name, source.target_option, "--lease-duration=8"]
-    command += [f"--overlay-directory={scratch_directory}/overlay"]
+    command += ["--temporary", f"--overlay-directory={scratch_directory}/overlay"]
     command += [f"--mount-point={scratch_directory}/clone"]
     environment = {**cluster.environment, "LD_PRELOAD": str(library_path)}
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:

@@ -38,7 +38,8 @@ class SnapshotReader {
 
   // Succeeds when the lease is durable. Returns kLsnTooOld if retention has passed the LSN.
   Task<Status> request_lease();
-  // Applies from the next request or renewal on. No request shortens a lease.
+  // Applies from the next request or renewal on. Only the last can shorten a lease: see
+  // kCopyLeaseHolderPrefix.
   void set_lease_duration(Duration duration) { durations_.lease = duration; }
   // Renews the lease for the last time, if the controller answers soon.
   Task<> stop_lease_renewal();

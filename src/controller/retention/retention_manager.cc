@@ -11,6 +11,7 @@
 #include "controller/retention/retention_rules.h"
 #include "integrity/finding_log.h"
 #include "log/archive/archive_release.h"
+#include "protocol/copy_lease.h"
 #include "storage/shard_store.h"
 
 namespace pagestore {
@@ -120,7 +121,9 @@ RetentionManager::RetentionManager(const TermContext& context, BackupWriter& bac
 }
 
 Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request) {
-  if (request.duration_seconds > kMaxLeaseSeconds) {
+  const bool is_unlimited = request.duration_seconds == kUnlimitedLeaseSeconds &&
+                            request.holder.starts_with(kCopyLeaseHolderPrefix);
+  if (request.duration_seconds > kMaxLeaseSeconds && !is_unlimited) {
     co_return make_error(ErrorCode::kInvalidArgument, "duration_seconds={} is above {}",
                          request.duration_seconds, kMaxLeaseSeconds);
   }

@@ -7,6 +7,7 @@
 
 #include "base/quote.h"
 #include "metadata/backup.h"
+#include "protocol/copy_lease.h"
 #include "protocol/retention_messages.h"
 
 namespace pagestore {
@@ -67,6 +68,14 @@ void extend_lease(LeaseRecord& existing, const LeaseRecord& lease) {
   existing.max_duration_seconds =
       std::max(existing.max_duration_seconds, lease.max_duration_seconds);
   existing.grant_id = lease.grant_id;
+}
+
+// Applies the last request of a mount, whose copy can have finished. See kCopyLeaseHolderPrefix.
+void shorten_copy_lease(LeaseRecord& existing, const LeaseRecord& lease, uint64_t now_ms) {
+  if (!lease.holder.starts_with(kCopyLeaseHolderPrefix) || lease.renewal_deadline_ms != 0) return;
+  const uint64_t seconds = std::max(lease.max_duration_seconds, kMinShortenedLeaseSeconds);
+  existing.expiry_unix_time_ms = std::min(existing.expiry_unix_time_ms, now_ms + 1000 * seconds);
+  existing.max_duration_seconds = std::min(existing.max_duration_seconds, seconds);
 }
 
 // Returns the holder's highest lease below lease.lsn, or else its lowest. It must have one.
@@ -183,6 +192,7 @@ Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms, L
   for (LeaseRecord& existing : database.leases) {
     if (existing.lsn != lease.lsn || existing.holder != lease.holder) continue;
     extend_lease(existing, lease);
+    shorten_copy_lease(existing, lease, now_ms);
     return {};
   }
   if (Status status = check_lease_limits(database, lease); !status) {

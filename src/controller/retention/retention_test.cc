@@ -1,5 +1,6 @@
 #include "controller/retention/retention_rules.h"
 #include "controller/testing/cluster_fixture.h"
+#include "protocol/copy_lease.h"
 #include "protocol/retention_messages.h"
 
 namespace pagestore {
@@ -90,6 +91,43 @@ TEST(RetentionRulesTest, EndedLeaseLastsUntilItsRenewalDeadline) {
   EXPECT_EQ(database.leases.at(0).expiry_unix_time_ms, 53'000);
   end_lease(database, Lsn{99}, "running", 8000);
   EXPECT_THAT(database.leases, testing::IsEmpty());
+}
+
+TEST(RetentionRulesTest, OnlyTheLastRequestOfACopyShortensItsLeaseAndAtMostToADay) {
+  constexpr uint64_t kNowMs = 1000;
+  DatabaseRecord database;
+  const auto request_lease = [&](const char* holder, uint64_t seconds, bool is_renewed) {
+    const uint64_t renewal_deadline_ms = is_renewed ? 5000 : 0;
+    EXPECT_SUCCESS(add_lease(
+        database, {Lsn{99}, holder, kNowMs + 1000 * seconds, renewal_deadline_ms, seconds},
+        kNowMs));
+    const LeaseRecord& lease = database.leases.back();
+    EXPECT_EQ(lease.expiry_unix_time_ms, kNowMs + 1000 * lease.max_duration_seconds);
+    return lease.max_duration_seconds;
+  };
+  EXPECT_EQ(request_lease("mount:a", kMaxLeaseSeconds, true), kMaxLeaseSeconds);
+  EXPECT_EQ(request_lease("mount:a", 20, false), kMaxLeaseSeconds);
+  EXPECT_EQ(request_lease("mount-copy:a", kUnlimitedLeaseSeconds, true), kUnlimitedLeaseSeconds);
+  EXPECT_EQ(request_lease("mount-copy:a", 20, true), kUnlimitedLeaseSeconds);
+  EXPECT_EQ(request_lease("mount-copy:a", kUnlimitedLeaseSeconds, false), kUnlimitedLeaseSeconds);
+  EXPECT_EQ(request_lease("mount-copy:a", 0, false), kMinShortenedLeaseSeconds);
+  EXPECT_EQ(request_lease("mount-copy:b", 60, true), 60);
+  EXPECT_EQ(request_lease("mount-copy:b", 0, false), 60);
+}
+
+TEST(RetentionRulesTest, UnlimitedLeaseHoldsRetentionUntilItsRelease) {
+  constexpr uint64_t kLaterMs = 1000 * 100 * kMaxLeaseSeconds;
+  DatabaseRecord database = make_two_shard_database();
+  advance_retention(database, {}, 11'000);
+  EXPECT_SUCCESS(add_lease(
+      database,
+      {Lsn{99}, "mount-copy:a", 11'000 + 1000 * kUnlimitedLeaseSeconds, 0, kUnlimitedLeaseSeconds},
+      11'000));
+  advance_retention(database, make_pointers(100, 100), kLaterMs);
+  EXPECT_EQ(database.retention.lsn, Lsn{});
+  end_lease(database, Lsn{99}, "mount-copy:a", kLaterMs);
+  advance_retention(database, make_pointers(100, 100), kLaterMs);
+  EXPECT_EQ(database.retention.lsn, Lsn{100});
 }
 
 TEST(RetentionRulesTest, LeaseLimitsCountLsnsAndHoldersButNotCommands) {
