@@ -23,7 +23,7 @@ if [[ $1 != build && $1 != demo ]]; then
         mypy procps python3-psycopg2 python3-pytest python3-pytest-xdist spin
         chromium chromium-driver python3-jsonschema python3-selenium python3-yaml
         g++ python3-pip python3-setuptools python3-typeshed python3-wheel zstd e2fsprogs
-        iproute2 nftables
+        iproute2 nftables openssl
     )
 fi
 [ "$1" != bench ] || packages+=(fio)

@@ -109,6 +109,14 @@ def load_database(wal_directory):
     return load
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """In CI, a test that is skipped because a program "is not installed" fails."""
+    report = (yield).get_result()
+    if os.environ.get("CI") and report.skipped and "is not installed" in str(report.longrepr):
+        report.outcome = "failed"
+
+
 def pytest_terminal_summary(terminalreporter):
     """Prints what tests have passed to record_property("summary", text), also from workers."""
     for outcome in ("passed", "failed"):

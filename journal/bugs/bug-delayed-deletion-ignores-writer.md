@@ -40,6 +40,8 @@ restarts gets a new epoch anyway. `--force` skips the first two steps and the co
 - A leader of 0.3.0 is only checked, after the first step. An outage that begins between that check and the transaction still has the effect.
 - Before version 8 is active, the command sends the old request beside a controller of 0.3.0, or with a token of one database. `tests/compatibility/test_deletion_before_activation.py` has the expected failure for the token.
 
+These cases ended with version 9, which works with no program of 0.3.0 and always has version 8 active. Their expected failures are deleted.
+
 ## Tests
 
 `DeletionTest` in `src/controller/deletion_test.cc`, and `tests/admin/test_delete_guard.py`.

@@ -11,7 +11,7 @@ that controller.
 which could belong to a running copy of the cluster. `node remove` accepts such a controller.
 
 **Remaining.** Backups are stored in version 7 until version 8 is active, so the activation of version 8 itself can still miss a controller after a recovery.
-That controller then refuses to start until it has the new program. `tests/compatibility/test_recovery_before_activation.py` is the expected failure.
+That controller then refuses to start until it has the new program. That case ended with version 9, which always has version 8 active; `tests/compatibility/test_recovery_after_upgrade.py` checks it.
 
 **Test.** `test_stopped_controller_is_known_after_a_recovery` in `tests/faults/test_controller_versions_after_recovery.py`. It reads the
 result of `load_nodes` through `node list`, and so needs no second program.

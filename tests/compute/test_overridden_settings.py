@@ -1,6 +1,5 @@
 """The overrides in postgresql.auto.conf are those that a compute needs, and no others."""
 
-import shutil
 import subprocess
 
 import pytest
@@ -33,7 +32,6 @@ def check_compute_starts(start_compute, error_text, **settings):
         raise
 
 
-@pytest.mark.skipif(not shutil.which("openssl"), reason="the program openssl is missing")
 @pytest.mark.parametrize("has_inactive_ssl", [False, True])
 def test_compute_has_the_ssl_of_its_config_file(
     cluster, start_server, start_compute, scratch_directory, has_inactive_ssl

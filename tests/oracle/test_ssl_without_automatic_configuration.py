@@ -1,6 +1,5 @@
 """A server runs without postgresql.auto.conf, so its backup can lack that file."""
 
-import shutil
 import subprocess
 
 import pytest
@@ -10,7 +9,6 @@ from tests.support import postgres
 from tests.support.open_bugs import BrokenPromiseError
 
 
-@pytest.mark.skipif(not shutil.which("openssl"), reason="the program openssl is missing")
 @pytest.mark.parametrize("has_file", [True, False])
 def test_restore_turns_ssl_off_if_the_key_was_skipped(sources, has_file):
     server = sources.start_primary()

@@ -13,6 +13,7 @@ class ScrubDuringSplitsTest : public FailedPageFixture {
     options.shard.storage.log_bytes_per_aged_flush = 0;
     options.controller.collection_interval = 1s;
     start_cluster();
+    wait_for_registrations();
   }
 
   // Each request of the pass to the object store takes request_duration.

@@ -89,6 +89,7 @@ class SlowDatabaseTest : public SmallClusterFixture {
 
 TEST_F(SlowDatabaseTest, HourAtThreeKilobytesPerSecondCostsFewRequests) {
   start_cluster();
+  wait_for_registrations();
   Source& source = create_source("slow", 8);
   // Each shard's claim of a writer term takes a listing and a GET, which do not recur.
   const uint64_t first_call_count = object_store.call_count + 16;

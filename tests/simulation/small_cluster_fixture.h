@@ -28,6 +28,10 @@ class SmallClusterFixture : public testing::Test {
     return shard_server;
   }
 
+  // For tests that expect the first database ID. A creation that precedes the registration of the
+  // servers is repeated with the next ID.
+  void wait_for_registrations() { simulator.run_for(500ms); }
+
   Simulator simulator;
   ServerOptions options;
   std::list<SimulatedServer> servers;

@@ -20,6 +20,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from pagestore.native import PROTOCOL_VERSION
+
 from tools.promise_check.common import JsonObject
 from tools.promise_check.node import corrupt_files, load_overrides, update_overrides
 
@@ -556,10 +558,10 @@ class FaultInjector:
         for next_program in (config["initial_program"], program):
             for name in reverted_names:
                 self.restart_with_program(name, next_program)
-        while not self.run_cli("version", "activate", "8"):
+        while not self.run_cli("version", "activate", str(PROTOCOL_VERSION)):
             time.sleep(1)
         self.is_activated = True
-        print("activated version=8", flush=True)
+        print(f"activated version={PROTOCOL_VERSION}", flush=True)
 
     def inject_etcd_loss(self, _hosts: list[str], duration_seconds: float) -> str:
         """One shard server or controller can be paused throughout, and one log or shard disk can be
@@ -670,7 +672,7 @@ def run_phase(injector: FaultInjector, duration_seconds: float) -> None:
     if profile.get("has_upgrade"):
         upgrade.join(300)
         if not injector.is_activated:
-            raise RuntimeError("the upgrade has not activated version=8")
+            raise RuntimeError(f"the upgrade has not activated version={PROTOCOL_VERSION}")
 
 
 def make_database(name: str, **settings: Any) -> JsonObject:

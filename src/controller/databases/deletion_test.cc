@@ -58,24 +58,6 @@ TEST_F(DeletionTest, WriterThatArrivesDuringOutageOfEtcdPreventsDeletion) {
   expect_live_database();
 }
 
-// An open bug: journal/bugs/bug-delayed-deletion-ignores-writer.md. These are the requests of the
-// command of release 0.3.0 without --force.
-TEST_F(DeletionTest, WriterThatArrivesDuringOutageOfEtcdPreventsDeletionByEarlierRelease) {
-  for (const LogMember& member : database_->get_route().log.members) {
-    const GetWriterStatusRequest request{get_database_id()};
-    const auto status = simulator_.run_task(endpoint_->call(member.location.address, request, 1s));
-    ASSERT_FALSE(status.value().is_connected);
-  }
-  set_etcd_available(false);
-  const auto deletion = endpoint_->call("c1:1", DeleteDatabaseRequest{get_database_id()}, 30s);
-  simulator_.run_for(1s);
-  expect_working_writer(start_writer());
-  set_etcd_available(true);
-  simulator_.run_for(10s);
-  const bool is_live = read_database().id == get_database_id() && !read_database().is_deleted;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_live), "is_live");
-}
-
 TEST_F(DeletionTest, NoWriterOpensBetweenCheckAndTransaction) {
   std::optional<ScopedTestHook> hook(kClosedLogHook);
   const auto deletion = start_deletion();
