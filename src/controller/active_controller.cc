@@ -157,14 +157,14 @@ bool ActiveController::can_defer_route(const DatabaseRecord& previous,
     return monitor_.get_health(shard.replicas.front().node_name) >= ServerHealth::kFailed;
   };
   return (repairs_.has_backlog() || publisher_.has_deferred_routes()) &&
-         !repairs_.is_active(current.id) && !current.is_deleted &&
+         !activity_.is_active(current.id) && !current.is_deleted &&
          std::ranges::any_of(previous.shards, has_failed);
 }
 
-void ActiveController::record_activity(const DatabaseRecord& database) {
-  if (!repairs_.is_active(database.id)) publisher_.publish_if_deferred(database);
-  repairs_.record_activity(database.id);
-  validator_.record_activity(database.id);
+void ActiveController::record_use(const DatabaseRecord& database) {
+  if (!activity_.record_use(database.id)) return;
+  publisher_.publish_if_deferred(database);
+  repairs_.on_first_use(database.id);
 }
 
 void ActiveController::on_database_change(const DatabaseRecord* previous,
@@ -227,7 +227,7 @@ void ActiveController::on_server_change(const ServerRecord* previous, const Serv
 
 void ActiveController::on_health_change(const std::string& node_name, ServerHealth health) {
   kHealthChanges.get_counter({{"health", to_string(health)}}).Increment();
-  repairs_.schedule_server(node_name);
+  repairs_.on_health_change(node_name, health);
   lifecycle_.on_health_change(node_name, health);
 }
 
@@ -243,7 +243,7 @@ const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& w
                                                                DatabaseId database_id) {
   const DatabaseRecord* database = catalog_.find_database(database_id);
   if (database != nullptr) {
-    record_activity(*database);
+    validator_.record_activity(database_id);
   } else if (is_known_as_deleted(database_id)) {
     publisher_.publish_route_to(worker, database_id);
   }
@@ -263,7 +263,8 @@ void ActiveController::on_ping_response(const WorkerId& worker,
     }
     repairs_.handle_log_report(*database, activity);
     if (activity.commit_lsn == Lsn{}) continue;
-    if (repairs_.is_log_busy(database->id)) busy_leaders_.watch_leader(worker, database->id);
+    if (activity_.record_commit_lsn(database->id, activity.commit_lsn)) record_use(*database);
+    if (activity_.is_log_busy(database->id)) busy_leaders_.watch_leader(worker, database->id);
     retention_.record_activity(*database, activity.commit_lsn);
     log_balancer_.record_commit_lsn(database->id, activity.commit_lsn);
     usage_.record_commit_lsn(*database, activity.commit_lsn);
@@ -277,6 +278,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
       publisher_.publish_route_to(worker, database->id);
       continue;
     }
+    if (activity.read_count > 0) record_use(*database);
     warm_replicas_.record_activity(*database, activity);
     if (activity.has_published) retention_.record_activity(*database);
   }
@@ -294,7 +296,8 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
     co_return Failure(std::move(error));
   }
   // A client that waits for a failover asks for the route, which moves its repair to the front.
-  record_activity(*database);
+  record_use(*database);
+  validator_.record_activity(database->id);
   CO_ASSIGN_OR_RETURN(DatabaseRoute route, catalog_.get_route(database->id));
   // Nor may it name a database that its successor has deleted.
   if (request.database_id == DatabaseId::kNone) {

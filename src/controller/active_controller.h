@@ -116,7 +116,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Status> load_catalog();
   [[nodiscard]] bool can_defer_route(const DatabaseRecord& previous,
                                      const DatabaseRecord& current) const;
-  void record_activity(const DatabaseRecord& database);
+  void record_use(const DatabaseRecord& database);
   // For an ID without a live record. Returns false if a rollback of etcd can have lost the
   // database, or if a later term can have created it.
   [[nodiscard]] bool is_known_as_deleted(DatabaseId database_id) const;
@@ -146,7 +146,8 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   BackupScrubber backup_scrubber_{context_, backups_};
   ServerRegistry registry_{context_, monitor_, backups_};
   RoutePublisher publisher_{context_};
-  RepairQueue repairs_{context_};
+  ActivityTracker activity_{context_.runtime, context_.options};
+  RepairQueue repairs_{context_, activity_};
   BusyLeaderMonitor busy_leaders_{context_};
   BranchFamilies families_{context_};
   SharedObjects shared_objects_{context_, backups_, families_, [this](DatabaseId database_id) {
@@ -167,7 +168,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   PartitionPolicy partitions_{context_, loads_, splits_, merges_};
   LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_, partitions_};
   LogBalancer log_balancer_{context_};
-  Reconciler reconciler_{context_, placer_, loads_, repairs_, migrator_, log_balancer_};
+  Reconciler reconciler_{context_, placer_, loads_, activity_, migrator_, log_balancer_};
   RetentionManager retention_{context_, backups_, families_, shared_objects_};
   ColdShardPolicy cold_shards_{context_, loads_, merges_};
   WorkerMover worker_mover_{context_};

@@ -11,8 +11,7 @@ namespace {
 Counter& transaction_counter =
     get_counter("controller_transactions_total", "etcd transactions of the active controller");
 
-// Leaves room for one more edit, the term and the time within etcd's 128 operations and 1.5 MiB.
-constexpr size_t kBatchWriteCount = 126 - CatalogWriter::kMaxExtraWriteCount;
+// Leaves room for one more edit within etcd's 1.5 MiB.
 constexpr size_t kBatchBytes = 512 * kKiB;
 constexpr size_t kMaxRecordBytes = 512 * kKiB;
 constexpr size_t kMaxQueuedRequestCount = 65536;

@@ -15,6 +15,8 @@ namespace pagestore {
 class CatalogWriter {
  public:
   static constexpr size_t kMaxExtraWriteCount = 32;
+  // Leaves room for one more edit, the term and the time within etcd's 128 operations.
+  static constexpr size_t kBatchWriteCount = 126 - kMaxExtraWriteCount;
 
   struct DatabaseEdit {
     DatabaseRecord record;

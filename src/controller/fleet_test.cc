@@ -1,108 +1,13 @@
 // The controller alone with many databases. The workers are mocks that only record their routes.
 #include <ctime>
 
-#include "controller/testing/cluster_fixture.h"
-#include "protocol/candidate_messages.h"
-#include "protocol/node_messages.h"
+#include "controller/testing/fleet_fixture.h"
 
 namespace pagestore {
 namespace {
 
-class MockServer {
- public:
-  MockServer(SimulatedNode& node, NodeRole role, std::string zone) : node_(node) {
-    tasks_.spawn(
-        start({node.get_name(), role, std::move(zone), "/data", {node.get_name() + ":1"}}));
-  }
-
-  [[nodiscard]] SimulatedNode& get_node() { return node_; }
-  [[nodiscard]] size_t get_route_count() const { return revisions_.size(); }
-  [[nodiscard]] size_t get_update_count() const { return update_count_; }
-  [[nodiscard]] uint64_t get_revision(DatabaseId id) { return revisions_[id]; }
-
-  // Returns the logs of a ping response.
-  std::function<std::vector<LogActivity>()> list_logs = [] { return std::vector<LogActivity>(); };
-  uint64_t journal_lag_ms = 0;
-
- private:
-  template <typename Response>
-  static Task<Result<Response>> reply_with(Response response) {
-    co_return response;
-  }
-
-  Task<> start(NodeRegistration registration) {
-    const NodeIdentity identity =
-        *co_await register_node(node_.get_runtime(), node_.get_metadata_store(), registration);
-    CHECK(endpoint_->listen(registration.worker_addresses.front()));
-    endpoint_->handle_request<PingRequest>(tasks_, [this, identity](auto, const auto&) {
-      return reply_with(PingRequest::Response{.node_name = identity.name,
-                                              .incarnation = identity.incarnation,
-                                              .logs = list_logs(),
-                                              .journal_lag_ms = journal_lag_ms});
-    });
-    endpoint_->handle_request<GetLogStatusRequest>(
-        tasks_, [](auto, const auto&) { return reply_with(LogStatus{}); });
-    endpoint_->handle_request<CheckCandidateRequest>(
-        tasks_, [](auto, const auto&) { return reply_with(EmptyResponse{}); });
-    endpoint_->handle_request<GetShardStatusRequest>(
-        tasks_, [](auto, const auto&) { return reply_with(ShardStatus{}); });
-    endpoint_->handle_request<UpdateRoutesRequest>(
-        tasks_, [this](const auto& request, const auto&) {
-          ++update_count_;
-          for (const DatabaseRoute& route : request.routes)
-            revisions_[route.database_id] = route.revision;
-          return reply_with(EmptyResponse{});
-        });
-  }
-
-  SimulatedNode& node_;
-  std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(node_.get_runtime());
-  std::map<DatabaseId, uint64_t> revisions_;
-  size_t update_count_ = 0;
-  TaskGroup tasks_;
-};
-
-class FleetTest : public ClusterFixture {
+class FleetTest : public FleetFixture {
  protected:
-  static constexpr int kZoneCount = 3;
-
-  void start_fleet(int log_server_count, int shard_server_count) {
-    options_.controller = {};
-    start_cluster(0, 0);
-    for (int index = 0; index < log_server_count + shard_server_count; ++index) {
-      const bool is_log = index < log_server_count;
-      mocks_.emplace_back(simulator_.add_node(fmt::format("{}{}", is_log ? 'l' : 's', index)),
-                          is_log ? NodeRole::kLogServer : NodeRole::kShardServer,
-                          fmt::format("zone{}", index % kZoneCount));
-    }
-    simulator_.run_for(2s);
-  }
-
-  void create_databases(int database_count) {
-    constexpr int kConcurrency = 250;
-    for (int first = 0; first < database_count; first += kConcurrency) {
-      std::vector<Task<Result<DatabaseRoute>>> calls;
-      for (int index = first; index < std::min(first + kConcurrency, database_count); ++index) {
-        calls.push_back(
-            client_.call_controller(CreateDatabaseRequest{1, fmt::format("d{}", index), 8}));
-      }
-      for (const auto& route :
-           simulator_.run_task(wait_for_all(node_.get_runtime(), std::move(calls)))) {
-        ASSERT_TRUE(route) << to_string(route.error());
-        std::set<int> zones;
-        for (const LogMember& member : route->log.members) {
-          zones.insert(std::stoi(member.location.node_name.substr(1)) % kZoneCount);
-        }
-        same_zone_count_ += zones.size() < kZoneCount ? 1 : 0;
-      }
-    }
-  }
-
-  ServerSummary read_summary(const std::string& name) {
-    const std::vector<ServerSummary> servers = *call_controller(ListServersRequest{});
-    return *std::ranges::find(servers, name, &ServerSummary::name);
-  }
-
   // Prints the cost of phase and returns its number of etcd transactions.
   uint64_t measure_phase(const char* name, absl::FunctionRef<void()> phase) {
     const MetadataStoreState& etcd = simulator_.get_metadata_store_state();
@@ -158,9 +63,6 @@ class FleetTest : public ClusterFixture {
         std::next(mocks_.rbegin())->get_route_count(),
         read_summary(std::next(mocks_.rbegin())->get_node().get_name()).replica_count * 9 / 10);
   }
-
-  std::list<MockServer> mocks_;
-  int same_zone_count_ = 0;
 };
 
 TEST_F(FleetTest, WorkIsBatchedAndBalancedAndIdleDatabasesCauseNone) { run_fleet(2000, 9, 50); }

@@ -59,7 +59,7 @@ Task<> RoutePublisher::release_deferred_routes() {
 
 void RoutePublisher::publish_route_to(const WorkerId& worker, DatabaseId database_id) {
   if (context_.catalog.get_address(worker).empty()) return;
-  queues_[worker].database_ids.insert(database_id);
+  queues_[worker].database_ids.push_back(database_id);
   resume_worker(worker);
 }
 
@@ -93,14 +93,14 @@ void RoutePublisher::resume_worker(const WorkerId& worker) {
 }
 
 UpdateRoutesRequest RoutePublisher::take_request(const WorkerId& worker, Queue& queue) const {
-  absl::btree_set<DatabaseId>& pending = queue.database_ids;
+  FifoSet<DatabaseId>& pending = queue.database_ids;
   UpdateRoutesRequest request;
   if (std::exchange(queue.needs_inventory, false)) {
     request.inventory = {context_.writer.get_revision(),
                          context_.catalog.list_database_ids(worker, DatabaseId::kNone, SIZE_MAX)};
   }
   for (size_t shard_count = 0; shard_count < kShardsPerRequest && !pending.empty();) {
-    const DatabaseId id = pending.extract(pending.begin()).value();
+    const DatabaseId id = pending.pop_front();
     if (Result<DatabaseRoute> route = context_.catalog.get_route(id)) {
       shard_count += route->map.shards.size();
       request.routes.push_back(std::move(*route));
@@ -113,7 +113,7 @@ UpdateRoutesRequest RoutePublisher::take_request(const WorkerId& worker, Queue& 
 }
 
 Task<> RoutePublisher::send_routes(WorkerId worker, Queue& queue) {
-  absl::btree_set<DatabaseId>& pending = queue.database_ids;
+  FifoSet<DatabaseId>& pending = queue.database_ids;
   Backoff backoff(context_.runtime, 10ms, 500ms);
   // A transaction is applied record by record; routes are built only after all of it.
   co_await yield_to_io(context_.runtime);
@@ -124,8 +124,8 @@ Task<> RoutePublisher::send_routes(WorkerId worker, Queue& queue) {
     }
     const UpdateRoutesRequest request = take_request(worker, queue);
     if (co_await context_.call_worker(worker, request, kPushTimeout)) continue;
-    for (const DatabaseRoute& route : request.routes) pending.insert(route.database_id);
-    pending.insert(request.deleted_database_ids.begin(), request.deleted_database_ids.end());
+    for (const DatabaseRoute& route : request.routes) pending.push_back(route.database_id);
+    for (const DatabaseId id : request.deleted_database_ids) pending.push_back(id);
     queue.needs_inventory |= request.inventory.has_value();
     co_await backoff.sleep();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/fifo_set.h"
 #include "controller/term_context.h"
 
 namespace pagestore {
@@ -28,7 +29,7 @@ class RoutePublisher {
 
  private:
   struct Queue {
-    absl::btree_set<DatabaseId> database_ids;
+    FifoSet<DatabaseId> database_ids;
     bool needs_inventory = false;
     bool is_sending = false;
   };

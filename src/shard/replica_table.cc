@@ -66,7 +66,7 @@ Result<ShardReplicaTable::ReplicaPtr> ShardReplicaTable::get_replica(DatabaseId 
   }
   if (auto closed = closed_shards_.extract(key))
     return open_replica(key, std::move(closed.mapped()));
-  if (queued_ids_.erase(database_id) != 0) urgent_ids_.insert(database_id);
+  if (queued_ids_.erase(database_id)) urgent_ids_.push_back(database_id);
   return make_error(ErrorCode::kUnavailable, "shard_id={} of database_id={} is not attached at {}",
                     shard_id, database_id, context_.worker.node.name);
 }
@@ -241,18 +241,17 @@ std::vector<ShardId> ShardReplicaTable::get_unattached_shard_ids(DatabaseId data
 
 void ShardReplicaTable::start_attach(DatabaseId database_id) {
   if (get_unattached_shard_ids(database_id).empty()) return;
-  queued_ids_.insert(database_id);
+  queued_ids_.push_back(database_id);
   if (tasks_.get_task_count() < kMaxConcurrentAttachCount) tasks_.spawn(run_attaches());
 }
 
 Task<> ShardReplicaTable::run_attaches() {
   Backoff backoff(context_.worker.runtime, 10ms, 500ms);
   while (!urgent_ids_.empty() || !queued_ids_.empty()) {
-    absl::btree_set<DatabaseId>& ids = urgent_ids_.empty() ? queued_ids_ : urgent_ids_;
-    const DatabaseId database_id = ids.extract(ids.begin()).value();
+    const DatabaseId database_id = (urgent_ids_.empty() ? queued_ids_ : urgent_ids_).pop_front();
     if (co_await try_attach(database_id)) continue;
     co_await backoff.sleep();
-    queued_ids_.insert(database_id);
+    queued_ids_.push_back(database_id);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "base/fifo_set.h"
 #include "protocol/node_messages.h"
 #include "shard/shard_replica.h"
 
@@ -86,8 +87,8 @@ class ShardReplicaTable {
   absl::btree_map<ReplicaKey, ManifestPointer> closed_shards_;
   WatchHandler request_watch_;
   // The databases that wait for an attach; those that a request needs go first.
-  absl::btree_set<DatabaseId> queued_ids_;
-  absl::btree_set<DatabaseId> urgent_ids_;
+  FifoSet<DatabaseId> queued_ids_;
+  FifoSet<DatabaseId> urgent_ids_;
   size_t reported_open_count_ = 0;
   size_t reported_closed_count_ = 0;
   TaskGroup tasks_;

@@ -346,6 +346,16 @@ void ServerMonitor::update_health(ServerState& server) {
       "server_health_changed",
       {{"server", server.node.name}, {"incarnation", server.node.incarnation}, {"health", health}});
   observer_.on_health_change(server.node.name, health);
+  if (server.node.role != NodeRole::kLogServer) return;
+  // is_partitioned counts only the members that are up.
+  const auto reports_unreachable_logs = [](const WorkerState& worker) {
+    return !worker.unreachable_log_workers.empty();
+  };
+  for (const auto& [name, other] : servers_) {
+    if (std::ranges::any_of(other.workers, reports_unreachable_logs)) {
+      observer_.on_log_connectivity_change(name);
+    }
+  }
 }
 
 ServerHealth ServerMonitor::get_health(const std::string& node_name) const {

@@ -194,7 +194,8 @@ bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
     shard.leaving_node_name = replicas.front().node_name;
     replicas.insert(replicas.begin(), *worker);
   }
-  return true;
+  // A secondary that is down can return before the primary.
+  return replicas.size() == 1 || get_health(replicas.front()) == ServerHealth::kUp;
 }
 
 bool adjust_replica_count(const TermContext& context, const DatabaseRecord& database,
@@ -220,6 +221,15 @@ bool adjust_replica_count(const TermContext& context, const DatabaseRecord& data
 bool is_disk_lost(const Catalog& catalog, const LogMemberRecord& member) {
   const ServerRecord& server = catalog.find_server(member.worker.node_name)->record;
   return server.is_lost || server.node.disk_uuid != member.disk_uuid;
+}
+
+bool is_affected_by_health(const DatabaseRecord& database, const std::string& node_name,
+                           ServerHealth health, bool is_log_busy) {
+  if (health == ServerHealth::kLost || database.log.leader_name == node_name) return true;
+  return std::ranges::any_of(database.shards, [&](const ShardRecord& shard) {
+    return (health == ServerHealth::kFailed || is_log_busy || shard.replicas.size() > 1) &&
+           shard.find_replica(node_name) != nullptr;
+  });
 }
 
 void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member) {

@@ -9,6 +9,12 @@ namespace pagestore {
 // Returns the value that repair_log gives to member.is_disk_lost.
 [[nodiscard]] bool is_disk_lost(const Catalog& catalog, const LogMemberRecord& member);
 
+// Returns false if no rule below changes database because its server node_name has got this health,
+// which is not kUp. A server that is up again affects only the repairs that had to wait.
+[[nodiscard]] bool is_affected_by_health(const DatabaseRecord& database,
+                                         const std::string& node_name, ServerHealth health,
+                                         bool is_log_busy);
+
 void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member);
 
 // Makes the member at member_index a leaving one, and worker the last member.

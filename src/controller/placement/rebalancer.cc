@@ -211,7 +211,7 @@ std::optional<Rebalancer::Move> Rebalancer::find_move(MoveKind kind, const Catal
     }
     // An idle database that has had no move yet is preferred.
     const auto moved = moved_keys.lower_bound({id, ShardId::kNone});
-    if (!repairs_.is_active(id) && (moved == moved_keys.end() || moved->first != id)) return move;
+    if (!activity_.is_active(id) && (moved == moved_keys.end() || moved->first != id)) return move;
     if (!active_move) active_move = move;
   }
   return active_move;

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "controller/health/activity_tracker.h"
 #include "controller/health/load_tracker.h"
-#include "controller/placement/repair_queue.h"
 #include "controller/placement/shard_migrator.h"
 
 namespace pagestore {
@@ -14,11 +14,11 @@ class Rebalancer {
   using ServerFilter = absl::AnyInvocable<bool(const std::string&) const>;
 
   // Counts are compared among the servers for which is_available holds.
-  Rebalancer(const TermContext& context, const LoadTracker& loads, const RepairQueue& repairs,
+  Rebalancer(const TermContext& context, const LoadTracker& loads, const ActivityTracker& activity,
              ShardMigrator& migrator, ServerFilter is_available)
       : context_(context),
         loads_(loads),
-        repairs_(repairs),
+        activity_(activity),
         migrator_(migrator),
         is_available_(std::move(is_available)) {}
 
@@ -73,7 +73,7 @@ class Rebalancer {
 
   const TermContext& context_;
   const LoadTracker& loads_;
-  const RepairQueue& repairs_;
+  const ActivityTracker& activity_;
   ShardMigrator& migrator_;
   ServerFilter is_available_;
 };

@@ -13,12 +13,12 @@ constexpr int kMaxDoublingCount = 5;
 }  // namespace
 
 Reconciler::Reconciler(const TermContext& context, Placer& placer, const LoadTracker& loads,
-                       const RepairQueue& repairs, ShardMigrator& migrator,
+                       const ActivityTracker& activity, ShardMigrator& migrator,
                        LogBalancer& log_balancer)
     : context_(context),
       loads_(loads),
       log_balancer_(log_balancer),
-      rebalancer_(context, loads, repairs, migrator,
+      rebalancer_(context, loads, activity, migrator,
                   std::bind_front(&Reconciler::is_available, this)) {
   tasks_.spawn(watch_servers());
   tasks_.spawn(maintain_reserves(placer));

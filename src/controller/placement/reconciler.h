@@ -12,7 +12,7 @@ namespace pagestore {
 class Reconciler {
  public:
   Reconciler(const TermContext& context, Placer& placer, const LoadTracker& loads,
-             const RepairQueue& repairs, ShardMigrator& migrator, LogBalancer& log_balancer);
+             const ActivityTracker& activity, ShardMigrator& migrator, LogBalancer& log_balancer);
 
  private:
   struct ServerState {

@@ -1,78 +1,93 @@
 #include "controller/placement/repair_queue.h"
 
-#include "base/test_hook.h"
+#include "base/metrics.h"
 #include "controller/placement/placement_repair.h"
 #include "controller/placement/primary_return.h"
 
 namespace pagestore {
 namespace {
 
-// About two transactions, so that an urgent repair never waits behind a long queue.
-constexpr size_t kMaxQueuedRepairCount = 180;
-constexpr Duration kActivityLifetime = 30s;
+Counter& examination_counter =
+    get_counter("controller_repair_examinations_total", "Databases examined for a repair");
+Counter& needless_examination_counter =
+    get_counter("controller_repair_needless_examinations_total",
+                "Examinations after which the database's record was unchanged");
+Counter& wait_time_counter =
+    get_counter("controller_repair_wait_seconds_total",
+                "Time that active databases have waited in the queue of repairs");
+
+// An active database waits for at most one transaction of idle ones. A larger batch of active
+// databases keeps their transactions full although some examinations change nothing.
+constexpr size_t kIdleBatchCount = CatalogWriter::kBatchWriteCount;
+constexpr size_t kActiveBatchCount = 4 * CatalogWriter::kBatchWriteCount;
 // Gives each appointed leader time for its election before the next one is tried.
 constexpr Duration kMinReportInterval = 500ms;
-constexpr Duration kLogSampleInterval = 1s;
-// An idle log is not reported, so its last sample expires.
-constexpr Duration kLogSampleLifetime = 5s;
 constexpr Duration kDrainingLeaderDuration = 5s;  // See LeaderRotation.
 
 }  // namespace
 
-RepairQueue::RepairQueue(const TermContext& context) : context_(context) {
+RepairQueue::RepairQueue(const TermContext& context, const ActivityTracker& activity)
+    : context_(context), activity_(activity) {
   tasks_.spawn(run_repairs());
-  tasks_.spawn(expire_activity());
+}
+
+void RepairQueue::count_wait_time() {
+  const TimePoint now = context_.runtime.get_time();
+  const Duration elapsed = now - std::exchange(wait_count_time_, now);
+  wait_time_counter.Increment(elapsed / 1.0s * static_cast<double>(active_ids_.size()));
 }
 
 void RepairQueue::schedule_database(DatabaseId database_id) {
-  (activity_times_.contains(database_id) ? urgent_ids_ : idle_ids_).insert(database_id);
+  if (activity_.is_active(database_id)) {
+    count_wait_time();
+    active_ids_.push_back(database_id);
+  } else {
+    idle_ids_.push_back(database_id);
+  }
   signal_.notify_all();
+}
+
+void RepairQueue::schedule_blocked_databases() {
+  for (const DatabaseId id : std::exchange(blocked_ids_, {})) schedule_database(id);
 }
 
 void RepairQueue::schedule_server(const std::string& node_name) {
   for (const DatabaseId id : context_.catalog.find_server(node_name)->database_ids) {
     schedule_database(id);
   }
-  for (const DatabaseId id : std::exchange(blocked_ids_, {})) schedule_database(id);
+  schedule_blocked_databases();
 }
 
-void RepairQueue::record_activity(DatabaseId database_id) {
-  activity_times_[database_id] = context_.runtime.get_time();
-  if (idle_ids_.erase(database_id) != 0) urgent_ids_.insert(database_id);
+void RepairQueue::on_health_change(const std::string& node_name, ServerHealth health) {
+  if (health == ServerHealth::kUp) return schedule_blocked_databases();
+  for (const DatabaseId id : context_.catalog.find_server(node_name)->database_ids) {
+    if (is_affected_by_health(*context_.catalog.find_database(id), node_name, health,
+                              activity_.is_log_busy(id))) {
+      schedule_database(id);
+    }
+  }
 }
 
-void RepairQueue::sample_log_rate(const LogActivity& activity) {
-  const TimePoint now = context_.runtime.get_time();
-  LogSample& sample =
-      log_samples_.try_emplace(activity.database_id, LogSample{now, activity.commit_lsn})
-          .first->second;
-  if (now - sample.time < kLogSampleInterval) return;
-  const uint64_t min_bytes =
-      context_.options.busy_log_bytes_per_second * ((now - sample.time) / 1ms) / 1000;
-  sample = {now, activity.commit_lsn, activity.commit_lsn >= sample.commit_lsn + min_bytes};
-}
-
-bool RepairQueue::is_log_busy(DatabaseId database_id) const {
-  if (is_test_hook_active("force.controller.busy_log")) return true;
-  const auto sample = log_samples_.find(database_id);
-  return sample != log_samples_.end() && sample->second.is_busy &&
-         context_.runtime.get_time() - sample->second.time < kLogSampleLifetime;
+void RepairQueue::on_first_use(DatabaseId database_id) {
+  if (idle_ids_.erase(database_id)) schedule_database(database_id);
 }
 
 void RepairQueue::handle_log_report(const DatabaseRecord& database, const LogActivity& activity) {
-  if (activity.commit_lsn != Lsn{}) sample_log_rate(activity);
   const bool has_left = activity.has_desired_members && !database.log.leaving_members.empty();
   if (activity.epoch != database.log.epoch) return;
   if (!activity.needs_new_leader && !has_left) {
     reports_.erase(database.id);  // The leader has recovered while its repair was queued.
     return;
   }
-  const TimePoint now = context_.runtime.get_time();
-  const auto [entry, is_first] = report_times_.try_emplace(database.id, now);
-  if (!is_first && now - entry->second < kMinReportInterval) return;
-  entry->second = now;
+  if (!recently_reported_ids_.insert(database.id).second) return;
+  tasks_.spawn(end_report_interval(database.id));
   reports_[database.id] = activity;
   schedule_database(database.id);
+}
+
+Task<> RepairQueue::end_report_interval(DatabaseId database_id) {
+  co_await sleep_for(context_.runtime, kMinReportInterval);
+  recently_reported_ids_.erase(database_id);
 }
 
 Status RepairQueue::repair_database(CatalogWriter::DatabaseEdit& edit) {
@@ -94,7 +109,7 @@ Status RepairQueue::repair_database(CatalogWriter::DatabaseEdit& edit) {
       tasks_.spawn(resume_drain(database.id));
     }
   }
-  if (!repair_shards(context_, database, is_log_busy(database.id)) || !is_log_complete) {
+  if (!repair_shards(context_, database, activity_.is_log_busy(database.id)) || !is_log_complete) {
     blocked_ids_.insert(database.id);
   }
   update_former_primaries(context_, database);
@@ -117,35 +132,39 @@ Task<> RepairQueue::resume_drain(DatabaseId database_id) {
   schedule_database(database_id);
 }
 
-Task<> RepairQueue::run_repairs() {
-  while (true) {
-    while (urgent_ids_.empty() && idle_ids_.empty()) co_await signal_.wait();
-    absl::btree_set<DatabaseId>& ids = urgent_ids_.empty() ? idle_ids_ : urgent_ids_;
-    std::vector<std::pair<DatabaseId, Future<Status>>> repairs;
-    while (repairs.size() < kMaxQueuedRepairCount && !ids.empty()) {
-      const DatabaseId id = ids.extract(ids.begin()).value();
-      repairs.emplace_back(id, context_.writer.update_database(
-                                   id, [this](auto& edit) { return repair_database(edit); }));
-    }
-    for (auto& [id, repair] : repairs) {
-      const Status status = co_await repair;
-      if (status) continue;
-      reports_.erase(id);
-      if (is_transient(status.error().code)) idle_ids_.insert(id);
-    }
-    co_await yield_to_io(context_.runtime);
+std::vector<DatabaseId> RepairQueue::take_batch() {
+  count_wait_time();
+  const bool is_active = !active_ids_.empty();
+  FifoSet<DatabaseId>& queue = is_active ? active_ids_ : idle_ids_;
+  std::vector<DatabaseId> ids;
+  while (!queue.empty() && ids.size() < (is_active ? kActiveBatchCount : kIdleBatchCount)) {
+    ids.push_back(queue.pop_front());
   }
+  return ids;
 }
 
-Task<> RepairQueue::expire_activity() {
+Task<> RepairQueue::run_repairs() {
+  const auto get_revision = [this](DatabaseId id) {
+    const auto entry = context_.catalog.get_databases().find(id);
+    return entry != context_.catalog.get_databases().end() ? entry->second.revision : 0;
+  };
   while (true) {
-    co_await sleep_for(context_.runtime, kActivityLifetime);
-    const TimePoint oldest_time = context_.runtime.get_time() - kActivityLifetime;
-    absl::erase_if(log_samples_,
-                   [&](const auto& entry) { return entry.second.time < oldest_time; });
-    for (auto* times : {&activity_times_, &report_times_}) {
-      absl::erase_if(*times, [&](const auto& entry) { return entry.second < oldest_time; });
+    while (active_ids_.empty() && idle_ids_.empty()) co_await signal_.wait();
+    std::vector<std::tuple<DatabaseId, uint64_t, Future<Status>>> repairs;
+    for (const DatabaseId id : take_batch()) {
+      repairs.emplace_back(id, get_revision(id),
+                           context_.writer.update_database(
+                               id, [this](auto& edit) { return repair_database(edit); }));
     }
+    for (auto& [id, revision, repair] : repairs) {
+      const Status status = co_await repair;
+      examination_counter.Increment();
+      if (get_revision(id) == revision) needless_examination_counter.Increment();
+      if (status) continue;
+      reports_.erase(id);
+      if (is_transient(status.error().code)) schedule_database(id);
+    }
+    co_await yield_to_io(context_.runtime);
   }
 }
 

@@ -1,0 +1,199 @@
+// The order and the amount of the controller's repairs in a fleet of mocks, most of whose databases
+// are idle. The active databases are the newest, idle ones do background work, healthy servers
+// pause briefly, and etcd is slow. See journal/repair-order.md.
+#include "base/metrics.h"
+#include "controller/testing/fleet_fixture.h"
+
+namespace pagestore {
+namespace {
+
+class FleetFailoverTest : public FleetFixture {
+ protected:
+  static constexpr int kLogServerCount = 30;
+  static constexpr int kShardServerCount = 51;
+
+  struct Outcome {
+    Duration leader_duration{};  // Until every active database has its new leader.
+    Duration duration{};         // Until every active database also has its new shards.
+    size_t unrepaired_count = 0;
+    uint64_t transaction_count = 0;
+    size_t idle_repair_count = 0;
+  };
+
+  void start_load(uint64_t database_count, uint64_t active_count, Duration etcd_latency) {
+    start_fleet(kLogServerCount, kShardServerCount);
+    idle_count_ = database_count - active_count;
+    routes_.resize(database_count + 1);
+    for (MockServer& mock : mocks_) {
+      mock.on_route = std::bind_front(&FleetFailoverTest::record_route, this, std::ref(mock));
+      mock.list_logs = [this, &mock] { return list_logs(mock.get_node().get_name()); };
+      mock.list_shards = [this, &mock] { return list_shards(mock.get_node().get_name()); };
+    }
+    create_databases(static_cast<int>(database_count));
+    simulator_.run_for(61s);  // The creation no longer counts as use.
+    simulator_.get_metadata_store_state().faults = {.min_latency = etcd_latency,
+                                                    .max_latency = etcd_latency};
+    has_load_ = true;
+    simulator_.run_for(30s);
+  }
+
+  // A server is suspected after 300 ms.
+  Task<> pause_healthy_servers() {
+    Runtime& runtime = node_.get_runtime();
+    while (true) {
+      SimulatedNode& node =
+          std::next(mocks_.begin(), static_cast<int>(runtime.get_random() % mocks_.size()))
+              ->get_node();
+      if (is_lost(node.get_name())) continue;
+      node.pause();
+      co_await sleep_for(runtime, 500ms);
+      node.resume();
+      co_await sleep_for(runtime, 200ms);
+    }
+  }
+
+  void pause_zone() {
+    for (int index = 0; MockServer & mock : mocks_) {
+      if (index++ % kZoneCount == 0) pause_server(mock);
+    }
+  }
+  void pause_server(MockServer& mock) {
+    lost_names_.insert(mock.get_node().get_name());
+    mock.get_node().pause();
+  }
+  void resume_servers() {
+    for (MockServer& mock : mocks_) {
+      if (lost_names_.erase(mock.get_node().get_name()) != 0) mock.get_node().resume();
+    }
+  }
+
+  // Runs until no active database has a route with a lost leader or primary, for at most 55 s.
+  Outcome measure_failover() {
+    const auto count_transactions = [] {
+      return static_cast<uint64_t>(get_counter("controller_transactions_total", "").Value());
+    };
+    const uint64_t first_transaction_count = count_transactions();
+    const size_t affected_idle_count = count_affected(1, idle_count_);
+    const size_t affected_active_count = count_affected(idle_count_ + 1, routes_.size() - 1);
+    tasks_.spawn(pause_healthy_servers());
+    Outcome outcome{.unrepaired_count = affected_active_count};
+    while (outcome.unrepaired_count > 0 && outcome.duration < 55s) {
+      const bool has_lost_leader =
+          std::ranges::any_of(std::span(routes_).subspan(idle_count_ + 1),
+                              [&](const auto& route) { return is_lost(route.log.leader_name); });
+      simulator_.run_for(50ms);
+      outcome.duration += 50ms;
+      if (has_lost_leader) outcome.leader_duration = outcome.duration;
+      outcome.unrepaired_count = count_affected(idle_count_ + 1, routes_.size() - 1);
+    }
+    outcome.transaction_count = count_transactions() - first_transaction_count;
+    outcome.idle_repair_count = affected_idle_count - count_affected(1, idle_count_);
+    fmt::print("affected={} unrepaired={} leader_ms={} all_ms={} transactions={} idle_repairs={}\n",
+               affected_active_count, outcome.unrepaired_count, outcome.leader_duration / 1ms,
+               outcome.duration / 1ms, outcome.transaction_count, outcome.idle_repair_count);
+    return outcome;
+  }
+
+  // Counts the databases with a lost leader or primary. Both IDs are inclusive.
+  [[nodiscard]] size_t count_affected(uint64_t first_id, uint64_t last_id) const {
+    return std::ranges::count_if(
+        std::span(routes_).subspan(first_id, last_id + 1 - first_id), [&](const auto& route) {
+          return is_lost(route.log.leader_name) ||
+                 std::ranges::any_of(route.shards, [&](const ShardPlacement& shard) {
+                   return is_lost(shard.replicas.front().node_name);
+                 });
+        });
+  }
+
+  uint64_t idle_count_ = 0;            // The databases up to this ID are idle.
+  std::vector<DatabaseRoute> routes_;  // By ID, the newest that any server has received.
+
+ private:
+  [[nodiscard]] bool is_lost(const std::string& name) const { return lost_names_.contains(name); }
+
+  void record_route(MockServer& mock, const DatabaseRoute& route) {
+    const std::string& name = mock.get_node().get_name();
+    const auto id = static_cast<uint64_t>(route.database_id);
+    if (id > idle_count_) active_ids_by_server_[name].insert(id);
+    if (id <= idle_count_ && route.log.leader_name == name && has_load_) {
+      appointment_times_[name].try_emplace(id, simulator_.get_time());
+    }
+    if (route.revision > routes_.at(id).revision) routes_[id] = route;
+  }
+
+  std::vector<LogActivity> list_logs(const std::string& name) {
+    std::vector<LogActivity> logs;
+    if (!has_load_) return logs;
+    const auto add_log = [&](uint64_t id, Lsn commit_lsn) {
+      if (routes_[id].log.leader_name != name) return;
+      logs.push_back({DatabaseId{id}, routes_[id].log.epoch, commit_lsn});
+    };
+    const TimePoint now = simulator_.get_time();
+    const Lsn lsn{static_cast<uint64_t>(now.time_since_epoch() / 1ms)};
+    for (const uint64_t id : active_ids_by_server_[name]) add_log(id, lsn);
+    // A leader reports an idle log for a few seconds after its appointment.
+    std::erase_if(appointment_times_[name],
+                  [&](const auto& entry) { return now > entry.second + 3s; });
+    for (const auto& [id, time] : appointment_times_[name]) add_log(id, Lsn{1});
+    return logs;
+  }
+
+  std::vector<ShardActivity> list_shards(const std::string& name) {
+    std::vector<ShardActivity> shards;
+    if (!has_load_) return shards;
+    const auto add_shards = [&](uint64_t id, uint32_t read_count) {
+      for (const ShardPlacement& shard : routes_[id].shards) {
+        if (shard.replicas.front().node_name != name) continue;
+        shards.push_back({.database_id = DatabaseId{id},
+                          .shard_id = shard.shard_id,
+                          .reads_per_second = read_count,
+                          .ingested_bytes_per_second = 1000,
+                          .read_count = read_count});
+      }
+    };
+    for (const uint64_t id : active_ids_by_server_[name]) add_shards(id, 1);
+    // In each second, 150 idle databases replay their tails for a flush.
+    const auto second = static_cast<uint64_t>(simulator_.get_time().time_since_epoch() / 1s);
+    for (uint64_t index = 150 * second; index < 150 * (second + 1); ++index) {
+      add_shards(1 + index * 7919 % idle_count_, 0);
+    }
+    return shards;
+  }
+
+  bool has_load_ = false;
+  std::set<std::string> lost_names_;
+  std::map<std::string, std::set<uint64_t>> active_ids_by_server_;
+  std::map<std::string, std::map<uint64_t, TimePoint>> appointment_times_;
+};
+
+TEST_F(FleetFailoverTest, ActiveDatabasesOfLostZoneAreRepairedFirst) {
+  start_load(6000, 600, 240ms);
+  pause_zone();
+  const Outcome outcome = measure_failover();
+  EXPECT_EQ(outcome.unrepaired_count, 0);
+  EXPECT_LE(outcome.transaction_count, 20);
+}
+
+TEST_F(FleetFailoverTest, ActiveDatabasesOfLostShardServerAreRepairedFirst) {
+  start_load(6000, 600, 240ms);
+  pause_server(mocks_.back());
+  const Outcome outcome = measure_failover();
+  EXPECT_EQ(outcome.unrepaired_count, 0);
+  EXPECT_LE(outcome.transaction_count, 14);
+}
+
+// These two take too long for each run of the tests.
+TEST_F(FleetFailoverTest, DISABLED_ZoneIsLostAtFullScaleWithSlowEtcd) {
+  start_load(33'000, 3000, 120ms);
+  pause_zone();
+  EXPECT_LE(measure_failover().transaction_count, 55);
+}
+
+TEST_F(FleetFailoverTest, DISABLED_ZoneIsLostAtFullScaleWithFastEtcd) {
+  start_load(33'000, 3000, 20ms);
+  pause_zone();
+  EXPECT_EQ(measure_failover().unrepaired_count, 0);
+}
+
+}  // namespace
+}  // namespace pagestore
