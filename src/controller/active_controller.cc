@@ -84,7 +84,8 @@ ActiveController::ActiveController(WorkerContext& worker, const ControllerOption
                catalog_,
                writer_,
                monitor_,
-               placer_},
+               placer_,
+               [this](DatabaseId database_id) { repairs_.request_repair(database_id); }},
       backups_(context_, term_, worker.history_guard) {}
 
 Task<Error> ActiveController::run() {
@@ -149,22 +150,8 @@ Task<Status> ActiveController::load_catalog() {
   co_return {};
 }
 
-// Each request with a moved shard makes its worker read etcd. After the loss of many servers,
-// those reads would delay the transactions that place the remaining shards.
-bool ActiveController::can_defer_route(const DatabaseRecord& previous,
-                                       const DatabaseRecord& current) const {
-  const auto has_failed = [this](const ShardRecord& shard) {
-    return monitor_.get_health(shard.replicas.front().node_name) >= ServerHealth::kFailed;
-  };
-  return (repairs_.has_backlog() || publisher_.has_deferred_routes()) &&
-         !activity_.is_active(current.id) && !current.is_deleted &&
-         std::ranges::any_of(previous.shards, has_failed);
-}
-
-void ActiveController::record_use(const DatabaseRecord& database) {
-  if (!activity_.record_use(database.id)) return;
-  publisher_.publish_if_deferred(database);
-  repairs_.on_first_use(database.id);
+void ActiveController::record_use(DatabaseId database_id) {
+  if (activity_.record_use(database_id)) repairs_.on_first_use(database_id);
 }
 
 void ActiveController::on_database_change(const DatabaseRecord* previous,
@@ -176,9 +163,7 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
     families_.add_database(current);
     ancestor_checker_.add_database(current);
   }
-  if (previous != nullptr && can_defer_route(*previous, current)) {
-    publisher_.defer_route(*previous, current);
-  } else if (is_loaded_) {
+  if (is_loaded_) {
     publisher_.publish_route(current);
     if (previous != nullptr) publisher_.publish_route(*previous);
   }
@@ -263,8 +248,9 @@ void ActiveController::on_ping_response(const WorkerId& worker,
     }
     repairs_.handle_log_report(*database, activity);
     if (activity.commit_lsn == Lsn{}) continue;
-    if (activity_.record_commit_lsn(database->id, activity.commit_lsn)) record_use(*database);
-    if (activity_.is_log_busy(database->id)) busy_leaders_.watch_leader(worker, database->id);
+    if (activity_.record_commit_lsn(database->id, activity.commit_lsn)) record_use(database->id);
+    busy_leaders_.record_report(worker, database->id,
+                                activity_.get_log_bytes_per_second(database->id));
     retention_.record_activity(*database, activity.commit_lsn);
     log_balancer_.record_commit_lsn(database->id, activity.commit_lsn);
     usage_.record_commit_lsn(*database, activity.commit_lsn);
@@ -278,7 +264,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
       publisher_.publish_route_to(worker, database->id);
       continue;
     }
-    if (activity.read_count > 0) record_use(*database);
+    if (activity.read_count > 0) record_use(database->id);
     warm_replicas_.record_activity(*database, activity);
     if (activity.has_published) retention_.record_activity(*database);
   }
@@ -296,7 +282,7 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
     co_return Failure(std::move(error));
   }
   // A client that waits for a failover asks for the route, which moves its repair to the front.
-  record_use(*database);
+  record_use(database->id);
   validator_.record_activity(database->id);
   CO_ASSIGN_OR_RETURN(DatabaseRoute route, catalog_.get_route(database->id));
   // Nor may it name a database that its successor has deleted.

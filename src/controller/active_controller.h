@@ -114,9 +114,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<EmptyResponse>> delete_database(DatabaseId database_id, std::optional<Lsn> idle_lsn);
   Task<> load_and_poll();
   Task<Status> load_catalog();
-  [[nodiscard]] bool can_defer_route(const DatabaseRecord& previous,
-                                     const DatabaseRecord& current) const;
-  void record_use(const DatabaseRecord& database);
+  void record_use(DatabaseId database_id);
   // For an ID without a live record. Returns false if a rollback of etcd can have lost the
   // database, or if a later term can have created it.
   [[nodiscard]] bool is_known_as_deleted(DatabaseId database_id) const;

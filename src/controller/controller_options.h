@@ -24,6 +24,10 @@ struct ControllerOptions {
   Duration suspicion_timeout = 300ms;
   // Downtime after which a server's shards move to other servers. Doubled while it is restarting.
   Duration shard_failover_delay = 2s;
+  // While the servers that are down have more databases than this in sum, an idle database fails
+  // over only when it is used, or after idle_repair_delay (placement/deferred_repairs.h).
+  size_t max_prompt_repair_count = 512;
+  Duration idle_repair_delay = 60s;
   // The shards of a log with this rate start to move at the suspicion. A restart would have to
   // replay as much log as a new replica, and the backlog grows with each second.
   uint64_t busy_log_bytes_per_second = 4'000'000;

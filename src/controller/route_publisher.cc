@@ -9,10 +9,6 @@ constexpr size_t kShardsPerRequest = 1024;
 // The rate of publish_all_routes.
 constexpr size_t kDatabasesPerStep = 250;
 constexpr Duration kStepInterval = 25ms;
-// Deferred routes are sent when none has been added for the first duration, or after the second.
-constexpr Duration kDeferralGap = 500ms;
-constexpr Duration kMaxDeferral = 15s;
-constexpr Duration kWorkerReleaseInterval = 2ms;
 
 }  // namespace
 
@@ -26,35 +22,6 @@ void RoutePublisher::publish_route(const DatabaseRecord& database) {
 Task<bool> RoutePublisher::wait_for_publication(DatabaseId database_id, TimePoint deadline) {
   Signal& signal = publication_signals_.try_emplace(database_id, context_.runtime).first->second;
   co_return co_await signal.wait_until(deadline);
-}
-
-void RoutePublisher::defer_route(const DatabaseRecord& previous, const DatabaseRecord& current) {
-  std::vector<WorkerId> workers;
-  std::ranges::set_union(previous.list_workers(), current.list_workers(),
-                         std::back_inserter(workers));
-  for (const WorkerId& worker : workers) deferred_ids_by_worker_[worker].push_back(current.id);
-  deferred_ids_.insert(current.id);
-  last_deferral_time_ = context_.runtime.get_time();
-  if (release_task_.get_task_count() == 0) release_task_.spawn(release_deferred_routes());
-}
-
-void RoutePublisher::publish_if_deferred(const DatabaseRecord& database) {
-  if (deferred_ids_.erase(database.id) != 0) publish_route(database);
-}
-
-Task<> RoutePublisher::release_deferred_routes() {
-  Runtime& runtime = context_.runtime;
-  const TimePoint deadline = runtime.get_time() + kMaxDeferral;
-  while (runtime.get_time() < std::min(deadline, last_deferral_time_ + kDeferralGap)) {
-    co_await sleep_for(runtime, kDeferralGap / 4);
-  }
-  while (!deferred_ids_by_worker_.empty()) {
-    for (const auto& [worker, ids] : std::exchange(deferred_ids_by_worker_, {})) {
-      for (const DatabaseId id : ids) publish_route_to(worker, id);
-      co_await sleep_for(runtime, kWorkerReleaseInterval);
-    }
-  }
-  deferred_ids_.clear();
 }
 
 void RoutePublisher::publish_route_to(const WorkerId& worker, DatabaseId database_id) {

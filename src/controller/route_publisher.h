@@ -13,10 +13,6 @@ class RoutePublisher {
 
   // Sends the route to every worker that database names.
   void publish_route(const DatabaseRecord& database);
-  // Sends the route to the workers of both records later, in one batch with other such routes.
-  void defer_route(const DatabaseRecord& previous, const DatabaseRecord& current);
-  void publish_if_deferred(const DatabaseRecord& database);
-  [[nodiscard]] bool has_deferred_routes() const { return !deferred_ids_by_worker_.empty(); }
   // Sends the current route, or the deletion, to one worker.
   void publish_route_to(const WorkerId& worker, DatabaseId database_id);
   // Sends every route and inventory once, at a bounded rate, because an earlier controller may have
@@ -35,16 +31,11 @@ class RoutePublisher {
   };
 
   UpdateRoutesRequest take_request(const WorkerId& worker, Queue& queue) const;
-  Task<> release_deferred_routes();
   Task<> send_routes(WorkerId worker, Queue& queue);
 
   const TermContext& context_;
   std::map<WorkerId, Queue> queues_;  // Only workers with unacknowledged routes.
-  std::map<WorkerId, std::vector<DatabaseId>> deferred_ids_by_worker_;
-  absl::btree_set<DatabaseId> deferred_ids_;
   std::map<DatabaseId, Signal> publication_signals_;
-  TimePoint last_deferral_time_;
-  TaskGroup release_task_;
   TaskGroup tasks_;
 };
 

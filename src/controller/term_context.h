@@ -22,10 +22,15 @@ struct TermContext {
   CatalogWriter& writer;
   const ServerMonitor& monitor;
   const Placer& placer;
+  // See RepairQueue::request_repair. call_worker does this for a server that is down.
+  std::function<void(DatabaseId)> request_repair;
 
   template <typename Request, typename Response = typename Request::Response>
   Future<Result<Response>> call_worker(const WorkerId& worker, const Request& request,
                                        Duration timeout) const {
+    if constexpr (requires { request.database_id; }) {
+      if (!monitor.is_up(worker.node_name)) request_repair(request.database_id);
+    }
     const Address address = catalog.get_address(worker);
     if (!address.empty()) return endpoint.call(address, request, timeout);
     return make_ready_future<Result<Response>>(make_error(ErrorCode::kUnavailable,

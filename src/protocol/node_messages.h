@@ -66,12 +66,15 @@ struct PingRequest {
     // The log workers that this shard worker has not reached for kMinOutageDuration.
     std::vector<Address> unreachable_log_addresses;
     uint64_t journal_lag_ms = 0;  // The age of a log worker's oldest unsynced record.
-    // Identifies the sample in `shards`, which consecutive responses repeat. Ascends from 0 in each
-    // incarnation.
+    // Identifies the sample in `shards`. Ascends from 0 in each incarnation.
     uint64_t sample_number = 0;
+    // The part of the last second in which the worker's event loop was busy.
+    Since<9, uint32_t> loop_utilization_percent;
   };
 
   bool counts_recovering_logs = false;
+  // The response omits `shards` if it has this sample_number.
+  Since<9, uint64_t> known_sample_number;
 };
 
 // Reads a node's clocks. Also sent to controllers. See node/time_exchange.h.

@@ -185,15 +185,16 @@ class DefaultShardWorker : public ShardWorker {
                                                 dependencies_.is_degraded());
       last_report_signal_.notify_all();
     }
+    const std::vector<ShardActivity>& shards = activity_meter_.get_activity(
+        replicas_, context_.runtime.get_time(), dependencies_.is_degraded());
     PingRequest::Response response{
         .node_name = context_.node.name,
         .incarnation = context_.node.incarnation,
         .is_healthy = !dependencies_.is_degraded(),
-        .shards = activity_meter_.get_activity(replicas_, context_.runtime.get_time(),
-                                               dependencies_.is_degraded()),
         .unreachable_log_addresses =
             channels_.list_unreachable_addresses(PingRequest::kMinOutageDuration),
         .sample_number = activity_meter_.get_sample_number()};
+    if (response.sample_number != *request.known_sample_number) response.shards = shards;
     if (is_from_controller) reported_sample_number_ = response.sample_number;
     co_return response;
   }

@@ -75,6 +75,9 @@ StorageOptions draw_storage_options(RandomSource& random) {
 ControllerOptions draw_controller_options(RandomSource& random) {
   ControllerOptions options;
   options.shard_failover_delay = draw_scaled<Duration>(random, 500ms, 2s);
+  // Half of the seeds defer the failover of idle databases, as a large cluster does.
+  if (options.shard_failover_delay > 1s) options.max_prompt_repair_count = 0;
+  options.idle_repair_delay = 4 * options.shard_failover_delay;
   options.busy_log_bytes_per_second = draw_scaled(random, 8 * kKiB, kMiB);
   options.log_replacement_delay = draw_scaled<Duration>(random, 500ms, 8s);
   options.warm_replica_reads_per_second = random.draw_boolean(0.5) ? 5 : 0;

@@ -77,6 +77,7 @@ Task<Result<DatabaseUsage>> UsageManager::measure_usage(DatabaseId database_id) 
 }
 
 Task<Result<DatabaseRoute>> UsageManager::get_route(DatabaseId database_id) const {
+  context_.request_repair(database_id);
   co_return context_.catalog.get_route(database_id);
 }
 

@@ -15,13 +15,23 @@ constexpr Duration kMinOverdueDelay = 30ms;
 constexpr int kPeakDecayDivisor = 256;
 // The followers must then see no commit for this long.
 constexpr Duration kCommitObservationDuration = 30ms;
+// Each leader costs 100 probes a second, so further ones need this multiple of the busy rate.
+constexpr size_t kMaxLeaderCount = 4;
+constexpr uint64_t kExcessRateFactor = 8;
 constexpr Duration kReportLifetime = 2s;
 // An append that stalls each leader in turn, such as a record of 100 MB, must be able to commit.
 constexpr Duration kMinReplacementInterval = 1min;
 
 }  // namespace
 
-void BusyLeaderMonitor::watch_leader(const WorkerId& leader, DatabaseId database_id) {
+void BusyLeaderMonitor::record_report(const WorkerId& leader, DatabaseId database_id,
+                                      uint64_t bytes_per_second) {
+  const bool has_spare_probes =
+      report_times_.size() < kMaxLeaderCount || report_times_.contains(leader);
+  if (bytes_per_second <
+      context_.options.busy_log_bytes_per_second * (has_spare_probes ? 1 : kExcessRateFactor)) {
+    return;
+  }
   const auto [entry, is_new] = report_times_.try_emplace(leader);
   entry->second[database_id] = context_.runtime.get_time();
   if (is_new) tasks_.spawn(run_probes(leader));

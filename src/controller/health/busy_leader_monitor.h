@@ -13,8 +13,8 @@ class BusyLeaderMonitor {
  public:
   explicit BusyLeaderMonitor(const TermContext& context) : context_(context) {}
 
-  // Call it for each report of a busy log. The probes of leader end 2 s after the last call.
-  void watch_leader(const WorkerId& leader, DatabaseId database_id);
+  // The probes of leader end 2 s after its last report of a busy log.
+  void record_report(const WorkerId& leader, DatabaseId database_id, uint64_t bytes_per_second);
 
  private:
   using ProbeFuture = Future<Result<EmptyResponse>>;

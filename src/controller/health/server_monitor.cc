@@ -25,7 +25,9 @@ constexpr int kRestartDelayFactor = 2;
 // A dense server loads its routes for seconds. A failover would compete with it for the controller
 // and etcd, and would move its active shards to the servers that a rolling restart stops next.
 constexpr int kPlannedRestartDelayFactor = 5;
-constexpr Duration kFullReportInterval = 500ms;  // Half of the duration of a sample.
+// If most of a zone with this many servers is down, they are unlikely to be restarting or only
+// slow, so their failover delay is halved.
+constexpr size_t kMinZoneServerCount = 4;
 constexpr int64_t kServersPerSlowdownStep = 250;
 constexpr int64_t kMaxSlowdown = 4;
 
@@ -145,12 +147,13 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
   const Address& address = server.node.worker_addresses[worker_index];
   RpcChannelPtr channel = endpoint_.get_channel(address);
   const TimePoint start_time = runtime_.get_time();
-  auto response = co_await channel->call(PingRequest{}, kPingTimeout);
+  const PingRequest request{.known_sample_number = server.workers[worker_index].sample_number};
+  auto response = co_await channel->call(request, kPingTimeout);
   // A reset, or the timeout of another call, also closes the channel. Only the failure of a new
   // connection shows that the process is gone.
   if (!response && response.error().code == ErrorCode::kUnavailable && channel->is_closed()) {
     channel = endpoint_.get_channel(address);
-    response = co_await channel->call(PingRequest{}, kPingTimeout);
+    response = co_await channel->call(request, kPingTimeout);
   }
   WorkerState& worker = server.workers[worker_index];
   if (!response && response.error().code == ErrorCode::kTimeout) {
@@ -192,12 +195,16 @@ void ServerMonitor::record_report(ServerState& server, uint32_t worker_index,
   if (std::exchange(worker.is_degraded, is_degraded) != is_degraded) ++server.health_version;
   worker.outcome =
       report.is_healthy || worker.is_degraded ? PingOutcome::kHealthy : PingOutcome::kUnhealthy;
-  worker.shards = report.shards;
-  worker.load = 0;
-  for (const ShardActivity& shard : worker.shards) {
-    worker.load += options_.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
+  if (report.sample_number > worker.sample_number) {
+    worker.sample_number = report.sample_number;
+    worker.shards = report.shards;
+    worker.load = 0;
+    for (const ShardActivity& shard : worker.shards) {
+      worker.load += options_.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
+    }
+  } else {
+    report.shards.clear();  // An overlapping ping, or one of version 8, repeats the sample.
   }
-  omit_repeated_activity(worker, report.shards);
   observer_.on_ping_response({server.node.name, worker_index}, report);
   const std::vector<WorkerId> log_workers = select_responsive_log_workers(
       report.unreachable_log_addresses, worker.unreachable_log_workers);
@@ -267,19 +274,6 @@ std::vector<WorkerId> ServerMonitor::select_responsive_log_workers(
   return workers;
 }
 
-// Consecutive pings return the same sample. Only the timing of a busy shard's reports matters.
-void ServerMonitor::omit_repeated_activity(WorkerState& worker,
-                                           std::vector<ShardActivity>& shards) const {
-  if (runtime_.get_time() >= worker.next_full_report_time) {
-    worker.next_full_report_time = runtime_.get_time() + kFullReportInterval;
-    return;
-  }
-  std::erase_if(shards, [&](const ShardActivity& shard) {
-    return !shard.is_starting &&
-           4 * uint64_t{shard.reads_per_second} < options_.warm_replica_reads_per_second;
-  });
-}
-
 Task<> ServerMonitor::run_ticks() {
   const Duration tick = options_.ping_interval / 2;
   while (true) {
@@ -312,7 +306,30 @@ void ServerMonitor::advance_time(Duration elapsed) {
                                 : std::max(common_delay_remainder_ - elapsed, Duration());
   suspicion_timeout_ =
       options_.suspicion_timeout * (common_delay_remainder_ > 0s ? kCommonDelayFactor : 1);
+  update_failed_zones();
   for (auto& [name, server] : servers_) update_health(server);
+}
+
+void ServerMonitor::update_failed_zones() {
+  struct ServerCounts {
+    size_t total_count = 0;
+    size_t down_count = 0;
+  };
+  std::map<std::string_view, ServerCounts> counts_by_zone;
+  for (const auto& [name, server] : servers_) {
+    if (server.node.zone.empty() || server.health == ServerHealth::kLost) continue;
+    ServerCounts& counts = counts_by_zone[server.node.zone];
+    ++counts.total_count;
+    counts.down_count += server.health >= ServerHealth::kSuspected && !server.is_restarting;
+  }
+  failed_zones_.clear();
+  for (const auto& [zone, counts] : counts_by_zone) {
+    if (counts.total_count >= kMinZoneServerCount && 2 * counts.down_count > counts.total_count) {
+      failed_zones_.emplace(zone);
+    }
+  }
+  // The loss of several zones at once is more likely a fault of the controller's own links.
+  if (failed_zones_.size() > 1 || counts_by_zone.size() == 1) failed_zones_.clear();
 }
 
 ServerHealth ServerMonitor::compute_health(const ServerState& server) const {
@@ -331,7 +348,8 @@ ServerHealth ServerMonitor::compute_health(const ServerState& server) const {
   const Duration downtime = server.health == ServerHealth::kUp ? Duration() : server.time_in_state;
   if (downtime >= options_.log_replacement_delay) return ServerHealth::kLost;
   const Duration failover_delay =
-      options_.shard_failover_delay * server.get_failover_delay_factor();
+      options_.shard_failover_delay * server.get_failover_delay_factor() /
+      (!server.is_restarting && failed_zones_.contains(server.node.zone) ? 2 : 1);
   return downtime >= failover_delay ? ServerHealth::kFailed : ServerHealth::kSuspected;
 }
 
@@ -361,6 +379,12 @@ void ServerMonitor::update_health(ServerState& server) {
 ServerHealth ServerMonitor::get_health(const std::string& node_name) const {
   const auto entry = servers_.find(node_name);
   return entry != servers_.end() ? entry->second.health : ServerHealth::kUnknown;
+}
+
+bool ServerMonitor::is_stopping(const std::string& node_name) const {
+  const ServerState& server = servers_.at(node_name);
+  return runtime_.get_time() < server.stop_deadline ||
+         (server.is_restarting && server.is_restart_planned);
 }
 
 Duration ServerMonitor::get_uptime(const std::string& node_name) const {

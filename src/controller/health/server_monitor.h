@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "controller/controller_options.h"
@@ -27,6 +28,7 @@ class MonitorObserver {
   virtual void on_health_change(const std::string& node_name, ServerHealth health) = 0;
   // The result of ServerMonitor::is_partitioned may have changed for a worker of the shard server.
   virtual void on_log_connectivity_change(const std::string& node_name) = 0;
+  // Each sample of the shards is passed once.
   virtual void on_ping_response(const WorkerId& worker, const PingRequest::Response& response) = 0;
 };
 
@@ -50,6 +52,8 @@ class ServerMonitor {
   [[nodiscard]] bool is_up(const std::string& node_name) const {
     return get_health(node_name) == ServerHealth::kUp;
   }
+  // Returns true for some seconds after expect_stop, and during the restart that follows.
+  [[nodiscard]] bool is_stopping(const std::string& node_name) const;
   // Returns how long the server has been up without interruption.
   [[nodiscard]] Duration get_uptime(const std::string& node_name) const;
   // Returns true if the expected incarnation answered the last ping, healthy or not.
@@ -93,8 +97,8 @@ class ServerMonitor {
     std::optional<TimePoint> prompt_sync_start_time;
     double load = 0;
     std::vector<ShardActivity> shards;
+    uint64_t sample_number = 0;                     // Of shards.
     std::vector<WorkerId> unreachable_log_workers;  // Those that answer the controller; sorted.
-    TimePoint next_full_report_time = TimePoint::min();
 
     [[nodiscard]] bool has_lagging_journal() const;
   };
@@ -132,10 +136,10 @@ class ServerMonitor {
   Task<> ping_worker(ServerState& server, uint32_t worker_index);
   void record_report(ServerState& server, uint32_t worker_index, PingRequest::Response report);
   Task<> probe_large_packets(ServerState& server);
-  void omit_repeated_activity(WorkerState& worker, std::vector<ShardActivity>& shards) const;
   [[nodiscard]] std::vector<WorkerId> select_responsive_log_workers(
       const std::vector<Address>& addresses, const std::vector<WorkerId>& known_workers) const;
   void advance_time(Duration elapsed);
+  void update_failed_zones();
   [[nodiscard]] ServerHealth compute_health(const ServerState& server) const;
   void update_health(ServerState& server);
   [[nodiscard]] const WorkerState* find_worker(const WorkerId& worker) const;
@@ -147,6 +151,7 @@ class ServerMonitor {
   Duration suspicion_timeout_ = options_.suspicion_timeout;
   Duration common_delay_remainder_{};
   bool is_isolated_ = false;
+  std::set<std::string> failed_zones_;             // See kMinZoneServerCount.
   TimePoint large_reply_time_ = TimePoint::min();  // The last of any shard server.
   std::map<std::string, ServerState> servers_;
   std::map<Address, WorkerId> log_workers_by_address_;

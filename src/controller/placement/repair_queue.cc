@@ -51,7 +51,12 @@ void RepairQueue::schedule_blocked_databases() {
   for (const DatabaseId id : std::exchange(blocked_ids_, {})) schedule_database(id);
 }
 
+void RepairQueue::update_deferrals(const std::string& node_name) {
+  for (const DatabaseId id : deferred_.update_server(node_name)) schedule_database(id);
+}
+
 void RepairQueue::schedule_server(const std::string& node_name) {
+  update_deferrals(node_name);
   for (const DatabaseId id : context_.catalog.find_server(node_name)->database_ids) {
     schedule_database(id);
   }
@@ -59,6 +64,7 @@ void RepairQueue::schedule_server(const std::string& node_name) {
 }
 
 void RepairQueue::on_health_change(const std::string& node_name, ServerHealth health) {
+  update_deferrals(node_name);
   if (health == ServerHealth::kUp) return schedule_blocked_databases();
   for (const DatabaseId id : context_.catalog.find_server(node_name)->database_ids) {
     if (is_affected_by_health(*context_.catalog.find_database(id), node_name, health,
@@ -69,7 +75,16 @@ void RepairQueue::on_health_change(const std::string& node_name, ServerHealth he
 }
 
 void RepairQueue::on_first_use(DatabaseId database_id) {
-  if (idle_ids_.erase(database_id)) schedule_database(database_id);
+  bool is_queued = deferred_.erase_database(database_id);
+  for (FifoSet<DatabaseId>* ids : {&requested_ids_, &idle_ids_})
+    is_queued |= ids->erase(database_id);
+  if (is_queued) schedule_database(database_id);
+}
+
+void RepairQueue::request_repair(DatabaseId database_id) {
+  if (!deferred_.erase_database(database_id)) return;
+  requested_ids_.push_back(database_id);
+  signal_.notify_all();
 }
 
 void RepairQueue::handle_log_report(const DatabaseRecord& database, const LogActivity& activity) {
@@ -134,11 +149,19 @@ Task<> RepairQueue::resume_drain(DatabaseId database_id) {
 
 std::vector<DatabaseId> RepairQueue::take_batch() {
   count_wait_time();
-  const bool is_active = !active_ids_.empty();
-  FifoSet<DatabaseId>& queue = is_active ? active_ids_ : idle_ids_;
   std::vector<DatabaseId> ids;
-  while (!queue.empty() && ids.size() < (is_active ? kActiveBatchCount : kIdleBatchCount)) {
-    ids.push_back(queue.pop_front());
+  for (FifoSet<DatabaseId>* queue : {&active_ids_, &requested_ids_}) {
+    const size_t max_count = queue == &active_ids_ ? kActiveBatchCount : kIdleBatchCount;
+    while (!queue->empty() && ids.size() < max_count) ids.push_back(queue->pop_front());
+    if (!ids.empty()) return ids;
+  }
+  ids = deferred_.take_due_databases();
+  for (size_t count = ids.size(); !idle_ids_.empty() && count < kIdleBatchCount; ++count) {
+    const DatabaseId id = idle_ids_.pop_front();
+    const DatabaseRecord* database = context_.catalog.find_database(id);
+    if (database == nullptr || reports_.contains(id) || !deferred_.try_defer(*database)) {
+      ids.push_back(id);
+    }
   }
   return ids;
 }
@@ -149,7 +172,9 @@ Task<> RepairQueue::run_repairs() {
     return entry != context_.catalog.get_databases().end() ? entry->second.revision : 0;
   };
   while (true) {
-    while (active_ids_.empty() && idle_ids_.empty()) co_await signal_.wait();
+    if (active_ids_.empty() && requested_ids_.empty() && idle_ids_.empty()) {
+      co_await signal_.wait_until(deferred_.get_due_time());
+    }
     std::vector<std::tuple<DatabaseId, uint64_t, Future<Status>>> repairs;
     for (const DatabaseId id : take_batch()) {
       repairs.emplace_back(id, get_revision(id),

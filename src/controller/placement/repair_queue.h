@@ -4,6 +4,7 @@
 
 #include "base/fifo_set.h"
 #include "controller/health/activity_tracker.h"
+#include "controller/placement/deferred_repairs.h"
 #include "controller/placement/placement_repair.h"
 #include "controller/term_context.h"
 
@@ -23,15 +24,12 @@ class RepairQueue {
   void on_health_change(const std::string& node_name, ServerHealth health);
   // The database is no longer idle.
   void on_first_use(DatabaseId database_id);
-
-  // Returns true while the repairs of idle databases fill several transactions.
-  [[nodiscard]] bool has_backlog() const { return idle_ids_.size() > kMinBacklogCount; }
+  // Ends the deferral of an idle database, because an operation of the controller waits for it.
+  void request_repair(DatabaseId database_id);
   // Acts on the report of a log's appointed leader.
   void handle_log_report(const DatabaseRecord& database, const LogActivity& activity);
 
  private:
-  static constexpr size_t kMinBacklogCount = 512;
-
   struct Rotation {
     uint64_t epoch = 0;
     TimePoint time;
@@ -44,6 +42,7 @@ class RepairQueue {
   void schedule_blocked_databases();
   // Call it before each change of active_ids_.
   void count_wait_time();
+  void update_deferrals(const std::string& node_name);
   std::vector<DatabaseId> take_batch();
   Task<> run_repairs();
   Status repair_database(CatalogWriter::DatabaseEdit& edit);
@@ -51,7 +50,9 @@ class RepairQueue {
   const TermContext& context_;
   const ActivityTracker& activity_;
   FifoSet<DatabaseId> active_ids_;
+  FifoSet<DatabaseId> requested_ids_;  // Idle, but not to be deferred.
   FifoSet<DatabaseId> idle_ids_;
+  DeferredRepairs deferred_{context_};
   absl::btree_set<DatabaseId> blocked_ids_;              // Their repair waits for a server.
   absl::btree_set<DatabaseId> recently_reported_ids_;    // See kMinReportInterval.
   absl::btree_map<DatabaseId, LogActivity> reports_;     // For the next repair.

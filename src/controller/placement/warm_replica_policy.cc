@@ -4,8 +4,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kPolicyInterval = 500ms;
-// A longer gap between two reports above the threshold ends a run. Above the ping period.
-constexpr Duration kMaxReportGap = 1500ms;
+// A longer gap between two reports above the threshold ends a run. Spans two samples.
+constexpr Duration kMaxReportGap = 2500ms;
 // A compute stalls if any of its shards does, so the threshold is lower by this factor for the
 // siblings of a busy shard.
 constexpr uint64_t kSiblingFactor = 32;

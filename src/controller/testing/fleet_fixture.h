@@ -41,19 +41,22 @@ class MockServer {
     const NodeIdentity identity =
         *co_await register_node(node_.get_runtime(), node_.get_metadata_store(), registration);
     CHECK(endpoint_->listen(registration.worker_addresses.front()));
-    endpoint_->handle_request<PingRequest>(tasks_, [this, identity](auto, const auto&) {
+    endpoint_->handle_request<PingRequest>(tasks_, [this, identity](const PingRequest& request,
+                                                                    const auto&) {
       const TimePoint now = node_.get_runtime().get_time();
       if (now >= sample_time_ + 1s) {
         sample_time_ = now;
         ++sample_number_;
         shards_ = list_shards();
       }
-      return reply_with(PingRequest::Response{.node_name = identity.name,
-                                              .incarnation = identity.incarnation,
-                                              .logs = list_logs(),
-                                              .shards = shards_,
-                                              .journal_lag_ms = journal_lag_ms,
-                                              .sample_number = sample_number_});
+      return reply_with(PingRequest::Response{
+          .node_name = identity.name,
+          .incarnation = identity.incarnation,
+          .logs = list_logs(),
+          .shards = *request.known_sample_number == sample_number_ ? std::vector<ShardActivity>()
+                                                                   : shards_,
+          .journal_lag_ms = journal_lag_ms,
+          .sample_number = sample_number_});
     });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with(LogStatus{}); });
