@@ -17,9 +17,11 @@ constexpr Duration kIsolationTimeout = 3s;
 // Multiplies the suspicion timeout while most servers are late at once, which indicates an
 // overloaded machine or network rather than failures.
 constexpr int kCommonDelayFactor = 5;
-// The same factor applies for this long to a server that was only slow. Otherwise an append that
-// stalls each leader in turn, such as a 100 MB record, is repeated without end.
-constexpr Duration kSlowPeriod = 10s;
+// A server's own timeout is this multiple of its longest round trip in the last one or two windows,
+// up to kCommonDelayFactor times the suspicion timeout. So a server that is only busy keeps its
+// logs, and an append that stalls each leader in turn, such as a 100 MB record, commits.
+constexpr int kRoundTripFactor = 3;
+constexpr Duration kRoundTripWindow = 10s;
 constexpr Duration kMaxStopDuration = 10s;
 constexpr int kRestartDelayFactor = 2;
 // A dense server loads its routes for seconds. A failover would compete with it for the controller
@@ -74,6 +76,7 @@ void ServerMonitor::watch_server(const NodeRecord& node) {
   server.is_restarting = !is_new;
   server.is_restart_planned = runtime_.get_time() < server.stop_deadline;
   server.stop_deadline = TimePoint::min();
+  server.peak_round_trips = {};
   server.workers.assign(node.worker_addresses.size(), {});
   if (server.health == ServerHealth::kUp) {
     server.health = ServerHealth::kUnknown;
@@ -147,6 +150,7 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
   const Address& address = server.node.worker_addresses[worker_index];
   RpcChannelPtr channel = endpoint_.get_channel(address);
   const TimePoint start_time = runtime_.get_time();
+  const bool was_up = server.health == ServerHealth::kUp;
   const PingRequest request{.known_sample_number = server.workers[worker_index].sample_number};
   auto response = co_await channel->call(request, kPingTimeout);
   // A reset, or the timeout of another call, also closes the channel. Only the failure of a new
@@ -162,10 +166,10 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
       worker.outcome = PingOutcome::kTimeout;
     co_return;
   }
-  if (const Duration silence = server.get_time_since_reply();
-      response && silence > options_.suspicion_timeout &&
-      silence <= options_.suspicion_timeout * kCommonDelayFactor) {
-    server.slow_period_remainder = kSlowPeriod;
+  // The silence excludes a pause of this process. A longer round trip is an outage, not load.
+  if (const Duration round_trip = std::min(runtime_.get_time() - start_time, worker.silence);
+      response && was_up && round_trip <= options_.suspicion_timeout * kCommonDelayFactor) {
+    server.peak_round_trips.back() = std::max(server.peak_round_trips.back(), round_trip);
   }
   // Overlapping pings would otherwise hide a delay that has grown gradually.
   if (server.health != ServerHealth::kUp || runtime_.get_time() - start_time < kMaxPingRoundTrip) {
@@ -287,9 +291,12 @@ void ServerMonitor::advance_time(Duration elapsed) {
   size_t answering_count = 0;
   size_t late_count = 0;
   is_isolated_ = !servers_.empty();
+  window_duration_ += elapsed;
+  const bool is_new_window = window_duration_ >= kRoundTripWindow;
+  if (is_new_window) window_duration_ = {};
   for (auto& [name, server] : servers_) {
     server.time_in_state += elapsed;
-    server.slow_period_remainder = std::max(server.slow_period_remainder - elapsed, Duration());
+    if (is_new_window) server.peak_round_trips = {server.peak_round_trips.back(), Duration()};
     for (WorkerState& worker : server.workers) worker.silence += elapsed / get_slowdown(server);
     const Duration silence = server.get_time_since_reply();
     if (silence < kIsolationTimeout) is_isolated_ = false;
@@ -333,9 +340,9 @@ void ServerMonitor::update_failed_zones() {
 }
 
 ServerHealth ServerMonitor::compute_health(const ServerState& server) const {
-  const Duration timeout = server.slow_period_remainder > 0s
-                               ? options_.suspicion_timeout * kCommonDelayFactor
-                               : suspicion_timeout_;
+  const Duration timeout = std::clamp(
+      options_.ping_interval + kRoundTripFactor * std::ranges::max(server.peak_round_trips),
+      suspicion_timeout_, options_.suspicion_timeout * kCommonDelayFactor);
   bool is_down =
       server.get_time_since_reply() > timeout || runtime_.get_time() < server.stop_deadline;
   bool has_all_replies = true;

@@ -116,8 +116,8 @@ class ServerMonitor {
     uint64_t health_version = 0;
     bool loses_large_packets = false;
     bool is_restarting = false;
-    bool is_restart_planned = false;   // The previous incarnation ended after expect_stop.
-    Duration slow_period_remainder{};  // Positive after the server was suspected while only slow.
+    bool is_restart_planned = false;  // The previous incarnation ended after expect_stop.
+    std::array<Duration, 2> peak_round_trips{};  // Of the previous and the present window.
     TimePoint stop_deadline = TimePoint::min();  // See expect_stop.
     std::vector<WorkerState> workers;
     TaskGroup pings;
@@ -150,6 +150,7 @@ class ServerMonitor {
   MonitorObserver& observer_;
   Duration suspicion_timeout_ = options_.suspicion_timeout;
   Duration common_delay_remainder_{};
+  Duration window_duration_{};  // See kRoundTripWindow.
   bool is_isolated_ = false;
   std::set<std::string> failed_zones_;             // See kMinZoneServerCount.
   TimePoint large_reply_time_ = TimePoint::min();  // The last of any shard server.
