@@ -146,6 +146,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   RoutePublisher publisher_{context_};
   ActivityTracker activity_{context_.runtime, context_.options};
   RepairQueue repairs_{context_, activity_};
+  MoveAdmission admission_{context_, repairs_};
   BusyLeaderMonitor busy_leaders_{context_};
   BranchFamilies families_{context_};
   SharedObjects shared_objects_{context_, backups_, families_, [this](DatabaseId database_id) {
@@ -159,14 +160,16 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   DatabaseValidator validator_{context_, backups_};
   SplitCoordinator splits_{context_};
   ShardMigrator migrator_{context_};
-  WarmReplicaPolicy warm_replicas_{context_};
+  WarmReplicaPolicy warm_replicas_{context_, admission_};
   LoadTracker loads_{context_};
   HotStripePolicy hot_stripes_{context_, loads_};
   MergeCoordinator merges_{context_, backups_};
   PartitionPolicy partitions_{context_, loads_, splits_, merges_};
-  LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_, partitions_};
+  LoadBalancer load_balancer_{context_, admission_, loads_,     hot_stripes_,
+                              splits_,  migrator_,  partitions_};
   LogBalancer log_balancer_{context_};
-  Reconciler reconciler_{context_, placer_, loads_, activity_, migrator_, log_balancer_};
+  Reconciler reconciler_{context_,  admission_, placer_,      loads_,
+                         activity_, migrator_,  log_balancer_};
   RetentionManager retention_{context_, backups_, families_, shared_objects_};
   ColdShardPolicy cold_shards_{context_, loads_, merges_};
   WorkerMover worker_mover_{context_};

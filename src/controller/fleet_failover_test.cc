@@ -30,11 +30,10 @@ class FleetFailoverTest : public FleetFixture {
       mock.list_shards = [this, &mock] { return list_shards(mock.get_node().get_name()); };
     }
     create_databases(static_cast<int>(database_count));
-    simulator_.run_for(61s);  // The creation no longer counts as use.
     simulator_.get_metadata_store_state().faults = {.min_latency = etcd_latency,
                                                     .max_latency = etcd_latency};
     has_load_ = true;
-    simulator_.run_for(30s);
+    simulator_.run_for(10s);
   }
 
   // A server is suspected after 300 ms.
@@ -96,21 +95,25 @@ class FleetFailoverTest : public FleetFixture {
 
   // Counts the databases with a lost leader or primary. Both IDs are inclusive.
   [[nodiscard]] size_t count_affected(uint64_t first_id, uint64_t last_id) const {
-    return std::ranges::count_if(
-        std::span(routes_).subspan(first_id, last_id + 1 - first_id), [&](const auto& route) {
-          return is_lost(route.log.leader_name) ||
-                 std::ranges::any_of(route.shards, [&](const ShardPlacement& shard) {
-                   return is_lost(shard.replicas.front().node_name);
-                 });
-        });
+    return std::ranges::count_if(std::span(routes_).subspan(first_id, last_id + 1 - first_id),
+                                 std::bind_front(&FleetFailoverTest::is_affected, this));
   }
+  [[nodiscard]] size_t find_affected_id() const {
+    return std::ranges::find_if(routes_, std::bind_front(&FleetFailoverTest::is_affected, this)) -
+           routes_.begin();
+  }
+  [[nodiscard]] bool is_affected(const DatabaseRoute& route) const {
+    return is_lost(route.log.leader_name) ||
+           std::ranges::any_of(route.shards, [&](const ShardPlacement& shard) {
+             return is_lost(shard.replicas.front().node_name);
+           });
+  }
+  [[nodiscard]] bool is_lost(const std::string& name) const { return lost_names_.contains(name); }
 
   uint64_t idle_count_ = 0;            // The databases up to this ID are idle.
   std::vector<DatabaseRoute> routes_;  // By ID, the newest that any server has received.
 
  private:
-  [[nodiscard]] bool is_lost(const std::string& name) const { return lost_names_.contains(name); }
-
   void record_route(MockServer& mock, const DatabaseRoute& route) {
     const std::string& name = mock.get_node().get_name();
     const auto id = static_cast<uint64_t>(route.database_id);
@@ -171,7 +174,8 @@ TEST_F(FleetFailoverTest, ActiveDatabasesOfLostZoneAreRepairedFirst) {
   pause_zone();
   const Outcome outcome = measure_failover();
   EXPECT_EQ(outcome.unrepaired_count, 0);
-  EXPECT_LE(outcome.transaction_count, 20);
+  EXPECT_LE(outcome.transaction_count, 16);
+  EXPECT_EQ(outcome.idle_repair_count, 0);
 }
 
 TEST_F(FleetFailoverTest, ActiveDatabasesOfLostShardServerAreRepairedFirst) {
@@ -179,7 +183,75 @@ TEST_F(FleetFailoverTest, ActiveDatabasesOfLostShardServerAreRepairedFirst) {
   pause_server(mocks_.back());
   const Outcome outcome = measure_failover();
   EXPECT_EQ(outcome.unrepaired_count, 0);
-  EXPECT_LE(outcome.transaction_count, 14);
+  EXPECT_LE(outcome.transaction_count, 13);
+  EXPECT_EQ(outcome.idle_repair_count, 0);
+}
+
+TEST_F(FleetFailoverTest, OutageOf55SecondsMovesNoIdleDatabaseThatNobodyRequests) {
+  start_load(2000, 100, 20ms);
+  pause_zone();
+  const size_t affected_count = count_affected(1, idle_count_);
+  simulator_.run_for(30s);
+  EXPECT_EQ(count_affected(1, idle_count_), affected_count);
+  EXPECT_EQ(get_gauge("controller_deferred_repairs", "").Value(), affected_count);
+
+  // A client's request is answered with the repaired route.
+  const DatabaseRoute requested = routes_[find_affected_id()];
+  const DatabaseRoute repaired =
+      call_controller(GetRouteRequest{requested.name, requested.database_id, requested.revision})
+          .value();
+  EXPECT_FALSE(is_affected(repaired));
+  simulator_.run_for(25s);
+  resume_servers();
+  simulator_.run_for(20s);
+  pause_zone();
+  EXPECT_EQ(count_affected(1, idle_count_), affected_count - 1);
+  EXPECT_EQ(get_gauge("controller_deferred_repairs", "").Value(), 0);
+}
+
+TEST_F(FleetFailoverTest, OperationOfTheControllerEndsTheDeferralOfItsDatabase) {
+  start_load(2000, 100, 20ms);
+  pause_zone();
+  simulator_.run_for(5s);
+  const auto route = std::ranges::find_if(
+      routes_, [&](const DatabaseRoute& candidate) { return is_lost(candidate.log.leader_name); });
+  EXPECT_SUCCESS(call_controller(GetUsageRequest{route->database_id}));
+  EXPECT_FALSE(is_affected(*route));
+}
+
+TEST_F(FleetFailoverTest, IdleDatabasesAreRepairedAt200PerSecondAfterAMinute) {
+  start_load(2000, 100, 20ms);
+  pause_zone();
+  const size_t affected_count = count_affected(1, idle_count_);
+  simulator_.run_for(65s);
+  EXPECT_NEAR(affected_count - count_affected(1, idle_count_), 1000, 100);
+  simulator_.run_for(10s);
+  EXPECT_EQ(count_affected(1, routes_.size() - 1), 0);
+
+  // A new controller examines every database, and must find nothing to repair.
+  const auto count_repairs = [] {
+    return get_counter("controller_leader_appointments_total", "").Value() +
+           get_counter("controller_primary_changes_total", "").Value();
+  };
+  const double repair_count = count_repairs();
+  kill_node("c1");
+  simulator_.run_for(10s);
+  ASSERT_TRUE(is_controller_active("c2"));
+  EXPECT_EQ(count_repairs(), repair_count);
+}
+
+TEST_F(FleetFailoverTest, BriefSuspicionOfShardServerCausesNoExamination) {
+  start_load(2000, 100, 20ms);
+  const Counter& examinations = get_counter("controller_repair_examinations_total", "");
+  const Counter& suspicions =
+      get_counter("controller_health_changes_total", "", {{"health", "suspected"}});
+  const std::pair first_counts(examinations.Value(), suspicions.Value());
+  pause_server(mocks_.back());
+  simulator_.run_for(1s);
+  resume_servers();
+  simulator_.run_for(1s);
+  EXPECT_EQ(suspicions.Value(), first_counts.second + 1);
+  EXPECT_EQ(examinations.Value(), first_counts.first);
 }
 
 // These two take too long for each run of the tests.

@@ -1,6 +1,7 @@
 // The controller alone with many databases. The workers are mocks that only record their routes.
 #include <ctime>
 
+#include "base/metrics.h"
 #include "controller/testing/fleet_fixture.h"
 
 namespace pagestore {
@@ -22,7 +23,7 @@ class FleetTest : public FleetFixture {
   }
 
   void run_fleet(int database_count, int log_server_count, int shard_server_count) {
-    start_fleet(log_server_count, shard_server_count);
+    start_fleet(log_server_count, shard_server_count, {.max_prompt_repair_count = SIZE_MAX});
     EXPECT_LT(measure_phase("create", [&] { create_databases(database_count); }),
               database_count / 10);
     EXPECT_LT(same_zone_count_, database_count / 100);
@@ -67,43 +68,9 @@ class FleetTest : public FleetFixture {
 
 TEST_F(FleetTest, WorkIsBatchedAndBalancedAndIdleDatabasesCauseNone) { run_fleet(2000, 9, 50); }
 
-TEST_F(FleetTest, RoutesOfIdleDatabasesAreSentInBatchesAfterTheLossOfAZone) {
-  constexpr int kDatabaseCount = 3000;
-  start_fleet(3, 60);
-  create_databases(kDatabaseCount);
-  simulator_.get_metadata_store_state().faults = {.min_latency = 20ms, .max_latency = 20ms};
-  std::map<std::string, MockServer*> survivors;
-  for (int index = 0; MockServer & mock : mocks_) {
-    ++index;
-    if (index % kZoneCount == 1 && index > 3) {
-      mock.get_node().pause();
-    } else {
-      survivors[mock.get_node().get_name()] = &mock;
-    }
-  }
-  const auto is_delivered = [&](const DatabaseRoute& route) {
-    return std::ranges::all_of(route.shards, [&](const ShardPlacement& shard) {
-      const auto mock = survivors.find(shard.replicas.front().node_name);
-      return mock != survivors.end() &&
-             mock->second->get_revision(route.database_id) == route.revision;
-    });
-  };
-  const size_t first_update_count = mocks_.back().get_update_count();
-  wait_until([&] { return read_summary("s3").replica_count < 300; });
-  // A client's request for a route ends its deferral.
-  const DatabaseRoute requested_route = *call_controller(GetRouteRequest{"d0"});
-  EXPECT_LT(wait_until([&] { return is_delivered(requested_route); }), 50ms);
-  simulator_.run_for(3s);
-  // Without batches, each of the 32 transactions causes one request.
-  EXPECT_LT(mocks_.back().get_update_count() - first_update_count, 16);
-  const auto routes = *call_controller(GetWorkerRoutesRequest{mocks_.back().get_node().get_name()});
-  EXPECT_GT(routes.size(), 400);
-  EXPECT_TRUE(std::ranges::all_of(routes, is_delivered));
-}
-
 // Takes too long for each run of the tests. See journal/earlier-figures.md.
 TEST_F(FleetTest, DISABLED_ShardsOfLostZoneArePlacedAtFullScale) {
-  start_fleet(9, 99);
+  start_fleet(9, 99, {.max_prompt_repair_count = SIZE_MAX});
   create_databases(30'000);
   simulator_.get_metadata_store_state().faults = {.min_latency = 20ms, .max_latency = 20ms};
   for (int index = 0; MockServer & mock : mocks_) {
@@ -120,6 +87,28 @@ TEST_F(FleetTest, DISABLED_ShardsOfLostZoneArePlacedAtFullScale) {
   fmt::print("primary_and_leader_count={}\n", count_unplaced());
   measure_phase("zone loss",
                 [&] { EXPECT_LT(wait_until([&] { return count_unplaced() == 0; }), 15s); });
+}
+
+TEST_F(FleetTest, BusyServerIsNotSuspectedAndRegainsTheShortTimeout) {
+  start_fleet(3, 3);
+  const Counter& suspicions =
+      get_counter("controller_health_changes_total", "", {{"health", "suspected"}});
+  const double first_count = suspicions.Value();
+  const auto stall_server = [&](Duration duration) {
+    mocks_.front().get_node().pause();
+    simulator_.run_for(duration);
+    mocks_.front().get_node().resume();
+    simulator_.run_for(3s);
+  };
+  for (const int duration_ms : {190, 190, 320, 250, 500, 400, 900, 1200, 300, 700}) {
+    stall_server(duration_ms * 1ms);
+  }
+  EXPECT_EQ(suspicions.Value(), first_count);
+  stall_server(2s);
+  EXPECT_EQ(suspicions.Value(), first_count + 1);
+  simulator_.run_for(20s);
+  stall_server(500ms);
+  EXPECT_EQ(suspicions.Value(), first_count + 2);
 }
 
 TEST_F(FleetTest, AwaitedRouteIsAnsweredAtItsChange) {
@@ -217,6 +206,48 @@ TEST_F(FleetTest, BusyLogsOfOneLeaderAreSpreadAndThenStay) {
   }
   EXPECT_EQ(leader_names.size(), 3);
   EXPECT_EQ(election_count, 2);
+}
+
+TEST_F(FleetTest, WarmReplicaIsAddedOnlyWhileItsSourceAndTheOtherServersAreNotBusy) {
+  start_fleet(3, 6);
+  create_databases(1);
+  const auto load_shard = [&] {
+    return read_record<DatabaseRecord>(make_database_key(DatabaseId{1})).record.shards.front();
+  };
+  const ShardRecord shard = load_shard();
+  const auto run_with_utilization = [&](uint32_t source_percent, uint32_t other_percent) {
+    for (MockServer& mock : mocks_) {
+      const bool is_source = mock.get_node().get_name() == shard.replicas.front().node_name;
+      mock.loop_utilization_percent = is_source ? source_percent : other_percent;
+      if (!is_source) continue;
+      mock.list_shards = [&] {
+        return std::vector<ShardActivity>{{DatabaseId{1}, shard.shard_id, 1000}};
+      };
+    }
+    simulator_.run_for(10s);
+    return load_shard().replicas.size();
+  };
+  EXPECT_EQ(run_with_utilization(80, 10), 1);
+  EXPECT_EQ(run_with_utilization(60, 80), 1);
+  EXPECT_EQ(run_with_utilization(60, 60), 2);
+  const MetricLabels labels{{"role", "shard-server"}};
+  EXPECT_NEAR(get_gauge("controller_loop_utilization", "", labels).Value(), 0.6, 1e-6);
+  EXPECT_NEAR(get_gauge("controller_loop_utilization_after_zone_loss", "", labels).Value(), 0.9,
+              1e-6);
+}
+
+TEST_F(FleetTest, RebalancingWaitsWhileTheServersAreBusy) {
+  start_fleet(3, 3);
+  create_databases(30);
+  for (MockServer& mock : mocks_) mock.loop_utilization_percent = 80;
+  mocks_.front().get_node().pause();
+  simulator_.run_for(1s);
+  mocks_.front().get_node().resume();
+  simulator_.run_for(3min);
+  EXPECT_EQ(read_summary("l0").leader_count, 0);
+  for (MockServer& mock : mocks_) mock.loop_utilization_percent = 60;
+  simulator_.run_for(5s);
+  EXPECT_EQ(read_summary("l0").leader_count, 10);
 }
 
 }  // namespace

@@ -19,6 +19,7 @@
 #include "log/traffic_counters.h"
 #include "metadata/history_guard.h"
 #include "net/client_quota.h"
+#include "net/step_monitor.h"
 #include "protocol/archive_messages.h"
 #include "protocol/audit_messages.h"
 #include "protocol/candidate_messages.h"
@@ -288,7 +289,8 @@ class LogWorkerImpl final : public LogWorker {
                                     .recovering_log_count = request.counts_recovering_logs
                                                                 ? table_.count_recovering_replicas()
                                                                 : 0,
-                                    .journal_lag_ms = static_cast<uint64_t>(lag / 1ms)};
+                                    .journal_lag_ms = static_cast<uint64_t>(lag / 1ms),
+                                    .loop_utilization_percent = get_loop_utilization_percent()};
   }
 
   Task<Result<DatabaseRoute>> handle(GetRouteCopyRequest request) {

@@ -13,6 +13,12 @@ class StepMonitor {
  private:
   TimePoint window_start_time_;
   Duration window_busy_duration_{};
+  TimePoint second_start_time_;
+  Duration second_busy_duration_{};
 };
+
+// Returns the part of the last complete second that the calling thread's loop has spent in steps.
+// It is 0 on a thread without a StepMonitor, as in the simulator.
+[[nodiscard]] uint32_t get_loop_utilization_percent();
 
 }  // namespace pagestore

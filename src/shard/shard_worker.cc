@@ -6,6 +6,7 @@
 #include "integrity/scrubber.h"
 #include "metadata/name_confirmation.h"
 #include "net/rpc_handlers.h"
+#include "net/step_monitor.h"
 #include "protocol/controller_messages.h"
 #include "protocol/manifest_copy_messages.h"
 #include "protocol/route_copy_messages.h"
@@ -193,7 +194,8 @@ class DefaultShardWorker : public ShardWorker {
         .is_healthy = !dependencies_.is_degraded(),
         .unreachable_log_addresses =
             channels_.list_unreachable_addresses(PingRequest::kMinOutageDuration),
-        .sample_number = activity_meter_.get_sample_number()};
+        .sample_number = activity_meter_.get_sample_number(),
+        .loop_utilization_percent = get_loop_utilization_percent()};
     if (response.sample_number != *request.known_sample_number) response.shards = shards;
     if (is_from_controller) reported_sample_number_ = response.sample_number;
     co_return response;

@@ -199,6 +199,7 @@ void ServerMonitor::record_report(ServerState& server, uint32_t worker_index,
   if (std::exchange(worker.is_degraded, is_degraded) != is_degraded) ++server.health_version;
   worker.outcome =
       report.is_healthy || worker.is_degraded ? PingOutcome::kHealthy : PingOutcome::kUnhealthy;
+  worker.utilization = *report.loop_utilization_percent / 100.0;
   if (report.sample_number > worker.sample_number) {
     worker.sample_number = report.sample_number;
     worker.shards = report.shards;
@@ -477,6 +478,14 @@ std::span<const ShardActivity> ServerMonitor::get_last_activity(const WorkerId& 
   const WorkerState* state = find_worker(worker);
   if (state == nullptr) return {};
   return state->shards;
+}
+
+double ServerMonitor::get_utilization(const std::string& node_name) const {
+  if (!is_up(node_name)) return 0;
+  const std::vector<WorkerState>& workers = servers_.at(node_name).workers;
+  double total = 0;
+  for (const WorkerState& worker : workers) total += worker.utilization;
+  return total / static_cast<double>(workers.size());
 }
 
 double ServerMonitor::get_load(const WorkerId& worker) const {

@@ -78,6 +78,8 @@ class ServerMonitor {
   [[nodiscard]] std::span<const ShardActivity> get_last_activity(const WorkerId& worker) const;
   // Returns the worker's recent traffic; 1 saturates it.
   [[nodiscard]] double get_load(const WorkerId& worker) const;
+  // Returns the measured busy fraction of the event loops of a server, or 0 if it is down.
+  [[nodiscard]] double get_utilization(const std::string& node_name) const;
   // Returns true if every server has been silent for seconds, so the fault is probably local.
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
   // Returns true if role has servers, and the first worker of none of them is reachable.
@@ -96,6 +98,7 @@ class ServerMonitor {
     std::optional<TimePoint> lag_start_time;
     std::optional<TimePoint> prompt_sync_start_time;
     double load = 0;
+    double utilization = 0;
     std::vector<ShardActivity> shards;
     uint64_t sample_number = 0;                     // Of shards.
     std::vector<WorkerId> unreachable_log_workers;  // Those that answer the controller; sorted.

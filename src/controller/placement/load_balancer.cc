@@ -26,10 +26,12 @@ constexpr size_t kMaxExaminedShardCount = 256;
 
 }  // namespace
 
-LoadBalancer::LoadBalancer(const TermContext& context, LoadTracker& loads,
-                           HotStripePolicy& hot_stripes, SplitCoordinator& splits,
-                           ShardMigrator& migrator, const PartitionPolicy& partitions)
+LoadBalancer::LoadBalancer(const TermContext& context, const MoveAdmission& admission,
+                           LoadTracker& loads, HotStripePolicy& hot_stripes,
+                           SplitCoordinator& splits, ShardMigrator& migrator,
+                           const PartitionPolicy& partitions)
     : context_(context),
+      admission_(admission),
       loads_(loads),
       hot_stripes_(hot_stripes),
       splits_(splits),
@@ -128,7 +130,10 @@ std::optional<WorkerId> LoadBalancer::choose_target(const WorkerId& source,
   std::pair<double, int64_t> best_rank;
   for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
     const NodeRecord& node = server->record.node;
-    if (node.name == source.node_name || !context_.placer.accepts_replicas(node.name)) continue;
+    if (node.name == source.node_name || !context_.placer.accepts_replicas(node.name) ||
+        !admission_.admits_server(node.name)) {
+      continue;
+    }
     for (uint32_t index = 0; index < node.worker_addresses.size(); ++index) {
       WorkerId worker{node.name, index};
       const std::pair rank(context_.placer.get_committed_load(worker),

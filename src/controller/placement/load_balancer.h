@@ -3,6 +3,7 @@
 #include <set>
 
 #include "controller/placement/hot_stripe_policy.h"
+#include "controller/placement/move_admission.h"
 #include "controller/placement/shard_migrator.h"
 #include "controller/resharding/partition_policy.h"
 #include "controller/resharding/split_coordinator.h"
@@ -16,8 +17,8 @@ namespace pagestore {
 // has moved does not move again for ten minutes.
 class LoadBalancer {
  public:
-  LoadBalancer(const TermContext& context, LoadTracker& loads, HotStripePolicy& hot_stripes,
-               SplitCoordinator& splits, ShardMigrator& migrator,
+  LoadBalancer(const TermContext& context, const MoveAdmission& admission, LoadTracker& loads,
+               HotStripePolicy& hot_stripes, SplitCoordinator& splits, ShardMigrator& migrator,
                const PartitionPolicy& partitions);
 
  private:
@@ -47,6 +48,7 @@ class LoadBalancer {
   Task<Status> run_split(const Operation& operation);
 
   const TermContext& context_;
+  const MoveAdmission& admission_;
   LoadTracker& loads_;
   HotStripePolicy& hot_stripes_;
   SplitCoordinator& splits_;

@@ -12,10 +12,11 @@ constexpr int kMaxDoublingCount = 5;
 
 }  // namespace
 
-Reconciler::Reconciler(const TermContext& context, Placer& placer, const LoadTracker& loads,
-                       const ActivityTracker& activity, ShardMigrator& migrator,
-                       LogBalancer& log_balancer)
+Reconciler::Reconciler(const TermContext& context, const MoveAdmission& admission, Placer& placer,
+                       const LoadTracker& loads, const ActivityTracker& activity,
+                       ShardMigrator& migrator, LogBalancer& log_balancer)
     : context_(context),
+      admission_(admission),
       loads_(loads),
       log_balancer_(log_balancer),
       rebalancer_(context, loads, activity, migrator,
@@ -29,6 +30,7 @@ Task<> Reconciler::watch_servers() {
   while (true) {
     co_await sleep_for(context_.runtime, kHealthInterval);
     sample_servers();
+    admission_.update_gauges();
     for (const std::string& name : log_balancer_.replace_lagging_leaders()) {
       restart_delay(name, /*is_impaired=*/true);
     }
@@ -69,13 +71,17 @@ bool Reconciler::is_available(const std::string& node_name) const {
   const auto entry = servers_.find(node_name);
   return entry != servers_.end() && is_stable(entry->second) &&
          context_.placer.accepts_replicas(node_name) &&
-         !context_.monitor.has_lagging_journal(node_name);
+         !context_.monitor.has_lagging_journal(node_name) && admission_.admits_server(node_name);
 }
 
 // Counts are evened out only after a server's change, so an operator's migrations stay otherwise.
 Task<> Reconciler::restore_balance() {
   while (true) {
     co_await sleep_for(context_.runtime, kPlacementInterval);
+    if (!admission_.admits_role(NodeRole::kShardServer) ||
+        !admission_.admits_role(NodeRole::kLogServer)) {
+      continue;
+    }
     bool is_due = false;
     for (auto& [name, server] : servers_) {
       is_due |= is_stable(server) && !std::exchange(server.is_rebalanced, true);
@@ -115,7 +121,8 @@ Task<> Reconciler::maintain_reserves(Placer& placer) {
     for (const WorkerId& worker : placer.list_overcommitted_workers()) {
       Duration& duration = durations[worker] = previous_durations[worker] + kPlacementInterval;
       if (duration < context_.options.get_overloaded_worker_delay() ||
-          attempt_count == context_.options.max_load_operation_count) {
+          attempt_count == context_.options.max_load_operation_count ||
+          !admission_.admits_role(NodeRole::kShardServer)) {
         continue;
       }
       ++attempt_count;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/placement/log_balancer.h"
+#include "controller/placement/move_admission.h"
 #include "controller/placement/rebalancer.h"
 
 namespace pagestore {
@@ -11,8 +12,9 @@ namespace pagestore {
 // replaces the replicas that do not work.
 class Reconciler {
  public:
-  Reconciler(const TermContext& context, Placer& placer, const LoadTracker& loads,
-             const ActivityTracker& activity, ShardMigrator& migrator, LogBalancer& log_balancer);
+  Reconciler(const TermContext& context, const MoveAdmission& admission, Placer& placer,
+             const LoadTracker& loads, const ActivityTracker& activity, ShardMigrator& migrator,
+             LogBalancer& log_balancer);
 
  private:
   struct ServerState {
@@ -26,7 +28,8 @@ class Reconciler {
   void sample_servers();
   void restart_delay(const std::string& node_name, bool is_impaired);
   [[nodiscard]] bool is_stable(const ServerState& server) const;
-  // Returns true if the server has accepted replicas, in the same health, for its whole delay.
+  // Returns true if the server has accepted replicas, in the same health, for its whole delay, and
+  // is not busy.
   [[nodiscard]] bool is_available(const std::string& node_name) const;
 
   Task<> watch_servers();
@@ -35,6 +38,7 @@ class Reconciler {
   Task<> maintain_reserves(Placer& placer);
 
   const TermContext& context_;
+  const MoveAdmission& admission_;
   const LoadTracker& loads_;
   LogBalancer& log_balancer_;
   Rebalancer rebalancer_;

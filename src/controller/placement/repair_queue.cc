@@ -149,6 +149,7 @@ Task<> RepairQueue::resume_drain(DatabaseId database_id) {
 
 std::vector<DatabaseId> RepairQueue::take_batch() {
   count_wait_time();
+  running_active_count_ = std::min(active_ids_.size(), kActiveBatchCount);
   std::vector<DatabaseId> ids;
   for (FifoSet<DatabaseId>* queue : {&active_ids_, &requested_ids_}) {
     const size_t max_count = queue == &active_ids_ ? kActiveBatchCount : kIdleBatchCount;
@@ -189,6 +190,7 @@ Task<> RepairQueue::run_repairs() {
       reports_.erase(id);
       if (is_transient(status.error().code)) schedule_database(id);
     }
+    running_active_count_ = 0;
     co_await yield_to_io(context_.runtime);
   }
 }

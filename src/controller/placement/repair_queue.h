@@ -26,6 +26,10 @@ class RepairQueue {
   void on_first_use(DatabaseId database_id);
   // Ends the deferral of an idle database, because an operation of the controller waits for it.
   void request_repair(DatabaseId database_id);
+  // Returns true while more active databases wait than one transaction repairs.
+  [[nodiscard]] bool has_active_backlog() const {
+    return active_ids_.size() + running_active_count_ > CatalogWriter::kBatchWriteCount;
+  }
   // Acts on the report of a log's appointed leader.
   void handle_log_report(const DatabaseRecord& database, const LogActivity& activity);
 
@@ -50,6 +54,7 @@ class RepairQueue {
   const TermContext& context_;
   const ActivityTracker& activity_;
   FifoSet<DatabaseId> active_ids_;
+  size_t running_active_count_ = 0;    // Of the present batch.
   FifoSet<DatabaseId> requested_ids_;  // Idle, but not to be deferred.
   FifoSet<DatabaseId> idle_ids_;
   DeferredRepairs deferred_{context_};

@@ -12,7 +12,8 @@ constexpr uint64_t kSiblingFactor = 32;
 
 }  // namespace
 
-WarmReplicaPolicy::WarmReplicaPolicy(const TermContext& context) : context_(context) {
+WarmReplicaPolicy::WarmReplicaPolicy(const TermContext& context, const MoveAdmission& admission)
+    : context_(context), admission_(admission) {
   tasks_.spawn(run_policy());
 }
 
@@ -52,6 +53,7 @@ Task<> WarmReplicaPolicy::run_policy() {
     const TimePoint now = context_.runtime.get_time();
     std::erase_if(busy_times_,
                   [&](const auto& entry) { return now - entry.second > kMaxReportGap; });
+    const bool has_targets = admission_.admits_role(NodeRole::kShardServer);
     std::vector<Future<Status>> edits;
     for (auto entry = shards_.begin(); entry != shards_.end();) {
       const auto& [key, state] = *entry;
@@ -66,7 +68,10 @@ Task<> WarmReplicaPolicy::run_policy() {
           now - state.last_busy_time <= kMaxReportGap &&
           state.last_busy_time - state.busy_start_time >= options.warm_replica_delay;
       const bool is_splitting = database->split && database->split->stage.parent_id == key.second;
-      if (shard->needs_warm_replica ? is_idle : is_busy && !is_splitting) {
+      if (shard->needs_warm_replica
+              ? is_idle
+              : is_busy && !is_splitting && has_targets &&
+                    admission_.admits_server(shard->replicas.front().node_name)) {
         edits.push_back(set_warm_replica(key, !shard->needs_warm_replica));
       }
       ++entry;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/term_context.h"
+#include "controller/placement/move_admission.h"
 
 namespace pagestore {
 
@@ -8,7 +8,7 @@ namespace pagestore {
 // of ControllerOptions. Keeps state only for shards that are, or recently were, busy.
 class WarmReplicaPolicy {
  public:
-  explicit WarmReplicaPolicy(const TermContext& context);
+  WarmReplicaPolicy(const TermContext& context, const MoveAdmission& admission);
 
   void record_activity(const DatabaseRecord& database, const ShardActivity& activity);
   // Takes over the warm replicas of an earlier controller, and those that children have inherited.
@@ -25,6 +25,7 @@ class WarmReplicaPolicy {
   Future<Status> set_warm_replica(ShardKey key, bool is_needed) const;
 
   const TermContext& context_;
+  const MoveAdmission& admission_;
   absl::btree_map<ShardKey, BusyShard> shards_;
   std::map<DatabaseId, TimePoint> busy_times_;  // When a shard last reached the threshold.
   TaskGroup tasks_;

@@ -19,8 +19,6 @@ class MockServer {
 
   [[nodiscard]] SimulatedNode& get_node() { return node_; }
   [[nodiscard]] size_t get_route_count() const { return revisions_.size(); }
-  [[nodiscard]] size_t get_update_count() const { return update_count_; }
-  [[nodiscard]] uint64_t get_revision(DatabaseId id) { return revisions_[id]; }
 
   // Returns the logs of a ping response.
   std::function<std::vector<LogActivity>()> list_logs = [] { return std::vector<LogActivity>(); };
@@ -30,6 +28,7 @@ class MockServer {
   };
   std::function<void(const DatabaseRoute&)> on_route = [](const DatabaseRoute& /*route*/) {};
   uint64_t journal_lag_ms = 0;
+  uint32_t loop_utilization_percent = 0;
 
  private:
   template <typename Response>
@@ -56,7 +55,8 @@ class MockServer {
           .shards = *request.known_sample_number == sample_number_ ? std::vector<ShardActivity>()
                                                                    : shards_,
           .journal_lag_ms = journal_lag_ms,
-          .sample_number = sample_number_});
+          .sample_number = sample_number_,
+          .loop_utilization_percent = loop_utilization_percent});
     });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with(LogStatus{}); });
@@ -66,7 +66,6 @@ class MockServer {
         tasks_, [](auto, const auto&) { return reply_with(ShardStatus{}); });
     endpoint_->handle_request<UpdateRoutesRequest>(
         tasks_, [this](const auto& request, const auto&) {
-          ++update_count_;
           for (const DatabaseRoute& route : request.routes) {
             revisions_[route.database_id] = route.revision;
             on_route(route);
@@ -78,7 +77,6 @@ class MockServer {
   SimulatedNode& node_;
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(node_.get_runtime());
   std::map<DatabaseId, uint64_t> revisions_;
-  size_t update_count_ = 0;
   TimePoint sample_time_;
   uint64_t sample_number_ = 0;
   std::vector<ShardActivity> shards_;
@@ -89,8 +87,8 @@ class FleetFixture : public ClusterFixture {
  protected:
   static constexpr int kZoneCount = 3;
 
-  void start_fleet(int log_server_count, int shard_server_count) {
-    options_.controller = {};
+  void start_fleet(int log_server_count, int shard_server_count, ControllerOptions options = {}) {
+    options_.controller = std::move(options);
     start_cluster(0, 0);
     for (int index = 0; index < log_server_count + shard_server_count; ++index) {
       const bool is_log = index < log_server_count;
