@@ -1,5 +1,8 @@
 #include "node/worker_thread.h"
 
+#include <algorithm>
+#include <random>
+
 #include "base/log.h"
 #include "metadata/etcd_store.h"
 #include "metadata/history_guard.h"
@@ -68,7 +71,10 @@ Status WorkerThread::run(const Address& listen_address) {
   if (options_.role != NodeRole::kController) {
     runtime->set_high_load_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
   }
-  ASSIGN_OR_RETURN(const auto metadata_store, open_etcd_store(*runtime, options_.etcd_endpoints));
+  // A store uses one member until that fails, so each worker has its own order of the members.
+  std::vector<std::string> etcd_endpoints = options_.etcd_endpoints;
+  std::ranges::shuffle(etcd_endpoints, std::mt19937_64(runtime->get_random()));
+  ASSIGN_OR_RETURN(const auto metadata_store, open_etcd_store(*runtime, std::move(etcd_endpoints)));
   ASSIGN_OR_RETURN(const auto object_store,
                    open_object_store(*runtime, options_.object_store_location));
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime, authorize_request);
