@@ -1,6 +1,4 @@
 // The work that the restart of a shard server causes. Times are virtual.
-#include <gtest/gtest-spi.h>
-
 #include "base/metrics.h"
 #include "controller/testing/cluster_fixture.h"
 #include "tests/hooks/hooks.h"
@@ -317,7 +315,6 @@ TEST_F(RestartTest, ReadDoesNotWaitForReplayOfOtherDatabases) {
   }
 }
 
-// An open bug: journal/bugs/bug-dense-restart-fails-reads.md.
 TEST_F(RestartTest, ReadsSucceedDuringOverlappingReplaysOfThreeServers) {
   const ScopedTestHook hook("defect.shard.skip_tail_spool");
   shard_worker_count_ = 1;
@@ -339,7 +336,7 @@ TEST_F(RestartTest, ReadsSucceedDuringOverlappingReplaysOfThreeServers) {
   }
   size_t failed_count = 0;
   for (auto& read : reads) failed_count += simulator_.run_task(std::move(read)) ? 0 : 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
+  EXPECT_EQ(failed_count, 0);
 }
 
 TEST_F(RestartTest, StalledReplaysDelayThoseOfOtherDatabasesByTheirTimeout) {

@@ -212,6 +212,7 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
     ++waiting_read_count_;
     const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
     sources_.record_waiting_read();
+    if (replay_) replay_->record_waiting_read();
     const bool is_notified =
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
@@ -414,6 +415,13 @@ bool ShardReplica::skip_to_pointer(ManifestPointer pointer) {
 
 // Returns when the stream has ended.
 Task<> ShardReplica::subscribe() {
+  const absl::Cleanup end_replay = [this] { replay_ = nullptr; };
+  if (!phase_.has_been_live()) {
+    replay_ = context_.replays.request_replay(database_->get_id());
+    if (waiting_read_count_ > 0) replay_->record_waiting_read();
+    const std::shared_ptr<ReplayAdmission::Replay> replay = replay_;
+    co_await replay->wait_for_start();
+  }
   const LogMember* source = sources_.choose_source();
   if (source == nullptr) co_return;
   const RpcChannelPtr channel = context_.channels.get_channel(source->location.address);
@@ -446,6 +454,7 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
     sources_.record_failure(source_address_);
     co_return close_stream(/*is_temporary=*/false);
   }
+  if (replay_) replay_->record_subscription_reply();
   database_->update_map(std::move(response->map));
   wake_readers();
   is_referred_ = response->is_referred;
@@ -567,6 +576,7 @@ void ShardReplica::apply_frame(const StreamFrame& frame, const StreamFrame::Batc
   }
   if (is_live_) {
     phase_.record_live_frame();
+    replay_ = nullptr;
     last_live_bytes_ = ingested_bytes_;
   }
   wake_readers();

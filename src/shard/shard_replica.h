@@ -15,6 +15,7 @@
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
 #include "shard/peers/cache_warmer.h"
+#include "shard/replay_admission.h"
 #include "shard/replica_phase.h"
 #include "storage/repair/branch_host.h"
 
@@ -33,6 +34,7 @@ struct ReplicaContext {
   TimeSlicer& ingest_slicer;
   LeaseRenewer& lease_renewer;
   TailSpool& spool;
+  ReplayAdmission& replays;
   uint64_t max_unflushed_log_bytes = 0;  // As in StorageOptions.
 };
 
@@ -239,6 +241,7 @@ class ShardReplica : private BranchHost, private ReadLease::Holder {
                             return SourceSelector::StreamState{store_->get_position().index,
                                                                is_live_, waiting_read_count_ > 0};
                           }};
+  std::shared_ptr<ReplayAdmission::Replay> replay_;  // While a first catch-up waits or runs.
   Signal stream_signal_;
   std::shared_ptr<ShardStore> store_;
   std::unique_ptr<FindingReporter> finding_reporter_;  // Null until its first use.

@@ -58,15 +58,12 @@ class DefaultShardWorker : public ShardWorker {
         spool_(context, options.storage.write_buffer_bytes / 8,
                options.storage.disk_cache_bytes / 16,
                std::bind_front(&DefaultShardWorker::get_pointer_index, this)),
-        replica_context_{peer_context_,
-                         *engine_,
-                         channels_,
-                         std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
-                         ingest_meter_,
-                         ingest_slicer_,
-                         lease_renewer_,
-                         spool_,
-                         options.storage.max_unflushed_log_bytes},
+        replica_context_{
+            peer_context_,  *engine_,
+            channels_,      std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
+            ingest_meter_,  ingest_slicer_,
+            lease_renewer_, spool_,
+            replays_,       options.storage.max_unflushed_log_bytes},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
         reads_(context, replicas_, options.storage),
@@ -540,6 +537,7 @@ class DefaultShardWorker : public ShardWorker {
   TimeSlicer ingest_slicer_{context_.runtime, 20us};
   LeaseRenewer lease_renewer_{context_.runtime, context_.endpoint, channels_};
   TailSpool spool_;
+  ReplayAdmission replays_{context_.runtime};
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;
   IdleShardManager idle_shards_;
