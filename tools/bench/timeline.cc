@@ -34,6 +34,18 @@ Status wait_for_exit(const LocalCluster& cluster, const LocalNodeStatus& node) {
   return make_error(ErrorCode::kTimeout, "node {} has not exited 30 s after the signal", node.name);
 }
 
+// Lets the process run for 20 ms in each 120 ms, like one on a saturated host.
+Status throttle_process(const std::stop_token& stop_token, pid_t process_id, Duration duration) {
+  const TimePoint end_time = get_current_time() + duration;
+  while (get_current_time() < end_time && !stop_token.stop_requested()) {
+    if (kill(process_id, SIGSTOP) != 0) return make_system_error("kill");
+    std::this_thread::sleep_for(100ms);
+    if (kill(process_id, SIGCONT) != 0) return make_system_error("kill");
+    std::this_thread::sleep_for(20ms);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_timeline(const Workload& workload, const ClusterAccess& cluster) {
@@ -118,6 +130,9 @@ Status TimelineRunner::inject_fault(const std::stop_token& stop_token, const Tim
   ASSIGN_OR_RETURN(const LocalNodeStatus node, find_node(stop_token, event));
   outcome.node_name = node.name;
   if (event.action == Action::kCut) return cut_links(stop_token, event, node.pid);
+  if (event.action == Action::kThrottle) {
+    return throttle_process(stop_token, node.pid, to_duration(event.duration_seconds.value_or(0)));
+  }
   const bool is_pause = event.action == Action::kPause;
   const int stop_signal = event.action == Action::kGracefulRestart ? SIGTERM : SIGKILL;
   if (kill(node.pid, is_pause ? SIGSTOP : stop_signal) != 0) return make_system_error("kill");

@@ -77,9 +77,9 @@ struct DatabaseGroup {
   double activity_exponent = 0;
 };
 
-enum class Action : uint8_t { kSplit, kKill, kPause, kRestart, kCut, kGracefulRestart };
-constexpr std::array<std::string_view, 6> kActionNames{"split",   "kill", "pause",
-                                                       "restart", "cut",  "graceful_restart"};
+enum class Action : uint8_t { kSplit, kKill, kPause, kRestart, kCut, kGracefulRestart, kThrottle };
+constexpr std::array<std::string_view, 7> kActionNames{
+    "split", "kill", "pause", "restart", "cut", "graceful_restart", "throttle"};
 
 struct TimelineEvent {
   double at_seconds = 0;
