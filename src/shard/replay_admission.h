@@ -19,7 +19,7 @@ namespace pagestore {
 class ReplayAdmission {
  public:
   static constexpr size_t kInitialLimit = 4;
-  static constexpr size_t kMinLimit = 2;
+  static constexpr size_t kMinLimit = 1;
   static constexpr size_t kMaxLimit = 64;
   static constexpr Duration kMaxReplyDelay = 200ms;
   // A replay that is long or stalled no longer counts after this time, and continues.

@@ -49,7 +49,7 @@ TEST_F(ReplayAdmissionTest, LimitDoublesAfterPromptRepliesAndHalvesAfterLateOnes
   EXPECT_EQ(running_ids_.size(), 4);
   for (const size_t expected_count : {8, 16, 32, 64, 64})
     EXPECT_EQ(run_round(10ms), expected_count);
-  for (const size_t expected_count : {32, 16, 8, 4, 2, 2})
+  for (const size_t expected_count : {32, 16, 8, 4, 2, 1, 1})
     EXPECT_EQ(run_round(300ms), expected_count);
 }
 
