@@ -185,7 +185,7 @@ TEST_F(SlowDatabaseTest, RestartOfShardServerFailsNoReadAlthoughItsCatchUpIsQueu
   }
   for (SimulatedServer& server : servers) {
     if (server.get_role() == NodeRole::kLogServer) {
-      server.get_node().get_disk().get_faults() = {.min_latency = 900ms, .max_latency = 900ms};
+      server.get_node().get_disk().get_faults() = {.min_latency = 1500ms, .max_latency = 1500ms};
     }
   }
   shard_server.crash(CrashKind::kProcessKill);

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kPolicyInterval = 500ms;
 // A longer gap between two reports above the threshold ends a run. Spans two samples.
 constexpr Duration kMaxReportGap = 2500ms;
+// A report stands until shortly before the next sample.
+constexpr Duration kSampleLifetime = 900ms;
 // A compute stalls if any of its shards does, so the threshold is lower by this factor for the
 // siblings of a busy shard.
 constexpr uint64_t kSiblingFactor = 32;
@@ -66,7 +68,8 @@ Task<> WarmReplicaPolicy::run_policy() {
       }
       const bool is_busy =
           now - state.last_busy_time <= kMaxReportGap &&
-          state.last_busy_time - state.busy_start_time >= options.warm_replica_delay;
+          std::min(now, state.last_busy_time + kSampleLifetime) - state.busy_start_time >=
+              options.warm_replica_delay;
       const bool is_splitting = database->split && database->split->stage.parent_id == key.second;
       if (shard->needs_warm_replica
               ? is_idle
