@@ -267,7 +267,7 @@ void get_statistics(fuse_req_t request, NodeId /*node_id*/) {
                   });
 }
 
-// After the success, the kernel drops the range from its cache. See CacheInvalidator.
+// After the success, the kernel drops the range from its cache. See KernelCache.
 void allocate_range(fuse_req_t request, NodeId /*node_id*/, int /*mode*/, off_t /*offset*/,
                     off_t /*size*/, fuse_file_info* /*info*/) {
   const bool is_invalidation =

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
-#include "fuse/cache_invalidator.h"
 #include "fuse/dispatcher.h"
+#include "fuse/kernel_cache.h"
 #include "fuse/mount_point.h"
 #include "fuse/request_threads.h"
 
@@ -17,6 +17,8 @@ Result<std::unique_ptr<Session>> Session::start(SystemRuntime& runtime, FileSyst
   ASSIGN_OR_RETURN(auto session, create_mount(file_system, mount_point, options));
   session->runtime_ = &runtime;
   session->dispatcher_->tasks.emplace();
+  session->kernel_cache_ = std::make_unique<KernelCache>(
+      runtime, mount_point, session->device_id_, session->dispatcher_->invalidator_thread_id);
   session->watch_ =
       runtime.watch_descriptor(fuse_session_fd(session->session_), [self = session.get()] {
         if (!self->serve_request([] {})) self->watch_ = nullptr;
@@ -64,7 +66,7 @@ Session::~Session() {
   if (dispatcher_->tasks) dispatcher_->tasks->cancel_all();
   if (session_ == nullptr) return;
   // libfuse unmounts by path. Either call closes the device, which ends the system calls of
-  // invalidator_.
+  // kernel_cache_.
   if (!is_detached()) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
@@ -94,11 +96,12 @@ void Session::invalidate_attributes(NodeId node_id) {
 
 Future<std::vector<bool>> Session::invalidate_content(std::vector<FileRange> ranges) {
   CHECK(runtime_ != nullptr);
-  if (invalidator_ == nullptr) {
-    invalidator_ = std::make_unique<CacheInvalidator>(*runtime_, mount_point_, device_id_,
-                                                      dispatcher_->invalidator_thread_id);
-  }
-  return invalidator_->invalidate_ranges(std::move(ranges));
+  return kernel_cache_->invalidate_ranges(std::move(ranges));
+}
+
+Future<bool> Session::write_back_file(std::string path) {
+  CHECK(runtime_ != nullptr);
+  return kernel_cache_->write_back_file(std::move(path));
 }
 
 }  // namespace pagestore::fuse

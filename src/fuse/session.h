@@ -14,7 +14,7 @@ struct fuse_session;  // NOLINT(readability-identifier-naming): declared by libf
 namespace pagestore::fuse {
 
 struct Dispatcher;
-class CacheInvalidator;
+class KernelCache;
 class RequestThreads;
 
 struct MountOptions {
@@ -60,6 +60,9 @@ class Session {
   // for each. Only one call may be running, and no operation of the file system may wait for it.
   // Needs an event loop.
   Future<std::vector<bool>> invalidate_content(std::vector<FileRange> ranges);
+  // Returns true when write_file has received every write(2) of path that has started before the
+  // call, and no part of a later one that is still running. Needs an event loop.
+  Future<bool> write_back_file(std::string path);
 
  private:
   explicit Session(std::filesystem::path mount_point);
@@ -79,7 +82,7 @@ class Session {
   std::atomic<bool> is_serving_ = true;
   std::unique_ptr<RequestThreads> threads_;
   std::shared_ptr<void> watch_;
-  std::unique_ptr<CacheInvalidator> invalidator_;
+  std::unique_ptr<KernelCache> kernel_cache_;
 };
 
 }  // namespace pagestore::fuse

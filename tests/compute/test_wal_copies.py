@@ -3,6 +3,7 @@
 import os
 import signal
 import struct
+import subprocess
 from contextlib import suppress
 
 import psycopg2
@@ -14,7 +15,6 @@ from tests.compute.test_replica import wait_for_replay
 from tests.compute.test_wal_serve import format_conninfo, password_path, start_wal_server
 from tests.support import postgres
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import parse_lsn
 
 __all__ = ["password_path", "start_wal_server"]
@@ -135,7 +135,6 @@ def test_free_space_map_has_a_valid_checksum_after_a_partial_eviction(
     assert path.read_bytes() != old_content
 
 
-@open_bug("bug-half-cached-page-fails-checksum")
 def test_changed_heap_page_has_a_valid_checksum_after_a_partial_eviction(
     create_database, start_compute
 ):
@@ -155,4 +154,48 @@ def test_changed_heap_page_has_a_valid_checksum_after_a_partial_eviction(
     compute.drop_kernel_cache([path], offset=PAGE_SIZE // 2)
     page = path.read_bytes()
     compute.drop_kernel_cache([path])
-    check_promise(page in (old_page, path.read_bytes()), "the page has halves of two versions")
+    assert page in (old_page, path.read_bytes()), "the page has halves of two versions"
+
+
+def test_backup_accepts_an_index_page_that_changes_after_a_partial_eviction(
+    create_database, start_compute
+):
+    create_database("--data-checksums")
+    compute = start_compute(autovacuum="off")
+    compute.run_sql(
+        "create table item (id int primary key)",
+        "insert into item select generate_series(1, 50)",
+        "create table filler as select generate_series(1, 200000)",
+        "vacuum freeze",
+    )
+    compute.stop()
+    compute = start_compute(cache_mib=1, autovacuum="off", bgwriter_lru_maxpages=0)
+    compute.run_sql("set enable_seqscan = off", "select id from item where id = 7")
+    compute.run_sql("select count(*) from filler")  # Evicts the leaf from the compute's cache.
+    compute.drop_kernel_cache([get_file_path(compute, "item_pkey")], PAGE_SIZE + PAGE_SIZE // 2)
+    # The backup blocks on its full pipe, long before it reaches the last database.
+    options = ["-d", compute.conninfo, "-cfast", "-Xnone", "-Ft", "-D-"]
+    with postgres.start_program(
+        "pg_basebackup", *options, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    ) as process:
+        query = "select from pg_stat_progress_basebackup where backup_streamed > 0"
+        wait_until(lambda: compute.run_sql(query), "the backup copies files")
+        compute.run_sql("insert into item values (51)")
+        while os.read(process.stdout.fileno(), MIB):
+            pass
+        error_text = process.communicate()[1]
+    assert process.returncode == 0, error_text
+
+
+def test_copy_of_a_relation_has_the_pages_that_the_kernel_has_not_written_back(
+    create_database, start_compute
+):
+    create_database("--data-checksums")
+    compute = start_compute(autovacuum="off", shared_buffers="1MB")
+    with compute.open_session() as session:
+        session.run_sql(
+            "create table t as select 'first row' note",
+            "create table filler (id int)",
+            "insert into filler select generate_series(1, 200000)",  # Evicts the buffer of t.
+        )
+        assert b"first row" in get_file_path(compute, "t").read_bytes()

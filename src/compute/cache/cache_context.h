@@ -10,6 +10,8 @@ namespace pagestore::compute {
 
 // What the page cache uses. The referenced objects outlive it.
 struct CacheContext {
+  [[nodiscard]] bool has_checksums() const { return invalidate_content != nullptr; }
+
   Scheduler& scheduler;
   Store& store;
   const TransactionTracker& transactions;
@@ -17,6 +19,7 @@ struct CacheContext {
   MutableContent::LossHandler on_loss;
   // fuse::Session::invalidate_content. Empty if the cluster has no data checksums.
   std::function<Future<std::vector<bool>>(std::vector<fuse::FileRange>)> invalidate_content;
+  std::function<Future<bool>(std::string path)> write_back_file;  // That of fuse::Session.
   uint16_t major_version = postgres::kOldestMajorVersion;
 };
 

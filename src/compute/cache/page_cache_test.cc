@@ -7,6 +7,7 @@
 #include "compute/cache/relation_file.h"
 #include "compute/files/local_file.h"
 #include "postgres/page.h"
+#include "postgres/page_checksum.h"
 #include "postgres/redo/heap_format.h"
 #include "postgres/redo/resource_manager.h"
 #include "simulation/simulator.h"
@@ -348,6 +349,20 @@ TEST_F(PageCacheTest, PageWithAChecksumIsExactUntilTheKernelHasDroppedIt) {
   can_invalidate = true;
   simulator.run_for(5min);
   EXPECT_EQ(read_page(0), make_page(0));
+}
+
+TEST_F(PageCacheTest, CopyGetsAValidChecksumForAHalfWrittenPageAndNoHalfOfANewOne) {
+  create_file(2, /*has_checksums=*/true);
+  for (const uint64_t offset : {kPageSize / 2, 2 * kPageSize}) {
+    ASSERT_TRUE(
+        simulator.run_task(file->write_bytes(offset, make_page(7).get_slice(0, kPageSize / 2))));
+  }
+  const auto pages =
+      simulator.run_task(dynamic_cast<RelationFile&>(*file).read_for_copy(0, 4 * kPageSize));
+  ASSERT_EQ(pages->size(), 2);
+  EXPECT_EQ(load<uint16_t>(pages->at(0).data() + postgres::kPageChecksumOffset),
+            postgres::compute_page_checksum(pages->at(0).data(), 0));
+  EXPECT_EQ(pages->at(1), make_page(1));
 }
 
 TEST_F(PageCacheTest, PageThatHasChangedAgainIsComparedAtItsOwnLsn) {

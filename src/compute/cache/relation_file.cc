@@ -3,6 +3,7 @@
 #include "compute/cache/page_cache.h"
 #include "compute/metrics.h"
 #include "fuse/read_ahead.h"
+#include "postgres/page_checksum.h"
 
 namespace pagestore::compute {
 namespace {
@@ -31,8 +32,8 @@ RelationFile::RelationFile(PageCache& cache, const postgres::ForkSegment& segmen
 // Redo changes pages of a free space map that PostgreSQL never writes. The kernel caches halves of
 // pages, and could join those of two versions, which fails the data checksum.
 bool RelationFile::needs_direct_writes() const {
-  const bool has_checksums = cache_.get_context().invalidate_content != nullptr;
-  return is_unlogged_ || (has_checksums && segment_.fork_id.fork == Fork::kFsm);
+  return is_unlogged_ ||
+ (cache_.get_context().has_checksums() && segment_.fork_id.fork == Fork::kFsm);
 }
 
 bool RelationFile::exceeds_quota() const {
@@ -128,6 +129,28 @@ Task<Result<std::vector<Buffer>>> RelationFile::read_blocks(BlockNumber first_bl
     CO_ASSIGN_OR_RETURN(pages.emplace_back(), std::move(page));
   }
   co_return pages;
+}
+
+// The kernel can have written back only one half of a page. PostgreSQL has then written it since the
+// backup's checkpoint, so an image in the backup's WAL replaces it.
+// The checksum of a written page protects nothing here, because the cache has its own.
+Task<Reply<std::vector<Buffer>>> RelationFile::read_for_copy(uint64_t offset, size_t byte_count) {
+  const uint64_t end_offset = std::min(offset + byte_count, size_ - size_ % kPageSize);
+  if (offset >= end_offset) co_return std::vector<Buffer>();
+  std::vector<BlockNumber> written_blocks;
+  for (auto entry = entries_.lower_bound((offset + kPageSize - 1) / kPageSize);
+       entry != entries_.end() && entry->first < end_offset / kPageSize; ++entry) {
+    if (entry->second.is_written) written_blocks.push_back(entry->first);
+  }
+  auto parts = co_await read_bytes(offset, end_offset - offset);
+  if (!parts) co_return parts;
+  for (const BlockNumber block : written_blocks) {
+    Buffer& part = (*parts)[block - offset / kPageSize];
+    Bytes page(part);
+    postgres::set_page_checksums(get_key(block).block, page);
+    part = std::move(page);
+  }
+  co_return parts;
 }
 
 Task<Result<Buffer>> RelationFile::read_entry(BlockNumber block, PageSource source,

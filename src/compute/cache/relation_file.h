@@ -24,6 +24,8 @@ class RelationFile final : public MutableContent,
   [[nodiscard]] bool needs_direct_writes() const override;
   [[nodiscard]] bool exceeds_quota() const override;
   [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override;
+  // Like read_bytes, but each whole page has a valid checksum. Needs data checksums.
+  Task<Reply<std::vector<Buffer>>> read_for_copy(uint64_t offset, size_t byte_count);
 
   [[nodiscard]] const postgres::ForkSegment& get_segment() const { return segment_; }
   [[nodiscard]] PageKey get_key(BlockNumber block) const {

@@ -14,6 +14,11 @@ using fuse::NodeId;
 
 namespace {
 
+// A read-only handle of a relation with data checksums. PostgreSQL opens relations for writing
+// unless it copies them. A copy also reads the pages that are dirty in shared buffers, whose version
+// in the store changes, so the kernel's cache could join the halves of two versions.
+constexpr uint64_t kCopyHandle = 1;
+
 bool is_synced_read_only_path(std::string_view path) {
   return path == kAutomaticSettingsPath || path == "standby.signal";
 }
@@ -351,11 +356,19 @@ Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags
     if (const Reply<> reply = check_change(node.path); !reply) co_return ErrorReply(reply.error());
   }
   // Cached and direct access to one file are not coherent. A close writes back the cached pages.
+  const CacheContext& context = parts_.cache.get_context();
+  const bool is_copy = (flags & O_ACCMODE) == O_RDONLY && context.has_checksums() &&
+                       dynamic_cast<RelationFile*>(node.content.get()) != nullptr;
+  if (is_copy && node.open_count != 0 && !node.bypasses_kernel_cache &&
+      !co_await context.write_back_file(node.path) && node.link_count != 0) {
+    co_return ErrorReply(std::errc::io_error);
+  }
   if (node.open_count++ == 0) {
     node.bypasses_kernel_cache = is_synced || node.content->needs_direct_writes();
     open_node_ids_.insert(node_id);
   }
   ++node.kernel_reference_count;  // The kernel can release its references before the close.
+  if (is_copy) co_return fuse::OpenResult{.handle = kCopyHandle, .bypasses_kernel_cache = true};
   co_return fuse::OpenResult{.bypasses_kernel_cache = node.bypasses_kernel_cache};
 }
 
@@ -367,7 +380,9 @@ void DataDirectory::close_file(fuse::OpenFile file) {
 Task<Reply<std::vector<Buffer>>> DataDirectory::read_file(fuse::OpenFile file, uint64_t offset,
                                                           size_t byte_count) {
   const std::shared_ptr<FileContent> content = tree_.get_node(file.node_id).content;
-  co_return co_await content->read_bytes(offset, byte_count);
+  co_return co_await (file.handle == kCopyHandle
+                          ? dynamic_cast<RelationFile&>(*content).read_for_copy(offset, byte_count)
+                          : content->read_bytes(offset, byte_count));
 }
 
 Task<Reply<>> DataDirectory::write_file(fuse::OpenFile file, uint64_t offset, Buffer bytes) {

@@ -101,6 +101,9 @@ CacheContext MountedDirectory::make_cache_context(uint16_t major_version, bool h
                                                   const MutableContent::LossHandler& on_failure) {
   CacheContext context{context_.runtime, store_, wal_.get_transactions(), local_space_, on_failure};
   context.major_version = major_version;
+  context.write_back_file = [this](std::string path) {
+    return session_->write_back_file(std::move(path));
+  };
   if (has_checksums) {
     context.invalidate_content = [this](std::vector<fuse::FileRange> ranges) {
       return session_->invalidate_content(std::move(ranges));
