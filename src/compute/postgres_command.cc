@@ -43,6 +43,13 @@ Status check_program_version(const std::string& program, uint16_t major_version)
                     major_version, program, output);
 }
 
+// Each turn of VACUUM's ring flushes the WAL, which is a replicated commit. PostgreSQL limits the
+// ring to an eighth of shared_buffers.
+std::string format_default_settings(uint16_t major_version) {
+  constexpr uint16_t kFirstVersionWithRingSetting = 16;
+  return major_version >= kFirstVersionWithRingSetting ? "vacuum_buffer_usage_limit = 32MB\n" : "";
+}
+
 std::vector<std::string> make_postgres_command(const std::string& program,
                                                const ComputeOptions& options) {
   std::vector<std::string> command{program, "-D", options.mount_point};

@@ -15,6 +15,10 @@ Result<std::string> find_postgres_program(const std::optional<std::string>& bin_
 // Returns kInvalidArgument unless program is a server of major_version.
 Status check_program_version(const std::string& program, uint16_t major_version);
 
+// postgresql.conf includes this file first. Base backups omit the files of its directory.
+constexpr std::string_view kDefaultSettingsPath = "pg_stat_tmp/pagestore_defaults.conf";
+[[nodiscard]] std::string format_default_settings(uint16_t major_version);
+
 // postgres_options override the defaults of a compute, but not the settings that durability
 // requires.
 [[nodiscard]] std::vector<std::string> make_postgres_command(const std::string& program,

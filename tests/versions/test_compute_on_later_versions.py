@@ -95,3 +95,10 @@ def test_successor_with_an_oauth_rule_needs_only_its_validator_setting(
     compute.run_sql("create table item ()")
     # PostgreSQL loads the library only for a connection that matches the rule.
     start_compute(hba_file=path, oauth_validator_libraries="validator").run_sql("drop table item")
+
+
+def test_default_ring_of_vacuum_yields_to_the_settings_of_the_user(start_compute):
+    compute = start_compute()
+    assert compute.run_sql("show vacuum_buffer_usage_limit") == [("32MB",)]
+    compute.run_sql("alter system set vacuum_buffer_usage_limit = '1MB'")
+    assert start_compute().run_sql("show vacuum_buffer_usage_limit") == [("1MB",)]

@@ -473,6 +473,20 @@ TEST_F(PageCacheTest, FullQuotaRefusesOnlyExtensionsOfATemporaryFile) {
   EXPECT_EQ(space.get_used_bytes(), 0);
 }
 
+TEST_F(PageCacheTest, OnlyTheCachedTemporaryFileThatGrowsBeyondTheQuotaExceedsIt) {
+  create_file(0);
+  const auto other_file =
+      std::make_shared<TemporaryFile>(runtime, space, cache->get_context().on_loss);
+  ASSERT_TRUE(simulator.run_task(other_file->write_bytes(0, make_page(1))));
+  file = std::make_shared<TemporaryFile>(runtime, space, cache->get_context().on_loss);
+  for (BlockNumber block = 0; block < kQuotaPageCount; ++block) {
+    EXPECT_FALSE(file->exceeds_quota());
+    ASSERT_TRUE(write_page(block, make_page(1)));
+  }
+  EXPECT_TRUE(file->exceeds_quota());
+  EXPECT_FALSE(other_file->exceeds_quota());
+}
+
 Task<Result<Bytes>> load_two_pages() {
   Bytes content(make_page(0));
   content.append(make_page(1));

@@ -53,4 +53,11 @@ void LocalFile::change_block_count(BlockNumber /*old_count*/, BlockNumber new_co
   loadable_block_count_ = std::min(loadable_block_count_, new_count);
 }
 
+void TemporaryFile::change_block_count(BlockNumber old_count, BlockNumber new_count) {
+  LocalFile::change_block_count(old_count, new_count);
+  if (new_count == old_count) return;
+  has_grown_beyond_quota_ =
+      new_count > old_count && !space_.has_room(uint64_t{new_count - old_count} * kPageSize);
+}
+
 }  // namespace pagestore::compute

@@ -20,11 +20,13 @@ class LocalFile : public MutableContent {
 
   [[nodiscard]] bool needs_direct_writes() const override { return false; }
 
+ protected:
+  void change_block_count(BlockNumber old_count, BlockNumber new_count) override;
+
  private:
   Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber first_block,
                                                 BlockNumber block_count) final;
   Task<Status> write_block(BlockNumber block, Buffer bytes) final;
-  void change_block_count(BlockNumber old_count, BlockNumber new_count) final;
 
   BlockFile& storage_;
   absl::btree_map<BlockNumber, BlockPtr> blocks_;
@@ -33,19 +35,30 @@ class LocalFile : public MutableContent {
   Semaphore load_mutex_;
 };
 
-// A temporary relation, or a file of a sort or a hash join.
+// A temporary relation, or a file of a sort or a hash join. A direct write is refused exactly at the
+// quota, but costs a request. A cached one is refused late, by the kernel's dirty pages.
 class TemporaryFile final : public LocalFile {
  public:
+  static constexpr uint64_t kMinFreeBytesForCache = 256 * kMiB;
+
   TemporaryFile(Scheduler& scheduler, const LocalSpace& space, const LossHandler& on_loss)
       : LocalFile(scheduler, space.get_blocks(), on_loss), space_(space) {}
 
-  [[nodiscard]] bool needs_direct_writes() const override { return true; }
+  [[nodiscard]] bool needs_direct_writes() const override {
+    return !space_.has_room(kMinFreeBytesForCache);
+  }
+  [[nodiscard]] bool exceeds_quota() const override {
+    return has_grown_beyond_quota_ && !space_.has_room(0);
+  }
   [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override {
     return check_quota(space_, offset, bytes);
   }
 
  private:
+  void change_block_count(BlockNumber old_count, BlockNumber new_count) override;
+
   const LocalSpace& space_;
+  bool has_grown_beyond_quota_ = false;  // At its last change of size.
 };
 
 // A file of SavedFiles. A write fails at once if its result could not be saved.

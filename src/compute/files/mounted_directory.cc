@@ -45,14 +45,22 @@ Result<std::vector<StartupFile>> take_startup_files(const fs::path& directory) {
                     error.message());
 }
 
-// The postgresql.conf of a compute's base backup already has the directive.
-void include_size_limit_settings(std::vector<StartupFile>& files) {
+// Settings of the user override the defaults, but not the size limit. The postgresql.conf of a
+// compute's base backup already has the directives.
+void include_generated_settings(std::vector<StartupFile>& files) {
   const auto file = std::ranges::find(files, "postgresql.conf", &StartupFile::path);
   if (file == files.end() || !file->content) return;
-  const std::string directive = fmt::format("include_if_exists '{}'\n", SizeLimitSettings::kPath);
-  if (const std::string text(to_text(*file->content)); !text.ends_with(directive)) {
-    file->content = Buffer::copy_from(to_bytes(text + "\n" + directive));
-  }
+  const auto format_directive = [](std::string_view path) {
+    return fmt::format("include_if_exists '{}'\n", path);
+  };
+  std::string text(to_text(*file->content));
+  if (const std::string directive = format_directive(kDefaultSettingsPath);
+      !text.starts_with(directive))
+    text.insert(0, directive);
+  if (const std::string directive = format_directive(SizeLimitSettings::kPath);
+      !text.ends_with(directive))
+    text += "\n" + directive;
+  file->content = Buffer::copy_from(to_bytes(text));
 }
 
 }  // namespace
@@ -124,9 +132,11 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
       auto files,
       co_await run_offloaded(context_.runtime, std::bind_front(take_startup_files, startup_path)));
   files.push_back({std::string(postgres::kControlFilePath), control_file_});
-  include_size_limit_settings(files);
+  include_generated_settings(files);
   tree_.add_file(SizeLimitSettings::kPath, size_limit_settings_);
   CO_ASSIGN_OR_RETURN(const auto control, postgres::parse_control_file(control_file_));
+  files.push_back({std::string(kDefaultSettingsPath),
+                   Buffer::copy_from(to_bytes(format_default_settings(control.major_version)))});
   const auto settings = std::ranges::find(files, kAutomaticSettingsPath, &StartupFile::path);
   CHECK(settings != files.end() && settings->content);
   std::string text(to_text(*settings->content));
