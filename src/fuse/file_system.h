@@ -98,9 +98,10 @@ class FileSystem {
   // flags are those of renameat2(2).
   virtual Task<Reply<>> rename_entry(EntryName old_name, EntryName new_name, unsigned flags) = 0;
 
-  // precedes_io is true if the kernel refreshes its attributes within a read, a write or a seek,
-  // which an error then fails.
-  virtual Task<Reply<Attributes>> get_attributes(NodeId node_id, bool precedes_io) = 0;
+  // io_caller_id is present if the kernel refreshes its attributes within a read, a write or a seek
+  // of that process, which an error then fails.
+  virtual Task<Reply<Attributes>> get_attributes(NodeId node_id,
+                                                 std::optional<pid_t> io_caller_id) = 0;
   virtual Task<Reply<Attributes>> set_attributes(NodeId node_id, AttributeChange change) = 0;
   virtual Task<Reply<std::string>> read_link(NodeId node_id) = 0;
   virtual Task<Reply<>> open_directory(NodeId /*node_id*/) { co_return Reply<>(); }

@@ -27,7 +27,7 @@ class OverlayFileSystem final : public fuse::FileSystem {
   void release_references(NodeId node_id, uint64_t reference_count) override;
   Operation<> remove_entry(EntryName name) override;
   Operation<> rename_entry(EntryName old_name, EntryName new_name, unsigned flags) override;
-  Operation<Attributes> get_attributes(NodeId node_id, bool precedes_io) override;
+  Operation<Attributes> get_attributes(NodeId node_id, std::optional<pid_t> io_caller_id) override;
   Operation<Attributes> set_attributes(NodeId node_id, fuse::AttributeChange change) override;
   Operation<std::string> read_link(NodeId node_id) override;
   Operation<> open_directory(NodeId node_id) override;

@@ -131,7 +131,6 @@ def test_unlogged_table_with_a_cancelled_reindex_moves_after_a_restart(
     check_each_successor(cluster, start_compute, scratch_directory, check_server)
 
 
-@open_bug("bug-index-beyond-quota-fails-other-sessions")
 def test_reads_succeed_after_a_concurrent_index_build_beyond_the_quota(
     create_database, start_compute
 ):

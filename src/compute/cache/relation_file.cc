@@ -39,8 +39,16 @@ bool RelationFile::needs_direct_writes() const {
 bool RelationFile::exceeds_quota() const {
   // A logged relation can have a few empty pages that are in no record.
   constexpr size_t kMinBuildPageCount = 64;
-  return (is_unlogged_ || not_logged_count_ >= kMinBuildPageCount) &&
+  return (is_unlogged_ || (not_logged_count_ >= kMinBuildPageCount && !has_refused_build_)) &&
          !cache_.get_context().local_space.has_room(0);
+}
+
+// Any process must be able to write the buffers that a build has left. One error ends the build.
+bool RelationFile::refuse_cached_io(pid_t caller_id) {
+  if (!exceeds_quota()) return false;
+  if (is_unlogged_) return true;
+  has_refused_build_ = caller_id == creator_id_;
+  return has_refused_build_;
 }
 
 Reply<> RelationFile::check_write(uint64_t offset, ByteSpan bytes) const {

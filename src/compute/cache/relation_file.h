@@ -20,9 +20,11 @@ class RelationFile final : public MutableContent,
 
   // Keeps the pages of later writes within the quota instead of the cache.
   void mark_unlogged() { is_unlogged_ = true; }
+  void set_creator_id(pid_t process_id) { creator_id_ = process_id; }
 
   [[nodiscard]] bool needs_direct_writes() const override;
   [[nodiscard]] bool exceeds_quota() const override;
+  [[nodiscard]] bool refuse_cached_io(pid_t caller_id) override;
   [[nodiscard]] Reply<> check_write(uint64_t offset, ByteSpan bytes) const override;
   // Like read_bytes, but each whole page has a valid checksum. Needs data checksums.
   Task<Reply<std::vector<Buffer>>> read_for_copy(uint64_t offset, size_t byte_count);
@@ -63,6 +65,8 @@ class RelationFile final : public MutableContent,
   const postgres::ForkSegment segment_;
   Lsn truncation_bound_;
   bool is_unlogged_ = false;
+  pid_t creator_id_ = -1;
+  bool has_refused_build_ = false;
   size_t not_logged_count_ = 0;  // Of residuals with that cause.
   uint64_t write_count_ = 0;
   std::map<BlockNumber, CacheEntry> entries_;

@@ -266,9 +266,9 @@ std::vector<NodeId> DataDirectory::list_files_over_quota() const {
 }
 
 // A writeback cannot be refused without losing it, so this is how a cached write gets ENOSPC.
-Task<Reply<Attributes>> DataDirectory::get_attributes(NodeId node_id, bool precedes_io) {
+Task<Reply<Attributes>> DataDirectory::get_attributes(NodeId node_id, std::optional<pid_t> io_caller_id) {
   const Node& node = tree_.get_node(node_id);
-  if (precedes_io && !node.bypasses_kernel_cache && node.content && node.content->exceeds_quota()) {
+  if (io_caller_id && !node.bypasses_kernel_cache && node.content && node.content->refuse_cached_io(*io_caller_id)) {
     get_metrics().quota_refusals.Increment();
     co_return ErrorReply(std::errc::no_space_on_device);
   }
@@ -357,8 +357,10 @@ Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags
   }
   // Cached and direct access to one file are not coherent. A close writes back the cached pages.
   const CacheContext& context = parts_.cache.get_context();
-  const bool is_copy = (flags & O_ACCMODE) == O_RDONLY && context.has_checksums() &&
-                       dynamic_cast<RelationFile*>(node.content.get()) != nullptr;
+  auto* const relation = dynamic_cast<RelationFile*>(node.content.get());
+  if (relation != nullptr && (flags & O_CREAT) != 0) relation->set_creator_id(caller_id);
+  const bool is_copy =
+      relation != nullptr && (flags & O_ACCMODE) == O_RDONLY && context.has_checksums();
   if (is_copy && node.open_count != 0 && !node.bypasses_kernel_cache &&
       !co_await context.write_back_file(node.path) && node.link_count != 0) {
     co_return ErrorReply(std::errc::io_error);

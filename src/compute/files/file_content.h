@@ -23,6 +23,8 @@ class FileContent {
   [[nodiscard]] virtual bool needs_direct_writes() const = 0;
   // Returns true if the file has exceeded the quota with writes that could not be refused.
   [[nodiscard]] virtual bool exceeds_quota() const { return false; }
+  // Returns true if a cached read, write or seek of caller_id must fail because of the quota.
+  [[nodiscard]] virtual bool refuse_cached_io(pid_t /*caller_id*/) { return exceeds_quota(); }
 
   Task<Reply<std::vector<Buffer>>> read_bytes(uint64_t offset, size_t byte_count);
   virtual Task<Reply<>> write_bytes(uint64_t offset, Buffer bytes) = 0;
