@@ -1,6 +1,7 @@
-"""Compares a compute with stock PostgreSQL, alone and with `ANY 1` of two synchronous standbys.
+"""Compares a compute with stock PostgreSQL: alone, with a synchronous standby, and with a quorum.
 
 Usage: python3 -m bench.compute_speed [--directory DIR] [--scale 67] [--seconds 10] [--runs 3]
+PAGESTORE_POSTGRES_BIN selects the version of PostgreSQL. Data checksums have its default.
 The cluster or the standbys have one half of the CPUs, and the primary and pgbench the other.
 A scale of 67 is a database of 1 GB. Everything syncs to DIR's disk.
 """
@@ -20,14 +21,13 @@ from pathlib import Path
 from typing import Any
 
 from bench.compute_failover import BULK_TABLE_DEFINITION, format_bulk_insert, read_transactions
+from bench.compute_statements import Figures, measure_statements
 from bench.mount_speed import SERVER_OPTIONS, evict_cached_files
 from bench.synchronous_standby import create_directory
 from tests.support import postgres
 from tests.support.cluster import Cluster, wait_until
 from tests.support.compute import Compute, Session
 from tests.support.postgres import PostgresServer
-
-Figures = dict[str, float]
 
 CPUS = sorted(os.sched_getaffinity(0))
 PRIMARY_CPUS, STORAGE_CPUS = CPUS[: len(CPUS) // 2], CPUS[len(CPUS) // 2 :]
@@ -111,6 +111,11 @@ def measure_random_updates(conninfo: str, options: argparse.Namespace) -> Figure
     return {"random_update_32_tps": update_count // options.seconds}
 
 
+def measure_transactions(conninfo: str, directory: Path, options: argparse.Namespace) -> Figures:
+    figures = measure_pgbench(conninfo, directory, options.seconds)
+    return figures | measure_random_updates(conninfo, options)
+
+
 def measure_replica_lag(conninfo: str, replica_conninfo: str, seconds: int) -> Figures:
     """Times the interval from a commit's response until a query of the replica returns its row."""
     primary, replica = Session(conninfo), Session(replica_conninfo)
@@ -157,7 +162,8 @@ def measure_compute(directory: Path, options: argparse.Namespace) -> Figures:
         cluster = stack.enter_context(Cluster(directory / "cluster"))
         with use_storage_cpus():
             cluster.start()
-        cluster.run("database", "create", "db", "--shards=8", "--initdb", "--", "--auth=trust")
+        creation = ["--shards=8", "--initdb", f"--bin-directory={postgres.BIN_DIRECTORY}"]
+        cluster.run("database", "create", "db", *creation, "--", "--auth=trust")
 
         def start_compute(name: str, cache_mib: int, *arguments: str) -> Compute:
             compute = stack.enter_context(Compute(cluster, "db", directory / name))
@@ -167,6 +173,15 @@ def measure_compute(directory: Path, options: argparse.Namespace) -> Figures:
         compute = start_compute("loader", 2 * database_mib)
         load_tables(compute.conninfo, options)
         os.sync()
+        if options.workload == "statements":
+
+            def restart_compute() -> None:
+                compute.stop()
+                compute.start(cache_mib=2 * database_mib)
+
+            return measure_statements(compute.conninfo, restart_compute)
+        if options.workload == "transactions":
+            return measure_transactions(compute.conninfo, directory, options)
         kill_time = time.monotonic()
         compute.kill()
         compute = start_compute("large_cache", 2 * database_mib)
@@ -175,8 +190,7 @@ def measure_compute(directory: Path, options: argparse.Namespace) -> Figures:
         figures |= measure_cold_scan(compute.conninfo, options.scale)
         os.sync()
         figures |= measure_cache_miss(compute)
-        figures |= measure_pgbench(compute.conninfo, directory, options.seconds)
-        figures |= measure_random_updates(compute.conninfo, options)
+        figures |= measure_transactions(compute.conninfo, directory, options)
         compute.run_sql("checkpoint")
         replica = start_compute("replica", 2 * database_mib, "--read-only")
         figures |= measure_replica_lag(compute.conninfo, replica.conninfo, options.seconds)
@@ -189,7 +203,10 @@ def measure_compute(directory: Path, options: argparse.Namespace) -> Figures:
 
 def measure_stock(directory: Path, options: argparse.Namespace, standby_count: int) -> Figures:
     with ExitStack() as stack:
-        primary = stack.enter_context(PostgresServer.initialize(directory / "primary", {}))
+        initdb_options = ["--data-checksums"] if postgres.get_major_version() >= 18 else []
+        primary = stack.enter_context(
+            PostgresServer.initialize(directory / "primary", {}, initdb_options)
+        )
         primary.start(*STOCK_OPTIONS)
         load_tables(primary.conninfo, options)
         for name in (f"standby_{index}" for index in range(standby_count)):
@@ -204,10 +221,19 @@ def measure_stock(directory: Path, options: argparse.Namespace, standby_count: i
         query = "select count(*) from pg_stat_replication where sync_state = 'quorum'"
         wait_until(lambda: int(primary.run_sql(query)) == standby_count, "the quorum is complete")
         os.sync()
+        if options.workload == "statements":
+
+            def restart_primary() -> None:
+                primary.stop()
+                primary.start(*STOCK_OPTIONS)
+                wait_until(lambda: int(primary.run_sql(query)) == standby_count, "it has standbys")
+
+            return measure_statements(primary.conninfo, restart_primary)
+        if options.workload == "transactions":
+            return measure_transactions(primary.conninfo, directory, options)
         evict_cached_files(primary.data_directory)
         figures = measure_cold_scan(primary.conninfo, options.scale)
-        figures |= measure_pgbench(primary.conninfo, directory, options.seconds)
-        figures |= measure_random_updates(primary.conninfo, options)
+        figures |= measure_transactions(primary.conninfo, directory, options)
         if standby_count:
             figures |= measure_replica_lag(primary.conninfo, standby.conninfo, options.seconds)
         figures |= measure_bulk_load(primary.conninfo, options.scale)
@@ -216,6 +242,7 @@ def measure_stock(directory: Path, options: argparse.Namespace, standby_count: i
 
 SYSTEMS: dict[str, Callable[[Path, argparse.Namespace], Figures]] = {
     "local": lambda directory, options: measure_stock(directory, options, standby_count=0),
+    "standby": lambda directory, options: measure_stock(directory, options, standby_count=1),
     "quorum": lambda directory, options: measure_stock(directory, options, standby_count=2),
     "compute": measure_compute,
 }
@@ -229,6 +256,12 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=10, help="Duration of each pgbench run")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
+    parser.add_argument(
+        "--workload",
+        choices=["default", "transactions", "statements"],
+        default="default",
+        help="default has the transactions, a restart, a cold scan, a replica and a bulk load",
+    )
     options = parser.parse_args()
     os.sched_setaffinity(0, PRIMARY_CPUS)
     report: dict[str, dict[str, list[float]]] = {}
