@@ -87,7 +87,8 @@ void release_references(fuse_req_t request, NodeId node_id, uint64_t reference_c
 }
 
 void get_attributes(fuse_req_t request, NodeId node_id, fuse_file_info* info) {
-  const auto io_caller_id = info != nullptr ? std::optional(fuse_req_ctx(request)->pid) : std::nullopt;
+  const auto io_caller_id =
+      info != nullptr ? std::optional(fuse_req_ctx(request)->pid) : std::nullopt;
   start_operation(request, get_file_system(request).get_attributes(node_id, io_caller_id),
                   send_attributes);
 }

@@ -20,22 +20,22 @@ Future<T> KernelCache::run_on_thread(std::function<T()> operation) {
   Future<T> future = promise->get_future();
   const auto job = jobs_->emplace(jobs_->end(), promise);
   // Waking the event loop needs its descriptors, so a second thread makes the system calls.
-  job->thread = std::jthread([this, job, operation = std::move(operation),
-                              weak_jobs = std::weak_ptr(jobs_),
-                              weak_promise = std::weak_ptr(promise)] {
-    T result{};
-    std::jthread([&] {
-      CHECK(::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0, "errno={}", errno);
-      result = operation();
-    }).join();
-    runtime_.post_from_any_thread([job, weak_jobs, weak_promise, result] {
-      const auto jobs = weak_jobs.lock();
-      if (jobs == nullptr) return;
-      const auto finished_promise = weak_promise.lock();
-      jobs->erase(job);
-      finished_promise->set_value(result);
-    });
-  });
+  job->thread =
+      std::jthread([this, job, operation = std::move(operation), weak_jobs = std::weak_ptr(jobs_),
+                    weak_promise = std::weak_ptr(promise)] {
+        T result{};
+        std::jthread([&] {
+          CHECK(::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0, "errno={}", errno);
+          result = operation();
+        }).join();
+        runtime_.post_from_any_thread([job, weak_jobs, weak_promise, result] {
+          const auto jobs = weak_jobs.lock();
+          if (jobs == nullptr) return;
+          const auto finished_promise = weak_promise.lock();
+          jobs->erase(job);
+          finished_promise->set_value(result);
+        });
+      });
   return future;
 }
 

@@ -250,7 +250,8 @@ Task<Reply<>> OverlayFileSystem::rename_entry(EntryName old_name, EntryName new_
   co_return reply;
 }
 
-Task<Reply<Attributes>> OverlayFileSystem::get_attributes(NodeId node_id, std::optional<pid_t> /*io_caller_id*/) {
+Task<Reply<Attributes>> OverlayFileSystem::get_attributes(NodeId node_id,
+                                                          std::optional<pid_t> /*io_caller_id*/) {
   Attributes attributes{};
   std::error_code error;
   if (const Handle file = find_open_file(*nodes_.get_node(node_id))) {

@@ -33,7 +33,7 @@ RelationFile::RelationFile(PageCache& cache, const postgres::ForkSegment& segmen
 // pages, and could join those of two versions, which fails the data checksum.
 bool RelationFile::needs_direct_writes() const {
   return is_unlogged_ ||
- (cache_.get_context().has_checksums() && segment_.fork_id.fork == Fork::kFsm);
+         (cache_.get_context().has_checksums() && segment_.fork_id.fork == Fork::kFsm);
 }
 
 bool RelationFile::exceeds_quota() const {
@@ -139,9 +139,9 @@ Task<Result<std::vector<Buffer>>> RelationFile::read_blocks(BlockNumber first_bl
   co_return pages;
 }
 
-// The kernel can have written back only one half of a page. PostgreSQL has then written it since the
-// backup's checkpoint, so an image in the backup's WAL replaces it.
-// The checksum of a written page protects nothing here, because the cache has its own.
+// The kernel can have written back only one half of a page. PostgreSQL has then written it since
+// the backup's checkpoint, so an image in the backup's WAL replaces it. The checksum of a written
+// page protects nothing here, because the cache has its own.
 Task<Reply<std::vector<Buffer>>> RelationFile::read_for_copy(uint64_t offset, size_t byte_count) {
   const uint64_t end_offset = std::min(offset + byte_count, size_ - size_ % kPageSize);
   if (offset >= end_offset) co_return std::vector<Buffer>();

@@ -15,8 +15,8 @@ using fuse::NodeId;
 namespace {
 
 // A read-only handle of a relation with data checksums. PostgreSQL opens relations for writing
-// unless it copies them. A copy also reads the pages that are dirty in shared buffers, whose version
-// in the store changes, so the kernel's cache could join the halves of two versions.
+// unless it copies them. A copy also reads the pages that are dirty in shared buffers, whose
+// version in the store changes, so the kernel's cache could join the halves of two versions.
 constexpr uint64_t kCopyHandle = 1;
 
 bool is_synced_read_only_path(std::string_view path) {
@@ -266,9 +266,11 @@ std::vector<NodeId> DataDirectory::list_files_over_quota() const {
 }
 
 // A writeback cannot be refused without losing it, so this is how a cached write gets ENOSPC.
-Task<Reply<Attributes>> DataDirectory::get_attributes(NodeId node_id, std::optional<pid_t> io_caller_id) {
+Task<Reply<Attributes>> DataDirectory::get_attributes(NodeId node_id,
+                                                      std::optional<pid_t> io_caller_id) {
   const Node& node = tree_.get_node(node_id);
-  if (io_caller_id && !node.bypasses_kernel_cache && node.content && node.content->refuse_cached_io(*io_caller_id)) {
+  if (io_caller_id && !node.bypasses_kernel_cache && node.content &&
+      node.content->refuse_cached_io(*io_caller_id)) {
     get_metrics().quota_refusals.Increment();
     co_return ErrorReply(std::errc::no_space_on_device);
   }

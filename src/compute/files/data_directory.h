@@ -46,7 +46,8 @@ class DataDirectory final : public fuse::FileSystem {
   Task<Reply<>> remove_entry(fuse::EntryName name) override;
   Task<Reply<>> rename_entry(fuse::EntryName old_name, fuse::EntryName new_name,
                              unsigned flags) override;
-  Task<Reply<fuse::Attributes>> get_attributes(fuse::NodeId node_id, std::optional<pid_t> io_caller_id) override;
+  Task<Reply<fuse::Attributes>> get_attributes(fuse::NodeId node_id,
+                                               std::optional<pid_t> io_caller_id) override;
   Task<Reply<fuse::Attributes>> set_attributes(fuse::NodeId node_id,
                                                fuse::AttributeChange change) override;
   Task<Reply<std::string>> read_link(fuse::NodeId node_id) override;

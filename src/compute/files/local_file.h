@@ -35,8 +35,8 @@ class LocalFile : public MutableContent {
   Semaphore load_mutex_;
 };
 
-// A temporary relation, or a file of a sort or a hash join. A direct write is refused exactly at the
-// quota, but costs a request. A cached one is refused late, by the kernel's dirty pages.
+// A temporary relation, or a file of a sort or a hash join. A direct write is refused exactly at
+// the quota, but costs a request. A cached one is refused late, by the kernel's dirty pages.
 class TemporaryFile final : public LocalFile {
  public:
   static constexpr uint64_t kMinFreeBytesForCache = 256 * kMiB;
