@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "admin/snapshot/restore_time.h"
 #include "cli/database_command.h"
 #include "cli/orphaned_directories.h"
 #include "cli/page_repairs.h"
@@ -72,6 +73,7 @@ class CommandHost final : public compute::ComputeHost {
     CO_ASSIGN_OR_RETURN(const uint64_t first_id, co_await read_first_unfinished_id(
                                                      *reader, content.state, content.state_forks));
     compute::StartupChanges changes{{first_id, get_unused_transaction_id(content.state)}};
+    CO_ASSIGN_OR_RETURN(changes.last_end_time, co_await find_latest_recent_time(*reader, first_id));
     unchecked_keys_.clear();
     ClassCatalogs catalogs;
     CO_ASSIGN_OR_RETURN(changes.page_repairs,

@@ -56,6 +56,7 @@ struct StartupState {
 struct StartupChanges {
   // The IDs that a restore skips, after the last that has ended or is prepared.
   TransactionIdRange skipped_ids;
+  postgres::Timestamp last_end_time;  // Of the last commit or abort.
   std::vector<postgres::PageRepair> page_repairs;
   std::vector<uint32_t> prepared_ids;             // Includes subtransactions.
   std::vector<DirectoryId> orphaned_directories;  // Of databases that pg_database lacks.

@@ -61,9 +61,9 @@ class PrimaryRole final : public Role {
       postgres::append_directory_drop(startup_wal_, directory);
     for (const ForkId& fork_id : changes.missing_init_forks)
       postgres::append_fork_creation(startup_wal_, fork_id);
-    append_aborts(startup_wal_, changes.skipped_ids);
+    append_aborts(startup_wal_, changes.skipped_ids, changes.last_end_time);
     for (const AbortedRelation& relation : changes.aborted_relations) {
-      append_relation_drop(startup_wal_, relation);
+      append_relation_drop(startup_wal_, relation, changes.last_end_time);
       if (startup_wal_.get_chunk_size() >= kRepairChunkSize)
         CO_RETURN_IF_ERROR(co_await append_startup_wal());
     }

@@ -33,10 +33,10 @@ void append_zero_pages(WalWriter& writer, const Slru& slru, uint8_t resource_man
 }
 
 template <typename Element>
-void append_abort(WalWriter& writer, uint32_t transaction_id, uint32_t section,
+void append_abort(WalWriter& writer, uint32_t transaction_id, Timestamp time, uint32_t section,
                   std::span<const Element> elements) {
   Bytes data;
-  append_fixed(data, int64_t{0});  // A timestamp at which no restore by time stops.
+  append_fixed(data, time.microseconds);
   append_fixed(data, section);
   append_fixed(data, static_cast<uint32_t>(elements.size()));
   for (const Element& element : elements) append_fixed(data, element);
@@ -48,11 +48,12 @@ void append_abort(WalWriter& writer, uint32_t transaction_id, uint32_t section,
 
 }  // namespace
 
-void append_relation_drop(WalWriter& writer, const AbortedRelation& aborted) {
-  append_abort<RelationId>(writer, aborted.transaction_id, kHasRelations, {&aborted.relation, 1});
+void append_relation_drop(WalWriter& writer, const AbortedRelation& aborted, Timestamp abort_time) {
+  append_abort<RelationId>(writer, aborted.transaction_id, abort_time, kHasRelations,
+                           {&aborted.relation, 1});
 }
 
-void append_aborts(WalWriter& writer, TransactionIdRange ids) {
+void append_aborts(WalWriter& writer, TransactionIdRange ids, Timestamp abort_time) {
   for (uint64_t next_id = ids.first_id; next_id < ids.end_id;) {
     std::vector<uint32_t> batch;
     for (; next_id < ids.end_id && batch.size() < kIdsPerRecord; ++next_id) {
@@ -62,7 +63,8 @@ void append_aborts(WalWriter& writer, TransactionIdRange ids) {
     append_zero_pages(writer, kTransactionSlru, kClogId, batch);
     if (writer.get_cursor().tracks_commit_timestamps)
       append_zero_pages(writer, kCommitTimestampSlru, kCommitTsId, batch);
-    append_abort<uint32_t>(writer, batch.front(), kHasSubtransactions, std::span(batch).subspan(1));
+    append_abort<uint32_t>(writer, batch.front(), abort_time, kHasSubtransactions,
+                           std::span(batch).subspan(1));
   }
 }
 

@@ -2,6 +2,7 @@
 // sees for a running transaction, and fails if they are too many. So the start aborts them.
 #pragma once
 
+#include "postgres/timestamp.h"
 #include "postgres/wal_writer.h"
 
 namespace pagestore::compute {
@@ -18,11 +19,16 @@ struct AbortedRelation {
   RelationId relation;
 };
 
+// Replicas report the time of each abort as pg_last_xact_replay_timestamp(). So abort_time is that
+// of an earlier commit or abort in the log, which also means that no restore by time stops there.
+
 // Appends an abort of the transaction that drops the relation. The transaction can have another.
-void append_relation_drop(postgres::WalWriter& writer, const AbortedRelation& aborted);
+void append_relation_drop(postgres::WalWriter& writer, const AbortedRelation& aborted,
+                          postgres::Timestamp abort_time);
 
 // Appends what a server logs if it assigns and aborts the IDs.
-void append_aborts(postgres::WalWriter& writer, TransactionIdRange ids);
+void append_aborts(postgres::WalWriter& writer, TransactionIdRange ids,
+                   postgres::Timestamp abort_time);
 
 // If the server enables track_commit_timestamp, a standby creates only the page of the next ID. The
 // skip separates that from the pages of the prepared transactions, so this appends their creation,

@@ -1,10 +1,9 @@
 """The functions with which operators measure the lag of a read replica."""
 
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.postgres import parse_lsn
 
 
-@open_bug("bug-replacement-resets-replay-timestamp")
 def test_replay_timestamp_survives_a_replacement_of_the_primary(create_database, start_compute):
     create_database()
     primary = start_compute(autovacuum="off")
@@ -19,6 +18,22 @@ def test_replay_timestamp_survives_a_replacement_of_the_primary(create_database,
     primary.run_sql("create table item (id int)")
     commit_time = read_replay_timestamp(primary)
     assert commit_time
+    for _ in range(2):
+        primary.stop()
+        primary = start_compute(autovacuum="off")
+        assert read_replay_timestamp(primary) == commit_time
+
+
+def test_restore_by_time_does_not_stop_at_the_aborts_of_a_start(
+    cluster, create_database, start_compute, tmp_path
+):
+    create_database()
+    primary = start_compute(autovacuum="off")
+    primary.run_sql("create table item (id int)")
+    [(time,)] = primary.run_sql("select clock_timestamp()::text")
     primary.stop()
-    replay_time = read_replay_timestamp(start_compute(autovacuum="off"))
-    check_promise(replay_time and replay_time >= commit_time, f"replay_time={replay_time}")
+    primary = start_compute(autovacuum="off")
+    [(start_lsn,)] = primary.run_sql("select pg_current_wal_flush_lsn()::text")
+    primary.run_sql("insert into item values (1)")
+    result = cluster.run_json("restore", "db", f"--time={time}", f"--output-directory={tmp_path}")
+    assert parse_lsn(result["lsn"]) >= parse_lsn(start_lsn)

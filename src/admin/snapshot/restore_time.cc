@@ -145,4 +145,21 @@ Task<Result<Timestamp>> find_latest_time(AdminSession& session, Database& databa
   co_return pages.latest_time;
 }
 
+Task<Result<Timestamp>> find_latest_recent_time(SnapshotReader& reader,
+                                                uint64_t end_transaction_id) {
+  constexpr uint64_t kRecentPageCount = 16;
+  const uint64_t end_block = (end_transaction_id - 1) / postgres::kTransactionsPerStatusPage + 1;
+  std::vector<PageKey> keys;
+  for (uint64_t block = end_block - std::min(end_block, kRecentPageCount); block < end_block;
+       ++block) {
+    keys.push_back(postgres::make_state_key(postgres::StateKind::kTransactionStatus,
+                                            block % StatusPageRange::kPageCount));
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<PageData> pages, co_await reader.get_pages(keys));
+  Timestamp latest_time;
+  for (const PageData& page : pages)
+    latest_time = std::max(latest_time, Timestamp{postgres::get_latest_end(page.bytes).timestamp});
+  co_return latest_time;
+}
+
 }  // namespace pagestore

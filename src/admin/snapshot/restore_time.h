@@ -1,7 +1,7 @@
 // Finds the LSN of a commit timestamp.
 #pragma once
 
-#include "admin/admin_session.h"
+#include "admin/snapshot/snapshot_reader.h"
 #include "postgres/timestamp.h"
 
 namespace pagestore {
@@ -23,5 +23,10 @@ Task<Result<std::optional<postgres::Timestamp>>> find_first_time(AdminSession& s
 // is none. The caller holds a lease at or below lsn.
 Task<Result<postgres::Timestamp>> find_latest_time(AdminSession& session, Database& database,
                                                    Lsn lsn);
+
+// The same for the 16 status pages, of 16,384 transactions each, that precede end_transaction_id.
+// Its high half is the epoch.
+Task<Result<postgres::Timestamp>> find_latest_recent_time(SnapshotReader& reader,
+                                                          uint64_t end_transaction_id);
 
 }  // namespace pagestore
