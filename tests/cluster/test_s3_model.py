@@ -112,18 +112,28 @@ def test_multipart_upload_is_visible_when_it_is_complete(store, tmp_path):
             assert store.send_request("PUT", f"{path}&partNumber={number}", part)[0] == 200
         return path
 
+    def list_uploads():
+        listing = ElementTree.fromstring(store.send_request("GET", "/bucket?prefix=a&uploads=")[1])
+        return [
+            f"/bucket/{upload.findtext('Key')}?uploadId={upload.findtext('UploadId')}"
+            for upload in listing.iter("Upload")
+        ]
+
     completion = "<CompleteMultipartUpload>{}</CompleteMultipartUpload>".format(
         "".join(f"<Part><PartNumber>{number}</PartNumber></Part>" for number in (1, 2))
     )
     path = upload_parts([bytes(MIB), b"the first part is too small"])
     assert store.send_request("POST", path, completion)[0] == 400
+    assert list_uploads() == [path]
     assert store.send_request("DELETE", path)[0] == 204
+    assert b"NoSuchUpload" in store.send_request("PUT", f"{path}&partNumber=1", "late")[1]
     assert list(tmp_path.iterdir()) == []
 
     parts = [random.Random(1).randbytes(5 * MIB), b"end"]
     path = upload_parts(parts)
     assert store.list_pages("") == [[]]
     assert store.send_request("POST", path, completion)[0] == 200
+    assert list_uploads() == []
     assert store.list_pages("") == [[("a", 5 * MIB + 3)]]
     assert store.send_request("GET", "/bucket/a") == (200, b"".join(parts))
     assert store.send_request("GET", "/bucket/a", None, {"Range": "bytes=-5"}) == (

@@ -18,6 +18,7 @@ constexpr uint32_t kMaxPartNumber = 10'000;
 constexpr const char* kCopySourceHeader = "x-amz-copy-source";
 // Clients only pass the ETag of a part back.
 constexpr const char* kEtag = "\"0\"";
+constexpr char kUploadIdSeparator = ' ';
 
 using XmlFields = std::initializer_list<std::pair<const char*, std::string>>;
 
@@ -43,6 +44,16 @@ std::string join_segments(const HttpServerRequest& request, size_t first_index) 
   return absl::StrJoin(request.segments.begin() + first_index, request.segments.end(), "/");
 }
 
+// Each unfinished upload has an empty object, outside all buckets.
+std::string make_upload_key(const std::string& key, const std::string& upload_id = "") {
+  return "_uploads/" + key + (upload_id.empty() ? "" : kUploadIdSeparator + upload_id);
+}
+
+std::string format_time(const ObjectEntry& entry) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(entry.unix_time_ms),
+                          absl::UTCTimeZone());
+}
+
 // A request that depends on one of these must not seem to succeed.
 bool has_unsupported_feature(const HttpServerRequest& request) {
   return request.query.contains("delimiter") || request.query.contains("versionId") ||
@@ -57,6 +68,7 @@ Operation find_operation(const HttpServerRequest& request, bool has_key) {
   if (has_unsupported_feature(request)) return Operation::kUnsupported;
   if (!has_key) {
     if (method == "GET" && request.query.contains("list-type")) return Operation::kList;
+    if (method == "GET" && request.query.contains("uploads")) return Operation::kListUploads;
     if (method == "POST" && request.query.contains("delete")) return Operation::kDeleteBatch;
   } else if (request.query.contains("uploadId")) {
     if (method == "PUT" && !is_copy) return Operation::kPutPart;
@@ -122,11 +134,35 @@ Result<HttpServerResponse> list_objects(ObjectTable& table, S3Request& request) 
     listing.append_child("NextContinuationToken").text() = entries.back().key.c_str();
   }
   for (const ObjectEntry& entry : entries) {
-    const std::string time = absl::FormatTime(
-        "%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(entry.unix_time_ms), absl::UTCTimeZone());
-    append_element(
-        listing, "Contents",
-        {{"Key", entry.key}, {"LastModified", time}, {"Size", std::to_string(entry.byte_count)}});
+    append_element(listing, "Contents",
+                   {{"Key", entry.key},
+                    {"LastModified", format_time(entry)},
+                    {"Size", std::to_string(entry.byte_count)}});
+  }
+  return make_xml_response(document);
+}
+
+Result<HttpServerResponse> list_uploads(ObjectTable& table, S3Request& request) {
+  const std::string prefix = make_upload_key(request.bucket_prefix);
+  std::map<std::string, std::string>& query = request.http.query;
+  const std::string start_key =
+      make_upload_key(request.bucket_prefix + query["key-marker"], query["upload-id-marker"]);
+  ASSIGN_OR_RETURN(std::vector<ObjectEntry> entries,
+                   table.list_objects(prefix + request.key, start_key, kMaxKeysPerRequest + 1));
+  const bool is_truncated = entries.size() > kMaxKeysPerRequest;
+  if (is_truncated) entries.pop_back();
+  pugi::xml_document document;
+  pugi::xml_node listing = append_element(document, "ListMultipartUploadsResult",
+                                          {{"IsTruncated", fmt::to_string(is_truncated)}});
+  for (const ObjectEntry& entry : entries) {
+    const size_t index = entry.key.rfind(kUploadIdSeparator);
+    const std::string key = entry.key.substr(prefix.size(), index - prefix.size());
+    const std::string id = entry.key.substr(index + 1);
+    append_element(listing, "Upload",
+                   {{"Key", key}, {"UploadId", id}, {"Initiated", format_time(entry)}});
+    if (!is_truncated || &entry != &entries.back()) continue;
+    listing.append_child("NextKeyMarker").text() = key.c_str();
+    listing.append_child("NextUploadIdMarker").text() = id.c_str();
   }
   return make_xml_response(document);
 }
@@ -173,6 +209,7 @@ Result<HttpServerResponse> complete_upload(ObjectTable& table, const std::string
     return make_s3_error(400, "InvalidPartOrder", "the part numbers are absent or not ascending");
   }
   RETURN_IF_ERROR(table.finish_upload(key, request.query.at("uploadId"), numbers));
+  RETURN_IF_ERROR(table.remove_object(make_upload_key(key, request.query.at("uploadId"))));
   return make_xml_response("CompleteMultipartUploadResult", {{"ETag", kEtag}});
 }
 
@@ -180,6 +217,13 @@ Result<HttpServerResponse> dispatch_operation(ObjectTable& table, S3Request& req
   HttpServerRequest& http = request.http;
   const std::string key = request.bucket_prefix + request.key;
   const uint64_t body_bytes = http.body.size();
+  if (const auto upload_id = http.query.find("uploadId"); upload_id != http.query.end()) {
+    const Result<ObjectRange> upload =
+        table.get_range(make_upload_key(key, upload_id->second), 0, 0);
+    if (!upload && upload.error().code == ErrorCode::kNotFound) {
+      return make_s3_error(404, "NoSuchUpload", upload_id->second);
+    }
+  }
   switch (request.operation) {
     case Operation::kGet:
       return get_object(table, key, http.get_header("range"));
@@ -202,8 +246,9 @@ Result<HttpServerResponse> dispatch_operation(ObjectTable& table, S3Request& req
       return delete_objects(table, request);
     case Operation::kCreateUpload: {
       std::random_device random;
-      return make_xml_response("InitiateMultipartUploadResult",
-                               {{"UploadId", fmt::format("{:08x}{:08x}", random(), random())}});
+      const std::string id = fmt::format("{:08x}{:08x}", random(), random());
+      RETURN_IF_ERROR(table.put_object(make_upload_key(key, id), "", 0));
+      return make_xml_response("InitiateMultipartUploadResult", {{"UploadId", id}});
     }
     case Operation::kPutPart: {
       const uint32_t number = parse_number<uint32_t>(http.query["partNumber"]).value_or(0);
@@ -218,7 +263,10 @@ Result<HttpServerResponse> dispatch_operation(ObjectTable& table, S3Request& req
       return complete_upload(table, key, http);
     case Operation::kAbortUpload:
       RETURN_IF_ERROR(table.finish_upload(key, http.query["uploadId"], {}));
+      RETURN_IF_ERROR(table.remove_object(make_upload_key(key, http.query["uploadId"])));
       return HttpServerResponse{.status = 204};
+    case Operation::kListUploads:
+      return list_uploads(table, request);
     case Operation::kUnsupported:
       break;
   }
@@ -232,7 +280,8 @@ S3Request::S3Request(HttpServerRequest request)
       bucket_prefix(http.segments.front() + "/"),
       key(join_segments(http, 1)),
       operation(find_operation(http, !key.empty())) {
-  if (operation == Operation::kList) key = http.query["prefix"];
+  if (operation == Operation::kList || operation == Operation::kListUploads)
+    key = http.query["prefix"];
 }
 
 HttpServerResponse run_operation(ObjectTable& table, S3Request request) {

@@ -18,12 +18,13 @@ enum class Operation : uint8_t {
   kPutPart,
   kCompleteUpload,
   kAbortUpload,
+  kListUploads,
   kUnsupported,
 };
-constexpr std::array<std::string_view, 12> kOperationNames{
+constexpr std::array<std::string_view, 13> kOperationNames{
     "get",          "head",         "list",          "put",      "copy",
     "delete",       "delete_batch", "create_upload", "put_part", "complete_upload",
-    "abort_upload", "unsupported"};
+    "abort_upload", "list_uploads", "unsupported"};
 
 struct S3Request {
   explicit S3Request(HttpServerRequest request);
