@@ -114,12 +114,22 @@ groups:
         expr: histogram_quantile(0.99, rate(pagestore_log_append_seconds_bucket[5m])) > 0.05
         for: 15m
         labels: {severity: warning}
-        annotations: {description: "The p99 is above 50 ms. Check the disks of the log servers."}
+        annotations: {description: "The p99 is above 50 ms. The status page names slowed writers. Otherwise check the disks of the log servers."}
       - alert: PagestoreWritersThrottled
         expr: rate(pagestore_log_throttled_seconds_total[5m]) > 0.1
         for: 10m
         labels: {severity: warning}
-        annotations: {description: "Shards lag. Split them, or add shard servers."}
+        annotations: {description: "The status page names the shards. Split them, or add shard servers."}
+      - alert: PagestoreComputeMissesSlow
+        expr: histogram_quantile(0.99, rate(pagestore_compute_miss_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {description: "The p99 is above 50 ms. Compare it with the read latency in `database show`."}
+      - alert: PagestoreComputeCommitsSlow
+        expr: histogram_quantile(0.99, rate(pagestore_compute_commit_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {description: "The p99 is above 100 ms. `database show` tells whether and why the writer is slowed."}
       - alert: PagestoreDatabaseUnreadable
         expr: pagestore_controller_unreadable_databases > 0
         labels: {severity: critical}

@@ -195,7 +195,7 @@ tests:
         alertname: PagestoreCommitsSlow
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {description: "The p99 is above 50 ms. Check the disks of the log servers."}
+            exp_annotations: {description: "The p99 is above 50 ms. The status page names slowed writers. Otherwise check the disks of the log servers."}
   - interval: 1m
     input_series:
       - {series: 'pagestore_log_throttled_seconds_total', values: 0+0x59 30+30x60}
@@ -205,7 +205,7 @@ tests:
         alertname: PagestoreWritersThrottled
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {description: "Shards lag. Split them, or add shard servers."}
+            exp_annotations: {description: "The status page names the shards. Split them, or add shard servers."}
   - interval: 1m
     input_series:
       - {series: 'pagestore_controller_unreadable_databases', values: 0+0x59 1+0x60}
@@ -318,3 +318,27 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, outcome: failed}
             exp_annotations: {description: "The backups of the metadata are outdated. Check that the store accepts writes."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_compute_miss_seconds_bucket{le="0.05"}', values: 0+100x59 5997+97x60}
+      - {series: 'pagestore_compute_miss_seconds_bucket{le="0.1"}', values: 0+100x120}
+      - {series: 'pagestore_compute_miss_seconds_bucket{le="+Inf"}', values: 0+100x120}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreComputeMissesSlow}
+      - eval_time: 90m
+        alertname: PagestoreComputeMissesSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "The p99 is above 50 ms. Compare it with the read latency in `database show`."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_compute_commit_seconds_bucket{le="0.1"}', values: 0+100x59 5997+97x60}
+      - {series: 'pagestore_compute_commit_seconds_bucket{le="0.25"}', values: 0+100x120}
+      - {series: 'pagestore_compute_commit_seconds_bucket{le="+Inf"}', values: 0+100x120}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreComputeCommitsSlow}
+      - eval_time: 90m
+        alertname: PagestoreComputeCommitsSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "The p99 is above 100 ms. `database show` tells whether and why the writer is slowed."}

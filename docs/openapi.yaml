@@ -10,7 +10,7 @@ paths:
   /v1/cluster:
     get:
       operationId: getCluster
-      summary: Counts, controllers, the load of shard servers, and recent splits
+      summary: Counts, controllers, the load of shard servers, slowed writers, and recent splits
       x-scopes: [monitor]
       responses:
         "200":
@@ -319,10 +319,11 @@ paths:
   /v1/activity:
     get:
       operationId: listActivity
-      summary: Load and lag of each shard; idle databases have a lag only if they are named
+      summary: Latencies, and the load and lag of each shard; idle databases have a lag only if they are named
       x-scopes: [read, write, admin, monitor]
       parameters:
         - $ref: "#/components/parameters/onlyDatabase"
+        - $ref: "#/components/parameters/onlyDatabaseId"
         - $ref: "#/components/parameters/search"
         - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/parentId"
@@ -340,6 +341,7 @@ paths:
       x-scopes: [read, write, admin, monitor]
       parameters:
         - $ref: "#/components/parameters/onlyDatabase"
+        - $ref: "#/components/parameters/onlyDatabaseId"
       responses:
         "200":
           description: Success
@@ -352,6 +354,7 @@ paths:
       x-scopes: [cluster-admin]
       parameters:
         - $ref: "#/components/parameters/onlyDatabase"
+        - $ref: "#/components/parameters/onlyDatabaseId"
       responses:
         "200":
           description: Success
@@ -387,7 +390,7 @@ components:
       required: true
       description: >-
         The present name. With `-`, the parameter or member `database` can give it instead, which a
-        client that normalizes paths needs for `.` and `..`
+        client that normalizes paths needs for `.` and `..`. So can `database_id`, which no rename affects
       schema: {type: string}
     shard: {name: shard, in: path, required: true, schema: {type: integer}}
     lsn: {name: lsn, in: query, required: true, schema: {$ref: "#/components/schemas/Lsn"}}
@@ -402,6 +405,11 @@ components:
       description: Skips the check for a live writer
       schema: {type: boolean, default: false}
     onlyDatabase: {name: database, in: query, description: Default all, schema: {type: string}}
+    onlyDatabaseId:
+      name: database_id
+      in: query
+      description: In place of database
+      schema: {type: integer, minimum: 1}
     search:
       name: search
       in: query
@@ -443,7 +451,7 @@ components:
       type: object
       additionalProperties: false
       required: [database_count, unavailable_database_count, shard_count, controllers,
-        shard_servers, splits]
+        shard_servers, splits, slowed_writer_count, slowed_writers]
       properties:
         database_count: {type: integer}
         unavailable_database_count:
@@ -453,6 +461,43 @@ components:
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         shard_servers: {type: array, items: {$ref: "#/components/schemas/ServerLoad"}}
         splits: {type: array, items: {$ref: "#/components/schemas/SplitState"}}
+        slowed_writer_count: {type: integer}
+        slowed_writers:
+          description: At most 100, those with a rate limit last
+          type: array
+          items: {$ref: "#/components/schemas/SlowedWriter"}
+    SlowedWriter:
+      type: object
+      additionalProperties: false
+      required: [name, id, commit_latency, writer_slowdown]
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        commit_latency: {$ref: "#/components/schemas/Latency"}
+        writer_slowdown: {$ref: "#/components/schemas/WriterSlowdown"}
+    Latency:
+      description: Of the last 5 to 10 s, at the servers. Null without requests, and before active version 9
+      type: [object, "null"]
+      additionalProperties: false
+      required: [count, p50_us, p99_us, max_pending_us]
+      properties:
+        count: {type: integer, description: Of the answered requests}
+        p50_us: {type: [integer, "null"]}
+        p99_us: {type: [integer, "null"]}
+        max_pending_us: {type: integer, description: The age of the oldest request without an answer}
+    WriterSlowdown:
+      description: Null unless the writer is slowed
+      type: [object, "null"]
+      additionalProperties: false
+      required: [cause, shard_id, max_log_bytes_per_second, duration_ms, description]
+      properties:
+        cause:
+          enum: [replication, journal_writes, journal_space, archive, shard_lag, shard_load,
+            shard_write_pressure, rate_limit, slow_commits, unknown]
+        shard_id: {type: [integer, "null"], description: For the three causes that concern a shard}
+        max_log_bytes_per_second: {type: [integer, "null"], description: For rate_limit}
+        duration_ms: {type: [integer, "null"], description: "Since the delays began; null for slow_commits"}
+        description: {type: string}
     Controller:
       type: object
       additionalProperties: false
@@ -547,6 +592,7 @@ components:
         time: {type: string, description: "In place of lsn, with a UTC offset, as for restore --time"}
         retention_seconds: {type: integer, description: "Default: that of the parent"}
         database: {type: string, description: "The parent, if the path has - in its place"}
+        database_id: {type: integer, minimum: 1, description: In place of database}
     NewName:
       type: object
       additionalProperties: false
@@ -565,8 +611,12 @@ components:
       type: object
       additionalProperties: false
       required: [name, id, commit_lsn, retention_lsn, consistent_lsn, is_importing, stripe_size,
-        validation, map_version, log, branch, shards, postgres_version]
+        validation, map_version, log, branch, shards, postgres_version, read_latency,
+        commit_latency, writer_slowdown]
       properties:
+        read_latency: {$ref: "#/components/schemas/Latency"}
+        commit_latency: {$ref: "#/components/schemas/Latency"}
+        writer_slowdown: {$ref: "#/components/schemas/WriterSlowdown"}
         name: {type: string}
         id: {type: integer}
         consistent_lsn:
@@ -737,8 +787,11 @@ components:
       type: object
       additionalProperties: false
       required: [name, has_utf8_name, id, is_log_reachable, commit_lsn, retention_lsn, log_leader,
-        branch, shards]
+        branch, shards, read_latency, commit_latency, writer_slowdown]
       properties:
+        read_latency: {$ref: "#/components/schemas/Latency"}
+        commit_latency: {$ref: "#/components/schemas/Latency"}
+        writer_slowdown: {$ref: "#/components/schemas/WriterSlowdown"}
         has_utf8_name: {type: boolean, description: "Otherwise name has U+FFFD for the invalid bytes"}
         is_log_reachable: {type: [boolean, "null"], description: "Null if the leader was not asked"}
         name: {type: string}

@@ -1,61 +1,44 @@
-# Slow databases
+# Showing why a database is slow
 
 ## Problem
 
-`fleet.toml` failed on a disk, and S3 requests for its 3,000 slow databases extrapolated to $14,000 a month. I counted the
-objects after a run with all 3,000 active databases and 3,000 idle ones. Every timer in the system was sized for a busy database:
+In a test of release 0.4.0, a writer's commits took 10 s while the status page said "Healthy" and showed no lag. The page checked only that servers answer. The nodes' histograms
+mix all databases of a worker, and `log_throttled_seconds_total` names neither a database nor a shard. With 30,000 databases, nobody could tell which one was slow, or why.
 
-1. **Archive.** The journal recycled its 256 MiB every 6 s. Each log with a tail above 16 KiB then wrote an object, on each of its
-   three replicas, because their journals advance in step. A log alone in its journal was never archived.
-2. **Flushes.** Each shard wrote a layer, a manifest and an etcd transaction every 60 to 120 s, for 30 KB. Idle shards did
-   too if they had not closed within 60 s: a whole preload had written 108,000 layers when I stopped it at 21,000 databases.
-3. **Rounds.** Each flush made the controller back up and collect the database within 30 s.
+## Where the figures come from
 
-On a directory store each object is a new file and two syncs, on the journals' disk.
-
-## Options
-
-| Option | Outcome |
+| Option | Why not |
 |---|---|
-| One object for the flushes or tails of many databases | Not built. It needs an index from databases to objects, collection across databases, and a rewrite for each deletion, and a database's prefix would no longer hold all of it. It would allow an archive lag of seconds |
-| Small layers inside the manifest | Not built: it saves half at most |
-| **Flush by the length of the log, archive by age** | Kept. No format changes |
+| Metrics with a label for each database | 30,000 databases with 2 histograms of 18 series are a million series, from each replica |
+| Fields in the workers' replies to the controller's pings | Every ping would carry them for every active database, although an operator rarely looks. The controller's one loop was 92% busy at the fleet's target |
+| Fields in `LogStatus` and `ShardStatus`, which the page already requests | `LogStatus` waits for a majority to confirm the leader, so it does not arrive when replication is the cause. `ShardStatus` opens an idle shard, and omits the reads of warm replicas |
+| **Two requests that a worker answers from memory** | Chosen. They cost nothing until someone asks, and the controller is not involved |
 
-- A shard flushes by age only when its log has crossed a multiple of 6 MiB. The offset depends on the database, so all its shards
-  flush together, and a fleet has its steady rate of flushes from the start. The price is a replay of up to 6 MiB after a failover.
-- Tails of up to 1 MiB are copied forward in the journal. The limit falls as copies accumulate.
-- The leader archives a quarter of the journal ahead of its cleaner, so followers find the entries archived.
-- A sweep archives each tail within 5 minutes. That costs 15 of the 95 requests below; 1 minute would cost 75.
-- A database whose log grew by less than 4 MiB gets a round every 5 minutes.
+The overview asks every log worker for its slowed writers, since the list of databases shows only 25 of them. A worker examines each of its logs for that, and yields after every 32.
 
-## Gains
+## The meter
 
-One simulated hour of 8 shards at 3 KB/s, with archiving by age in every row:
+- **A stalled request is in no histogram,** so the worst case would look idle. Each request is therefore in an intrusive list while it runs, and the report has the age of the oldest.
+  That needs no allocation, and an observer that outlives its meter finds itself unlinked.
+- Two intervals of 5 s rotate when a request ends, so there is no timer. The buckets grow by a factor of 2^(1/4), and only up to the slowest request.
+- Reads are counted for each database and worker, not for each shard. The shard ID in a request is unchecked when the measurement starts, so a client could create any number of meters.
+- The commit latency includes the delay of a rate limit, which `log_append_seconds` omits on purpose: the alert on that histogram is about the server, and this figure is about the user.
 
-| | PUT and LIST | All requests |
-|---|---|---|
-| Neither change | 1,400 | 5,130 |
-| Fewer rounds only | 1,160 | 3,354 |
-| Fewer flushes only | 99 | 208 |
-| Both | 95 | 200 |
+The cause and the shard come from [the admission of appends](append-admission.md). A writer that waits for each commit reaches none of its limits, even on a disk that takes seconds.
+So a commit p99 or a pending commit of 1 s counts as slowed too, with the cause `slow_commits`.
 
-Fewer rounds thus save little in the object store. They save etcd reads, and they postpone the first edit and route of each
-new database by 5 minutes, which is after the end of `fleet.toml`.
+## Tests
 
-The run with 6,000 databases, on a machine whose load average was above 100, so only the counts are comparable:
+The browser test provokes the rate limit and a shard with stalled flushes for real. For each consumer, the hook `fault.log.throttle.CAUSE` also makes the admission withhold its credit, because a full journal or a
+saturated loop cannot be held for seconds on a shared machine without a failover. The admission's own tests decide whether it finds the right cause.
 
-| | Before (79 s) | After (74 s) |
-|---|---|---|
-| Archive objects | 14,136 | 424 |
-| Layers | 17,826 | 1,677 |
-| Failed reads | 7,677 | 0 |
+## The open database
 
-The second run also had a journal of 1.5 GiB, which by itself makes the cleaner archive six times less often.
+The page selected its database by name. When another database took that name, the page switched to it, and a half-filled form would have branched it. A name now only selects the ID, which then replaces it in the URL,
+and the admin API takes `database_id` wherever it takes the parameter `database`.
 
-## Wrong guesses
+## What is left
 
-- I expected the generators to be most of the CPU. At 3% of the fleet they took 0.28 cores and the servers 2.6, mostly by
-  polling, and their profile was flat, so I left them unchanged. That extrapolates to 9 cores. On the busy machine they got
-  under 3 and sent seconds late, probably because the scheduler gave their one session the share of one process.
-- The first sweep ran every 5 s for ever, which a test of idle logs caught. It now waits for a journal write.
-- A larger retained journal left no room for copies below the threshold of pressure. Copies now count within it.
+- Nothing explains a slow *read*, such as a wait for replay, the device or the object store.
+- No alert names a database. Those of computes identify it by their instance.
+- The cost of the meter, two clock reads, a hash lookup and a logarithm for each read, has not been measured.

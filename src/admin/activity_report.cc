@@ -6,6 +6,7 @@
 
 #include "admin/controller_directory.h"
 #include "admin/database_operations.h"
+#include "admin/latency_report.h"
 #include "sharding/logical_shard.h"
 
 namespace pagestore {
@@ -125,6 +126,8 @@ Task<Result<Json>> describe_cluster(AdminSession session, MetadataStore& store) 
   }
   for (const SplitActivity& split : cluster.splits)
     document["splits"].push_back(describe_split(split));
+  CO_ASSIGN_OR_RETURN(const Json slowed_writers, co_await describe_slowed_writers(session));
+  document.update(slowed_writers);
   co_return document;
 }
 
@@ -140,16 +143,14 @@ Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bo
   const DatabaseRoute& route = activity.route;
   DatabaseProgress progress;
   const bool is_measured = measures_idle || activity.lacks_servers || !activity.shards.empty();
-  if (is_measured) {
-    progress = co_await measure_progress(session.endpoint, route);
-  }
+  if (is_measured) progress = co_await measure_progress(session.endpoint, route);
   Json shards = Json::array();
   const ShardMap logical_map = route.map.get_logical_map();
   for (const ShardInfo& shard : logical_map.shards) {
     if (is_listed_shard(route, shard))
       shards.push_back(describe_shard_activity(activity, progress, shard));
   }
-  co_return Json{
+  Json document{
       {"name", route.name},
       {"has_utf8_name", boost::locale::conv::utf_to_utf<char>(route.name) == route.name},
       {"id", route.database_id},
@@ -159,6 +160,9 @@ Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bo
       {"log_leader", route.log.leader_name},
       {"branch", describe_branch(route)},
       {"shards", shards}};
+  // A database whose writer is stalled looks idle to the controller.
+  document.update(co_await describe_latencies(session.endpoint, route));
+  co_return document;
 }
 
 }  // namespace pagestore

@@ -49,16 +49,35 @@ HttpServerResponse refuse_unknown_route(const HttpServerRequest& request) {
   return response;
 }
 
+Task<Status> open_database_by_id(DatabaseId database_id, ApiCall& call) {
+  CO_ASSIGN_OR_RETURN(const auto name,
+                      co_await fetch_database_name(call.session.client, database_id));
+  if (!name) co_return make_error(ErrorCode::kNotFound, "no database has the ID {}", database_id);
+  CO_ASSIGN_OR_RETURN(call.database,
+                      co_await call.session.client.open_database(*name, database_id));
+  co_return {};
+}
+
 // Opens the database of call, if it names one, and checks the route's scopes.
 Task<Status> authorize_call(const ApiRoute& route, const Identity& identity, ApiCall& call) {
   std::optional<std::string> name;
   if (call.path_values.contains("{database}")) name = call.path_values.at("{database}");
   // Clients remove the segments "." and ".." from a path, so "-" can stand for any name.
+  DatabaseId requested_id = DatabaseId::kNone;
   if (route.has_database_parameter || name == "-") {
+    call.input.read_integer("database_id", requested_id, 1, UINT64_MAX);
     call.input.read_parsed("database", name,
                            [](const std::string& text) { return Result<std::string>(text); });
   }
   call.has_cluster_token = identity.database_id == 0;
+  if (requested_id != DatabaseId::kNone) {
+    CO_RETURN_IF_ERROR(check_scope(identity, route.scopes, static_cast<uint64_t>(requested_id)));
+    if (name && name != "-") {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "database and database_id exclude each other");
+    }
+    co_return co_await open_database_by_id(requested_id, call);
+  }
   std::optional<std::string> present_name;
   if (name && !call.has_cluster_token) {
     CO_ASSIGN_OR_RETURN(present_name, co_await fetch_database_name(

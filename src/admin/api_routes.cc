@@ -124,7 +124,7 @@ Task<Result<Json>> handle_rename_database(ApiCall& call) {
 
 Task<Result<Json>> handle_get_database(ApiCall& call) {
   CO_RETURN_IF_ERROR(call.input.finish());
-  co_return co_await describe_database(*call.database);
+  co_return co_await describe_active_database(call.session.endpoint, *call.database);
 }
 
 Result<bool> parse_boolean(const std::string& text) {

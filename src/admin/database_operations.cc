@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/latency_report.h"
 #include "base/parse_number.h"
 #include "base/quote.h"
 #include "net/cluster_binding.h"
@@ -194,7 +195,7 @@ Task<Result<Json>> describe_database(Database& database) {
   for (const ShardInfo& shard : logical_map.shards) {
     if (is_listed_shard(route, shard)) shards.push_back(describe_shard(route, shard));
   }
-  co_return Json{
+  Json document{
       {"name", route.name},
       {"id", route.database_id},
       {"branch", describe_branch(route)},
@@ -212,6 +213,21 @@ Task<Result<Json>> describe_database(Database& database) {
         {"members", list_member_names(log.voters)},
         {"leaving_members", list_member_names(route.log.leaving_members)}}},
       {"shards", shards}};
+  document.update(describe_idle_latencies());
+  co_return document;
+}
+
+// The log's status needs a majority, which a slow log may not reach in time.
+Task<Result<Json>> describe_active_database(RpcEndpoint& endpoint, Database& database) {
+  Result<Json> document = co_await describe_database(database);
+  const Json latencies = co_await describe_latencies(endpoint, database.get_route());
+  if (document) {
+    document->update(latencies);
+  } else if (const Json& slowdown = latencies["writer_slowdown"]; !slowdown.is_null()) {
+    document.error().message +=
+        "; the writer is slowed: " + slowdown["description"].get<std::string>();
+  }
+  co_return document;
 }
 
 Task<Json> describe_replicas(AdminSession session, DatabaseRoute route) {

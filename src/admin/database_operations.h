@@ -19,7 +19,10 @@ Result<StripeHash> parse_stripe_hash(std::string_view text);
 
 // Returns null for a database that is no branch.
 [[nodiscard]] Json describe_branch(const DatabaseRoute& route);
+// Has the latencies of an idle database.
 Task<Result<Json>> describe_database(Database& database);
+// Also measures the latencies.
+Task<Result<Json>> describe_active_database(RpcEndpoint& endpoint, Database& database);
 [[nodiscard]] Json describe_validation(const Validation& validation,
                                        std::string_view database_name);
 // Asks every replica of every shard. One that does not answer has an "error".

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/database_operations.h"
+#include "admin/latency_report.h"
 #include "cli/database_command.h"
 #include "cli/import_base_backup.h"
 #include "cli/initdb.h"
@@ -46,8 +47,8 @@ std::string quote_shell_word(const std::string& text) {
 
 Task<Status> print_database(ClientContext& context, Database& database, bool shows_times,
                             std::string next_step = {}) {
-  CO_ASSIGN_OR_RETURN(Json document, co_await describe_database(database));
-  std::string note = describe_readability(document) + next_step;
+  CO_ASSIGN_OR_RETURN(Json document, co_await describe_active_database(context.endpoint, database));
+  std::string note = format_latencies(document) + describe_readability(document) + next_step;
   if (const DatabaseRoute& route = database.get_route(); route.parent_id != DatabaseId::kNone) {
     note += fmt::format("It has branched from the database with ID {} at LSN {}.\n",
                         route.parent_id, route.branch_lsn);

@@ -44,6 +44,10 @@ struct Metrics {
       get_counter("compute_quota_refusals_total", "Writes that failed with ENOSPC");
   Gauge& cache_bytes = get_gauge("compute_cache_bytes", "Usage of --cache-mib");
   Gauge& local_bytes = get_gauge("compute_local_bytes", "Usage of --local-data-mib");
+  mutable DurationHistogram miss_durations{"compute_miss_seconds",
+                                           "Time for which the read of a page waits for the store"};
+  mutable DurationHistogram commit_durations{"compute_commit_seconds",
+                                             "Time for which a sync of WAL waits for the log"};
   std::vector<ResidualMetrics> residuals;
 };
 

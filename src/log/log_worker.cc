@@ -54,7 +54,7 @@ class LogWorkerImpl final : public LogWorker {
                       RequestHandshakeRequest, FetchLogRequest, FetchPayloadRequest,
                       GetLogTrafficRequest>();
     register_handlers<CheckCandidateRequest, GetWalPositionRequest, ReadBackArchiveRequest>();
-    register_handlers<ReadLeaseRequest, ReadFindingRequest>();
+    register_handlers<ReadLeaseRequest, ReadFindingRequest, ListWriterActivityRequest>();
     register_reader_handlers<ReadLogRequest, AwaitLogRequest, ListRecordCursorsRequest>();
     register_handlers<AppendFindingRequest, SetFirstLogIndexRequest, CloseIdleLogRequest>();
     register_handlers<PrepareBranchRequest, GetRouteCopyRequest, ListSkippedDatabasesRequest>();
@@ -408,6 +408,23 @@ class LogWorkerImpl final : public LogWorker {
     }
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->change_map(std::move(request.change));
+  }
+
+  Task<Result<ListWriterActivityRequest::Response>> handle(ListWriterActivityRequest request) {
+    const bool selects_all = request.database_id == DatabaseId::kNone;
+    const auto ids = selects_all ? table_.get_database_ids() : std::vector{request.database_id};
+    ListWriterActivityRequest::Response response;
+    for (size_t index = 0; index < ids.size(); ++index) {
+      if ((index + 1) % kRoutesPerYield == 0) co_await yield_to_io(environment_.runtime);
+      const std::shared_ptr<Leader> leader = table_.find_leader(ids[index]);
+      if (!leader) continue;
+      WriterActivity activity = leader->get_writer_activity();
+      if (selects_all && !activity.is_slowed()) continue;
+      if (++response.writer_count <= ListWriterActivityRequest::kMaxListedCount) {
+        response.writers.push_back(std::move(activity));
+      }
+    }
+    co_return response;
   }
 
   Task<Result<LogStatus>> handle(GetLogStatusRequest request) {

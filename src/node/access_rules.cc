@@ -15,6 +15,7 @@
 #include "protocol/controller_messages.h"
 #include "protocol/deletion_messages.h"
 #include "protocol/import_messages.h"
+#include "protocol/latency_messages.h"
 #include "protocol/link_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/log_release_messages.h"
@@ -156,6 +157,8 @@ AccessRules create_rules() {
   add_rules<GetRetentionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
   add_rules<GetUsageRequest, GetLimitsRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<ListWriterActivityRequest, GetReadLatenciesRequest>(rules,
+                                                                {kRead, kWrite, kAdmin, kMonitor});
   add_rules<GetOriginRequest>(rules, {kWrite});
   add_rules<OrderedRequest<SetLimitsRequest>>(rules, {kClusterAdmin});
   add_rules<MergeShardsRequest>(rules, {kAdmin});

@@ -104,7 +104,8 @@ def test_alerts_select_only_exported_series(cluster):
     )
     follower.wait_for_failure("missing")
     series |= set(follower.read_metrics())
-    selectors = re.findall(r"(pagestore_\w+)(?:{(.*?)})?", ALERTS_PATH.read_text())
+    # tests/compute/test_lifecycle.py checks the selectors of a compute's series.
+    selectors = re.findall(r"(pagestore_(?!compute_)\w+)(?:{(.*?)})?", ALERTS_PATH.read_text())
     assert len(selectors) > 10
     for name, matchers in selectors:
         labels = re.findall(r'\w+="[^"]*"', matchers)

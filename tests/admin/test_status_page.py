@@ -13,7 +13,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
-from tests.support.admin_api import HttpClient, create_token
+from tests.support.admin_api import SPECIFICATION, HttpClient, create_token
 from tests.support.cluster import BUILD_DIRECTORY, wait_until
 
 MARKUP_NAME = "<img src=x onerror=alert(1)>&amp;#?/"
@@ -380,7 +380,7 @@ def test_split_and_parent_follow_a_renamed_database(cluster, api, browser, load_
 
     open_database_page(browser, api, "db")
     wait_for_text(browser, "#database .tiles", "Branch of former")
-    assert browser.find_elements(By.CSS_SELECTOR, ".tiles a[href='#database=former']")
+    assert browser.find_elements(By.CSS_SELECTOR, ".tiles a[href='#database_id=1']")
     own_api = HttpClient(api.address, create_token(cluster, "read", "--database=db"))
     assert "parent_name" not in own_api.call("GET", "/v1/activity", database="db")["databases"][0]
     cluster.run("database", "delete", "former", "--force")
@@ -504,3 +504,138 @@ def test_branch_without_the_object_store_is_not_reported_as_refused(
     objects.rename(cluster.directory / "objects")
     wait_for_health(browser, "Healthy")
     wait_for_row(browser, "#branches", lambda row: row[0] == "copy")
+
+
+def test_open_database_keeps_its_id_when_another_takes_its_name(
+    cluster, api, browser, load_database
+):
+    load_database(cluster)
+    field = open_database_page(browser, api, "db")
+    field.send_keys("copy")
+    cluster.run("database", "rename", "db", "former")
+    cluster.run("database", "create", "db", "--shards=1")
+    wait_for_text(browser, "#database h2", "/ former (ID 1)")
+    field.send_keys("\n")
+    wait_for_text(browser, "#database h2", "/ copy")
+    copy = cluster.show_database("copy")
+    assert copy["branch"]["parent_id"] == 1
+
+    cluster.run("database", "delete", "copy")
+    cluster.run("database", "create", "copy", "--shards=1")
+    wait_for_text(browser, "#error", f"no database has the ID {copy['id']}")
+    assert not field.is_displayed()
+
+
+def test_database_id_selects_only_what_the_token_may_see(cluster, api):
+    for name in ("a", "b"):
+        cluster.run("database", "create", name, "--shards=1")
+    own_api = HttpClient(api.address, create_token(cluster, "read", "--database=a"))
+    cluster.run("database", "rename", "a", "c")
+    assert own_api.call("GET", "/v1/activity", database_id=1)["databases"][0]["name"] == "c"
+    for database_id in (2, 3):
+        assert own_api.request("GET", "/v1/activity", database_id=database_id).status == 403
+    assert api.request("GET", "/v1/activity", database_id=3).status == 404
+    assert api.request("GET", "/v1/activity", database_id=2, database="c").status == 400
+
+
+DESCRIPTIONS_BY_CAUSE = {
+    "replication": "the log's followers are behind",
+    "journal_writes": "the disk of the log's leader is behind",
+    "journal_space": "the journal of the log's leader is full",
+    "archive": "uploads of the log to the object store are behind",
+    "shard_lag": "shard 2 lags behind the log",
+    "shard_load": "the worker of shard 2 is saturated",
+    "shard_write_pressure": "flushes or merges of shard 2 are behind",
+}
+
+
+def check_slowdown(cluster, api, browser, cause, description):
+    """The page is on the overview. Returns the document of the slowdown."""
+    wait_for_row(browser, "#slowed-writers", lambda row: row[:3] == ["shop", cause, description])
+    wait_for_health(browser, "Degraded", f'slowed writer: "shop" ({description})')
+    wait_until(
+        lambda: (
+            f"slowed: {description}." in cluster.run("database", "show", "shop").stdout.decode()
+        ),
+        "`database show` has the cause",
+    )
+
+    def find_slowdown():
+        slowdown = api.call("GET", "/v1/activity", database="shop")["databases"][0][
+            "writer_slowdown"
+        ]
+        return slowdown if slowdown and slowdown["cause"] == cause else None
+
+    return wait_until(find_slowdown, "the API has the cause")
+
+
+def test_page_shows_latencies_and_each_consumer_that_slows_a_writer(
+    start_cluster, browser, write_workload
+):
+    cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1", has_hooks=True)
+    api = HttpClient.connect(cluster)
+    cluster.activate_hook("fault.log.throttle")
+    cluster.start_command("bench", "--workload", write_workload(duration_seconds=900))
+    open_page(browser, api)
+    wait_for_row(browser, "#databases", lambda row: " / " in row[6] and " / " in row[7])
+    wait_for_health(browser, "Healthy")
+    # The cause must also appear for a database that is not on this page of the list.
+    browser.find_element(By.ID, "search").send_keys("other")
+    wait_for_text(browser, "#databases", "No database matches")
+
+    causes = SPECIFICATION["components"]["schemas"]["WriterSlowdown"]["properties"]["cause"]["enum"]
+    assert set(causes) - DESCRIPTIONS_BY_CAUSE.keys() == {"rate_limit", "slow_commits", "unknown"}
+    for cause, description in DESCRIPTIONS_BY_CAUSE.items():
+        with cluster.hold_at_hook(f"fault.log.throttle.{cause}"):
+            slowdown = check_slowdown(cluster, api, browser, cause, description)
+        assert slowdown["shard_id"] == (2 if "shard" in cause else None)
+
+    with cluster.hold_at_hook("fault.log.throttle.shard_lag"):
+        wait_for_row(browser, "#slowed-writers", lambda row: row[1] == "shard_lag")
+        click_link(browser, "#slowed-writers", "shop")
+        wait_for_row(browser, "#database", lambda row: row[:2] == ["2", "activeslows the writer"])
+        wait_for_health(browser, "slowed writer")
+        save_screenshot(browser, "slowed-database")
+    wait_for_health(browser, "Healthy")
+    assert browser.get_log("browser") == []
+
+
+def test_page_shows_the_rate_limit_of_a_slowed_writer(cluster, api, browser, write_workload):
+    workload = write_workload(duration_seconds=900)
+    text = workload.read_text().replace("log_mb_per_s = 0.5", "log_mb_per_s = 2")
+    workload.write_text(text + "max_unacknowledged_mib = 2\n")
+    cluster.start_command("bench", "--workload", workload)
+    open_page(browser, api)
+    wait_for_names(browser, lambda names: names == ["shop"])
+    cluster.run("database", "set-limits", "shop", "--log-rate-mib=1")
+    description = "the log is limited to 1048576 bytes/s"
+    slowdown = check_slowdown(cluster, api, browser, "rate_limit", description)
+    assert slowdown["max_log_bytes_per_second"] == 2**20
+    wait_for_row(browser, "#databases", lambda row: row[-1] == "slowed")
+    save_screenshot(browser, "slowed-overview")
+
+
+def test_page_names_the_shard_whose_flushes_are_stalled(start_cluster, browser, write_workload):
+    options = "--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=256"
+    cluster = start_cluster(*options, has_hooks=True)
+    api = HttpClient.connect(cluster)
+    workload = write_workload(duration_seconds=900)
+    text = workload.read_text().replace("shards = 4", "shards = 1").split("reads =")[0]
+    workload.write_text(text.replace("= 0.5", "= 10") + "max_unacknowledged_mib = 2\n")
+    open_page(browser, api)
+    with cluster.hold_at_hook("hold.storage.flush"):
+        cluster.start_command("bench", "--workload", workload)
+        wait_for_row(browser, "#slowed-writers", lambda row: "shard 1 " in row[2])
+
+
+def test_page_shows_slow_commits_that_no_limit_explains(start_cluster, browser, write_workload):
+    cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1", has_hooks=True)
+    api = HttpClient.connect(cluster)
+    cluster.activate_hook("fault.log.throttle")
+    cluster.start_command("bench", "--workload", write_workload(duration_seconds=900))
+    open_page(browser, api)
+    description = (
+        "commits take over 1 s, without a limit; check the disks and links of the log servers"
+    )
+    with cluster.hold_at_hook("fault.log.throttle.none"):
+        check_slowdown(cluster, api, browser, "slow_commits", description)

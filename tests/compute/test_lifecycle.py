@@ -229,10 +229,17 @@ def test_health_and_documented_metrics(create_database, start_compute):
     create_database()
     compute = start_compute()
     assert fetch_url(f"{compute.http_url}/health") == "ok\n"
+    compute.run_sql("create table t(id int)")
     text = fetch_url(f"{compute.http_url}/metrics")
     promtool = REPOSITORY_DIRECTORY / ".tools/bin/promtool"
     subprocess.run([promtool, "check", "metrics"], input=text, text=True, check=True)
     manual = (REPOSITORY_DIRECTORY / "deploy/metrics.md").read_text()
     section = manual.split("\n## Compute\n")[1].split("\n## ")[0]
-    documented = re.findall(r"^\| `(\w+)\S*` \| (counter|gauge) \|", section, re.MULTILINE)
+    documented = re.findall(
+        r"^\| `(\w+)\S*` \| (counter|gauge|histogram) \|", section, re.MULTILINE
+    )
     assert set(re.findall(r"# TYPE pagestore_compute_(\w+) (\w+)", text)) == set(documented)
+    for name in ("miss", "commit"):
+        assert re.search(rf"^pagestore_compute_{name}_seconds_count [1-9]", text, re.MULTILINE)
+    alerts = (REPOSITORY_DIRECTORY / "deploy/alerts.yml").read_text()
+    assert [name for name in re.findall(r"pagestore_compute_\w+", alerts) if name not in text] == []

@@ -47,6 +47,12 @@ export function formatCount(count) {
   return count?.toLocaleString("en-US") ?? null;
 }
 
+export function formatDuration(microseconds) {
+  if (microseconds === null || microseconds === undefined) return null;
+  const [value, unit] = microseconds < 1e6 ? [microseconds / 1e3, "ms"] : [microseconds / 1e6, "s"];
+  return `${Number(value.toPrecision(value < 100 ? 2 : 3))} ${unit}`;
+}
+
 export function formatBytes(byteCount, suffix = "") {
   if (byteCount === null || byteCount === undefined) return null;
   const units = ["B", "kB", "MB", "GB", "TB", "PB"];

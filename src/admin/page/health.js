@@ -4,9 +4,9 @@ const CHECK_LABELS = { etcd: "etcd", object_store: "the object store", leadershi
 const VISIBLE_NAME_COUNT = 5;
 
 // Returns no problem if names is empty.
-function describeNames(label, names, isPartial = false) {
+function describeNames(label, names, isPartial = false, count = names.length) {
   if (names.length === 0) return [];
-  const hiddenCount = names.length - VISIBLE_NAME_COUNT;
+  const hiddenCount = count - VISIBLE_NAME_COUNT;
   const suffix = hiddenCount > 0 ? ` and ${isPartial ? "at least " : ""}${hiddenCount} more` : "";
   return [`${label} ${names.slice(0, VISIBLE_NAME_COUNT).join(", ")}${suffix}`];
 }
@@ -28,6 +28,12 @@ export function listNodeProblems(cluster, servers) {
     ...describeNames("down:", nodes.filter((node) => !node.is_up).map((node) => node.name)),
     ...(count > 0 ? [`${count} of ${cluster.database_count} databases lack servers`] : []),
   ];
+}
+
+export function listWriterProblems(databases, count = databases.length) {
+  const names = databases.filter((database) => database.writer_slowdown)
+    .map((database) => `${JSON.stringify(database.name)} (${database.writer_slowdown.description})`);
+  return describeNames(count > 1 ? "slowed writers:" : "slowed writer:", names, false, count);
 }
 
 export function listDatabaseProblems(databases, quarantine, isPartial = false) {

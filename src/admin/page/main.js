@@ -1,6 +1,6 @@
 // Polls the admin API, and keeps the state of the page: token, search, paging and selected database.
 import { createElement, updateChildren } from "./elements.js";
-import { listDatabaseProblems, listFailedChecks, listNodeProblems } from "./health.js";
+import { listDatabaseProblems, listFailedChecks, listNodeProblems, listWriterProblems } from "./health.js";
 import * as views from "./views.js";
 
 const REFRESH_INTERVAL_MS = 2000;
@@ -24,7 +24,7 @@ let refreshNumber = 0;
 let refreshTimer;
 let updateTime = null;  // Of the data on the page, while it is shown as current.
 let controllers = [];  // As of the last update.
-let formDatabase = null;  // The database to which the content of the branch form applies.
+let formDatabase = null;  // The selection to which the content of the branch form applies.
 let formNeedsToken = false;  // The token may read that database, but not branch it.
 
 // A fragment is never sent to a server. The token leaves it at once, so that links can be shared.
@@ -59,6 +59,25 @@ function getTokenDatabase() {
   } catch {
     return null;
   }
+}
+
+// Returns the parameters that select the open database, or null. Another database can take a name, so
+// a name only selects the ID. A database's token is bound to its ID already.
+function getSelectedDatabase() {
+  const fragment = getFragment();
+  if (fragment.has("database_id")) return { database_id: Number(fragment.get("database_id")) };
+  const name = fragment.get("database") ?? getTokenDatabase();
+  return name === null ? null : { database: name };
+}
+
+const isSameSelection = (left, right) => JSON.stringify(left) === JSON.stringify(right);
+
+function selectById(id) {
+  const fragment = getFragment();
+  fragment.delete("database");
+  fragment.set("database_id", id);
+  history.replaceState(null, "", `#${fragment}`);
+  formDatabase = getSelectedDatabase();
 }
 
 // Sends a POST if requestBody is set.
@@ -122,19 +141,24 @@ async function loadOverview() {
     setContent("page-number", [`Page ${cursors.length}`]);
     setContent("totals", views.createTotals(cluster, nodes, quarantine));
     setContent("quarantine", views.createQuarantineSection(quarantine));
+    const { slowed_writers: writers, slowed_writer_count: writerCount } = cluster;
+    setContent("slowed-writers", views.createSlowedWriterSection(writers, writerCount));
     setContent("databases", views.createDatabaseTable(activity.databases, quarantine, listing));
     setContent("splits", views.createSplitTable(cluster.splits));
     setContent("nodes", views.createNodeTable(cluster, nodes));
     controllers = cluster.controllers;
     const isPartial = activity.databases.length < cluster.database_count;
-    return [...listNodeProblems(cluster, nodes), ...listDatabaseProblems(activity.databases, quarantine, isPartial)];
+    return [
+      ...listNodeProblems(cluster, nodes), ...listDatabaseProblems(activity.databases, quarantine, isPartial),
+      ...listWriterProblems(writers, writerCount),
+    ];
   };
 }
 
 async function loadDatabase(database) {
   const clusterPaths = getTokenDatabase() === null ? ["cluster", "nodes"] : [];
   const [activity, entries, cluster, servers] = await Promise.all([
-    ...["activity", "quarantine"].map((path) => fetchDocument(path, { database })),
+    ...["activity", "quarantine"].map((path) => fetchDocument(path, database)),
     ...clusterPaths.map((path) => fetchDocument(path)),
   ]);
   const cursor = getFragment().get("after") ?? "";
@@ -143,11 +167,13 @@ async function loadDatabase(database) {
     isFirstPage: cursor === "",
   };
   return () => {
+    if (cluster) selectById(activity.databases[0].id);
     setContent("database", views.createDatabaseView(activity.databases[0], entries, branches));
     controllers = cluster?.controllers ?? [];
     return [
       ...(cluster ? listNodeProblems(cluster, servers.nodes) : []),
       ...listDatabaseProblems(activity.databases, entries),
+      ...listWriterProblems(activity.databases),
     ];
   };
 }
@@ -209,8 +235,8 @@ async function refresh() {
   clearTimeout(refreshTimer);
   takeTokenFromUrl();
   const number = ++refreshNumber;
-  const database = getFragment().get("database") ?? getTokenDatabase();
-  if (database !== formDatabase) resetBranchForm(database);
+  const database = getSelectedDatabase();
+  if (!isSameSelection(database, formDatabase)) resetBranchForm(database);
   const checkRequest = fetchFailedChecks();
   checkRequest.then((checks) => {
     const lacksData = number === refreshNumber && updateTime === null && getElement("token-form").hidden;
@@ -219,7 +245,8 @@ async function refresh() {
   try {
     const draw = await (database === null ? loadOverview() : loadDatabase(database));
     const failedChecks = await checkRequest;
-    if (number !== refreshNumber) return;
+    // The fragment changes before the event that starts the next refresh.
+    if (number !== refreshNumber || !isSameSelection(database, getSelectedDatabase())) return;
     showCurrentHealth([...failedChecks.problems, ...draw()]);
     showView(database === null ? "overview" : "database");
     showError(null);
@@ -261,11 +288,12 @@ async function createBranch() {
   const database = formDatabase;
   getElement("create-branch").disabled = true;  // That also prevents a submission by Enter.
   setContent("branch-status", ["Creating the branch"]);
+  let branch;
   try {
-    await fetchDocument("databases/-/branches", {}, { database, name, ...(lsn && { lsn }), ...(time && { time }) });
+    branch = await fetchDocument("databases/-/branches", {}, { ...database, name, ...(lsn && { lsn }), ...(time && { time }) });
   } catch (error) {
-    const isSamePage = database === formDatabase;
-    const subject = isSamePage ? "branch" : `branch of ${database}`;
+    const isSamePage = isSameSelection(database, formDatabase);
+    const subject = isSamePage ? "branch" : `branch ${name}`;
     setContent("branch-status", [error.status === undefined
       ? `No answer (${error.message}). The ${subject} may still be created.`
       : `Cannot create the ${subject}: ${error.message}`]);
@@ -275,7 +303,7 @@ async function createBranch() {
   } finally {
     getElement("create-branch").disabled = false;
   }
-  location.hash = new URLSearchParams({ database: name });
+  location.hash = new URLSearchParams({ database_id: branch.id });
 }
 
 getElement("branch-form").addEventListener("submit", (event) => {

@@ -1,9 +1,11 @@
 // Converts the documents of the admin API to elements.
 import {
-  createBadge, createElement, createNote, createTable, createTile, formatBytes, formatCount,
+  createBadge, createElement, createNote, createTable, createTile, formatBytes, formatCount, formatDuration,
 } from "./elements.js";
 
 const HASH_COUNT = 2 ** 32;
+const VISIBLE_WRITER_COUNT = 10;
+const MIN_STALL_US = 1e6;
 const VISIBLE_NODE_COUNT = 20;
 const VISIBLE_QUARANTINE_COUNT = 5;
 // One read weighs as much as this many ingested bytes, as in the controller's default load.
@@ -17,6 +19,10 @@ const LOAD_COLUMNS = [
   ["Read attempts/s", "number", (row) => formatCount(row.reads_per_second)],
   ["Ingest", "number", (row) => formatBytes(row.ingested_bytes_per_second, "/s")],
 ];
+const LATENCY_COLUMNS = [
+  ["Read p50 / p99", "number", (database) => formatLatency(database.read_latency)],
+  ["Commit p50 / p99", "number", (database) => formatLatency(database.commit_latency)],
+];
 
 const sumField = (rows, field) => rows.reduce((sum, row) => sum + (row[field] ?? 0), 0);
 const computeLoad = (shard) =>
@@ -26,13 +32,22 @@ const isUnavailable = (shard) => shard.is_reachable === false;
 const escapeCharacter = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
 const parseHashRange = (shard) => shard.hash_range.split("-").map((text) => parseInt(text, 16));
 
-// JSON replaces the bytes of a name that are not UTF-8, so no link can address that database.
+// A stalled request is in no quantile yet.
+function formatLatency(latency) {
+  if (!latency) return null;
+  const isStalled = latency.max_pending_us >= Math.max(MIN_STALL_US, latency.p99_us);
+  if (isStalled) return `pending for ${formatDuration(latency.max_pending_us)}`;
+  return latency.count > 0 ? `${formatDuration(latency.p50_us)} / ${formatDuration(latency.p99_us)}` : null;
+}
+
+// JSON replaces the bytes of a name that are not UTF-8, so only an ID can address that database.
 function createDatabaseLink(name, id, hasUtf8Name = !name.includes("\ufffd")) {
   const className = "database-name";
   const text = (/^\s|\s\s|\s$/.test(name) ? JSON.stringify(name) : name)
     .replace(/^\p{Default_Ignorable_Code_Point}+$/u, (match) => [...match].map(escapeCharacter).join(""));
-  if (!hasUtf8Name) return createElement("span", { className }, id ? `${text} (ID ${id})` : text);
-  return createElement("a", { className, href: `#${new URLSearchParams({ database: name })}` }, text);
+  if (!hasUtf8Name && !id) return createElement("span", { className }, text);
+  const href = `#${new URLSearchParams(id ? { database_id: id } : { database: name })}`;
+  return createElement("a", { className, href }, hasUtf8Name ? text : `${text} (ID ${id})`);
 }
 
 function createLongTable(id, columns, rows, visibleCount) {
@@ -105,6 +120,7 @@ function createDatabaseBadges(database) {
   const hasShard = (predicate) => database.shards.some(predicate);
   return [
     (hasShard(isUnavailable) || database.is_log_reachable === false) && createStateBadge("unavailable"),
+    database.writer_slowdown !== null && createBadge("slowed", "warning"),
     database.branch && createBadge("branch", ""),
     database.quarantined_ids.size > 0 && createBadge("quarantine", "bad"),
     hasShard((shard) => shard.state === "staged") && createBadge("splitting", "warning"),
@@ -147,6 +163,21 @@ export function createQuarantineSection(quarantine) {
     unreachable.length > 0 && createNote(`Unknown for ${unreachable.join(", ")}: no answer.`))];
 }
 
+export function createSlowedWriterSection(databases, count = databases.length) {
+  if (databases.length === 0) return [];
+  const columns = [
+    ["Database", "text", (database) => createDatabaseLink(database.name, database.id)],
+    ["Cause", "code", (database) => database.writer_slowdown.cause],
+    ["Explanation", "text", (database) => database.writer_slowdown.description],
+    ["For", "number", ({ writer_slowdown: { duration_ms: ms } }) => (ms === null ? null : formatDuration(1000 * ms))],
+    LATENCY_COLUMNS[1],
+  ];
+  return [createElement("section", { className: "warning" },
+    createElement("h2", {}, "Slowed writers"),
+    createLongTable("more-writers", columns, databases, VISIBLE_WRITER_COUNT),
+    count > databases.length && createNote(`${databases.length} of ${formatCount(count)} are listed.`))];
+}
+
 function describeEmptyListing({ search, order }) {
   if (order === "load") return `No ${search ? "matching " : ""}database is in use; this order omits idle ones.`;
   return search ? "No database matches." : "There is no database to list.";
@@ -162,10 +193,11 @@ export function createDatabaseTable(databases, quarantine, listing) {
       ["Hash ranges", "wide", (database) => createRangeBar(database, database.shards.filter(isUnsealed), false)],
       ...LOAD_COLUMNS,
       ["Lag", "number", (database) => formatBytes(database.lag_bytes)],
+      ...LATENCY_COLUMNS,
       ["", "", createDatabaseBadges],
     ], databases.map((database) => summarizeDatabase(database, quarantine))),
     createNote("Each segment is a shard: the stronger its blue, the more of the database's load it has. " +
-      "Lag is the committed WAL that the slowest shard has not ingested."),
+      "Lag is the committed WAL that the slowest shard has not ingested. Latencies are of the last 5 to 10 s."),
   ];
 }
 
@@ -213,6 +245,7 @@ function createShardTable(database) {
     ["State", "", (shard) => [
       createStateBadge(isUnavailable(shard) ? "unavailable" : shard.state),
       database.quarantined_ids.has(shard.id) && createBadge("quarantine", "bad"),
+      database.writer_slowdown?.shard_id === shard.id && createBadge("slows the writer", "warning"),
       shard.hot_stripe !== null && createBadge(`hot stripe ${shard.hot_stripe}`, "warning"),
     ]],
     ["Parent", "", (shard) => listParentIds(database, shard).join(", ") || null],
@@ -227,15 +260,15 @@ function createShardTable(database) {
   ], database.shards);
 }
 
-function describeParent({ parent_name: name }) {
+function describeParent({ parent_name: name, branch }) {
   if (name === undefined) return "Branch point";
-  return name === null ? "Branch of a deleted database" : ["Branch of ", createDatabaseLink(name)];
+  return name === null ? "Branch of a deleted database" : ["Branch of ", createDatabaseLink(name, branch.parent_id)];
 }
 
 // The fragment's `after` is the cursor of the page of branches.
-function createBranchSection(parentName, { databases, next_cursor: nextCursor, isFirstPage }) {
+function createBranchSection(parentId, { databases, next_cursor: nextCursor, isFirstPage }) {
   const createPageLink = (text, cursor) => createElement("a",
-    { href: `#${new URLSearchParams({ database: parentName, ...(cursor && { after: cursor }) })}` }, text);
+    { href: `#${new URLSearchParams({ database_id: parentId, ...(cursor && { after: cursor }) })}` }, text);
   return createElement("section", { id: "branches" },
     createElement("h2", {}, "Branches"),
     createTable([
@@ -250,14 +283,18 @@ function createBranchSection(parentName, { databases, next_cursor: nextCursor, i
 export function createDatabaseView(activity, quarantine, branches) {
   const database = summarizeDatabase(activity, quarantine);
   return [
-    createElement("h2", {}, branches ? [createElement("a", { href: "#" }, "Databases"), " / "] : null, database.name),
+    createElement("h2", {}, branches ? [createElement("a", { href: "#" }, "Databases"), " / "] : null, database.name,
+      createElement("span", { className: "muted" }, ` (ID ${database.id})`)),
     createElement("div", { className: "tiles" },
       createTile("Commit LSN", database.commit_lsn ?? "no answer", database.commit_lsn ? "" : "bad"),
       createTile("Retention LSN", database.retention_lsn),
       createTile("Log leader", database.log_leader),
-      ...(database.branch ? [createTile(describeParent(database), database.branch.lsn)] : []),
+      ...(database.branch ? [createTile(describeParent(database), database.branch.lsn)] : [])),
+    createElement("div", { className: "tiles" },
       ...LOAD_COLUMNS.map(([heading, , getContent]) => createTile(heading, getContent(database))),
-      createTile("Lag", formatBytes(database.lag_bytes) ?? "–")),
+      createTile("Lag", formatBytes(database.lag_bytes) ?? "–"),
+      ...LATENCY_COLUMNS.map(([heading, , getContent]) => createTile(heading, getContent(database) ?? "–"))),
+    ...createSlowedWriterSection([database].filter((row) => row.writer_slowdown)),
     ...createQuarantineSection(quarantine),
     createElement("section", {},
       createElement("h2", {}, "Hash ranges"),
@@ -268,6 +305,6 @@ export function createDatabaseView(activity, quarantine, branches) {
         "Outline: sealed, serves older LSNs. Red border: has quarantined pages.")),
     createElement("section", {}, createElement("h2", {}, "Shards"), createShardTable(database)),
     (branches?.databases.length > 0 || branches?.isFirstPage === false) &&
-      createBranchSection(database.name, branches),
+      createBranchSection(database.id, branches),
   ];
 }

@@ -168,7 +168,10 @@ Task<Result<Buffer>> RelationFile::read_entry(BlockNumber block, PageSource sour
     co_return co_await read_written_page(cache_.get_context(), key, std::move(source));
   if (const auto* fetch = std::get_if<FetchPtr>(&source)) {
     auto& [first_block, finished, pages] = **fetch;
-    if (!pages) co_await finished.wait();
+    if (!pages) {
+      const DurationObserver observer(get_metrics().miss_durations, cache_.get_context().scheduler);
+      co_await finished.wait();
+    }
     if (*pages) co_return (**pages)[key.block - first_block];
     if (is_transient(pages->error().code)) co_return Failure(pages->error());
   } else if (auto page = co_await BlockFile::read_block(std::get<BlockPtr>(source))) {

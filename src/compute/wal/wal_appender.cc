@@ -59,6 +59,7 @@ Task<> WalAppender::append_chunk(ParsedChunk chunk) {
 }
 
 Task<Status> WalAppender::sync_writes() {
+  const DurationObserver observer(get_metrics().commit_durations, scheduler_);
   if (status_ && acknowledged_lsn_ < sent_lsn_ && !is_defect_enabled(skips_wait_))
     co_await waiters_.wait(sent_lsn_);
   if (const auto record = parser_.find_incomplete_record(); record && status_) {

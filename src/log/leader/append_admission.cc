@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/quote.h"
+#include "base/test_hook.h"
 #include "log/replication/follower.h"
 
 namespace pagestore {
@@ -43,12 +44,26 @@ bool is_journal_cause(ThrottleCause cause) {
   return cause == ThrottleCause::kJournalWrites || cause == ThrottleCause::kJournalSpace;
 }
 
+// The hook fault.log.throttle.CAUSE delays each append for that cause, and "none" without one.
+std::optional<CreditDenial> find_planted_denial(TimePoint arrival_time, TimePoint now) {
+  for (int index = 0; index < static_cast<int>(ThrottleCause::kRateLimit); ++index) {
+    const auto cause = static_cast<ThrottleCause>(index);
+    const TimePoint end_time = arrival_time + (cause == ThrottleCause::kNone ? 1200ms : 100ms);
+    if (now < end_time &&
+        is_test_hook_active(fmt::format("fault.log.throttle.{}", get_cause_name(cause)))) {
+      return CreditDenial{cause, end_time, is_shard_cause(cause) ? ShardId{2} : ShardId::kNone};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 AppendAdmission::AppendAdmission(Replica& replica, Callback on_full_journal)
     : replica_(replica),
       environment_(replica.get_environment()),
-      on_full_journal_(std::move(on_full_journal)) {}
+      on_full_journal_(std::move(on_full_journal)),
+      has_planted_denials_(is_test_hook_active("fault.log.throttle")) {}
 
 Result<AppendAdmission::Credit> AppendAdmission::reserve_memory(size_t byte_count) {
   size_t& worker_bytes = environment_.waiting_append_bytes;
@@ -141,6 +156,9 @@ std::optional<CreditDenial> AppendAdmission::serve_waiters(Queue& queue, TimePoi
 std::optional<CreditDenial> AppendAdmission::find_denial(const Queue& queue, TimePoint arrival_time,
                                                          TimePoint now) {
   if (&queue == &control_queue_) return find_storage_denial(arrival_time, now);
+  if (is_defect_enabled(has_planted_denials_)) {
+    if (const auto denial = find_planted_denial(arrival_time, now)) return denial;
+  }
   if (credit_bytes_ >= kMaxCreditBatchCount * environment_.options.max_batch_bytes) {
     return CreditDenial{};
   }

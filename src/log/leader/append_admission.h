@@ -113,6 +113,7 @@ class AppendAdmission {
   Replica& replica_;
   LogEnvironment& environment_;
   Callback on_full_journal_;
+  const bool has_planted_denials_;
   std::optional<Error> stop_cause_;
 
   size_t memory_bytes_ = 0;

@@ -11,6 +11,7 @@
 #include "log/replication/follower_stream.h"
 #include "protocol/branch_messages.h"
 #include "protocol/import_messages.h"
+#include "protocol/latency_messages.h"
 #include "protocol/node_messages.h"
 #include "runtime/position_waiters.h"
 
@@ -41,6 +42,9 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] std::optional<LogActivity> poll_activity();
   [[nodiscard]] AppendAdmission& get_admission() { return admission_; }
   [[nodiscard]] WriterThrottle get_writer_throttle() const { return admission_.get_throttle(); }
+
+  // leader_activity.cc
+  [[nodiscard]] WriterActivity get_writer_activity() const;
 
   // leader_requests.cc
   // Without replaced_epoch, it replaces any writer. With channel, see OpenMarkedWriterRequest.
@@ -213,6 +217,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
   std::list<WaitingAppend*> waiting_appends_;  // Those that hold or await proposal_mutex_.
   AppendAdmission admission_{*replica_, [this] { probe_follower_space(); }};
+  LatencyMeter commit_latencies_{environment_.runtime};
   std::shared_ptr<StagedChunk> staged_chunk_;
   int bulk_revocation_count_ = 0;  // Since the last completed chunk.
   Timer staging_timer_{environment_.runtime};

@@ -146,6 +146,7 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
                                                      CompressedAppend compressed) {
   std::optional<DurationObserver<Runtime>> observer(std::in_place, append_durations,
                                                     environment_.runtime);
+  const LatencyMeter::Observer database_observer(commit_latencies_);
   trace_event(TraceEvent::kAppendReceived, request.entry.sequence);
   const size_t byte_count = count_content_bytes(request.entry.content);
   if (byte_count > kMaxAppendBytes) {

@@ -396,6 +396,13 @@ ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replic
   handle_keys(std::type_identity<ExplainRequest>());
   handlers_.handle_request<ListForksRequest>(tasks_,
                                              std::bind_front(&ReadService::list_forks, this));
+  handlers_.handle_request<GetReadLatenciesRequest>(
+      tasks_, std::bind_front(&ReadService::get_latencies, this));
+}
+
+Task<Result<RecentLatencies>> ReadService::get_latencies(GetReadLatenciesRequest request,
+                                                         RpcChannelPtr /*channel*/) {
+  co_return latencies_.get_latencies(request.database_id);
 }
 
 void ReadService::sample_channel(const RpcChannelPtr& channel) {
@@ -492,6 +499,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
                                                                 TimePoint deadline) {
   using Response = typename Request::Response;
   const DurationObserver observer(read_durations, context_.runtime);
+  const auto database_observer = latencies_.observe_read(request.target.database_id);
   constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
   trace_read(TraceEvent::kReadReceived, request);
   CO_RETURN_IF_ERROR(check_keys(request));

@@ -6,6 +6,7 @@
 #include "shard/replica_table.h"
 #include "shard/serving/read_canceller.h"
 #include "shard/serving/read_check.h"
+#include "shard/serving/read_latencies.h"
 #include "shard/serving/read_scheduler.h"
 #include "shard/serving/reply_limiter.h"
 
@@ -43,6 +44,8 @@ class ReadService {
   // outage, during which the shard can fail back.
   template <typename T>
   Task<Result<T>> run_while_attached(const ReadTarget& target, Task<Result<T>> read);
+  Task<Result<RecentLatencies>> get_latencies(GetReadLatenciesRequest request,
+                                              RpcChannelPtr channel);
   Task<Result<ListForksRequest::Response>> list_forks(ListForksRequest request,
                                                       RpcChannelPtr channel, TimePoint deadline);
 
@@ -58,6 +61,7 @@ class ReadService {
   bool (*is_under_memory_pressure_)();
   bool is_stopped_ = false;
   absl::flat_hash_map<const RpcChannel*, ChannelSample> sampled_channels_;
+  ReadLatencies latencies_{context_.runtime};
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;
 };
