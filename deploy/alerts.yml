@@ -139,6 +139,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {description: "Migrations have not helped. Add shard servers."}
+      - alert: PagestoreNoCapacityForZoneLoss
+        expr: pagestore_controller_loop_utilization_after_zone_loss > 0.7
+        for: 15m
+        labels: {severity: warning}
+        annotations: {description: "The other zones could not do the work of the largest one. Add servers of this role."}
       - alert: PagestoreSplitsAborted
         expr: increase(pagestore_controller_splits_total{outcome="aborted"}[1h]) > 0
         labels: {severity: warning}

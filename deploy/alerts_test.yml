@@ -342,3 +342,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {description: "The p99 is above 100 ms. `database show` tells whether and why the writer is slowed."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_loop_utilization_after_zone_loss{role="log-server"}', values: 0.7+0x59 0.8+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreNoCapacityForZoneLoss}
+      - eval_time: 90m
+        alertname: PagestoreNoCapacityForZoneLoss
+        exp_alerts:
+          - exp_labels: {severity: warning, role: log-server}
+            exp_annotations: {description: "The other zones could not do the work of the largest one. Add servers of this role."}
