@@ -1,34 +1,47 @@
-# A move-in lacks the commits of a source that has run again
+# A move-in lacked the commits of a source that had run again
 
-Found by a review of [the check of the shutdown checkpoint](bug-move-in-loses-commits.md), by a model. Open.
+Found by a review of [the check of the shutdown checkpoint](bug-move-in-loses-commits.md), by a model. Fixed in version 9.
 
-## How it shows
+## How it showed
 
-The source shuts down, and the log gets its shutdown checkpoint. The source starts again and commits while no follower runs. The first compute starts without those commits, and without an error.
-Nothing is checked at all if the last writer was a follower or `wal append` of 0.3.0, or a library.
+The source shut down, and the log got its shutdown checkpoint. The source started again, as after a reboot, and committed while no follower ran. The first compute started without those commits, and without an error.
+Nothing was checked at all after a library or `wal append`, or [after a recovery from the archive](bug-recovered-database-skips-move-in-checks.md).
 
-## Cause
+## The wrong proof
 
-The compute has no connection to the source, and the log is the same as after a complete move-in. Only a follower of this release marks a log as followed.
+This file once proved that no compute can detect it: the cluster's state is the same whether or not the source has run again. That is true, but the proof also assumed that the compute's arguments stay the same,
+and it rejected a required `pg_control` because that "refuses the documented move-in". The documented move-in was the bug. The fact exists only on the source, so the compute must take it as input.
 
-## Why no compute can detect it
+## Fix
 
-Take two runs with the same WAL up to the shutdown checkpoint. In one the source stays stopped. In the other it starts, commits and stops while no follower runs. Those steps send nothing to the cluster,
-so the cluster's state, the compute's arguments and everything that it can reach are equal, if the source is on another machine. The compute therefore starts in both runs or in neither, and the first is the documented move-in.
+The first compute of a database with a source needs `--source-directory`. Its `pg_control` must be that of a primary that has shut down, with the database's system identifier, and its checkpoint must be the log's last record.
+The LSN, timeline, time and next transaction ID are compared, because two histories can have a shutdown checkpoint at one LSN. The check precedes the fencing, and is repeated after it. `--replace-writer` accepts the loss.
 
-| Evidence | Objection |
+The option names a directory and not the file, because the same start [reads the unlogged tables](../unlogged-relations.md) there.
+
+## Where "no compute yet" is stored
+
+| Option | Outcome |
 |---|---|
-| A running follower as a witness | It cannot tell a stopped source from an unreachable one |
-| A connection to the source's address | The source is stopped again, and another server can have that address |
-| The source's `pg_control` or checkpoint LSN as a required argument | Refuses the documented move-in. It shows only the time at which it was copied, as does `wal append` of the stopped source's `pg_wal`, which the manual now advises as the last step |
+| Two marks among the log's compute files (release 0.4.0) | The archive lacks them, and only some writers set the one that the check read |
+| A flag in the database's record that the first compute clears | The first compute needs the controller and a backup. A delayed clearing races with a follower's setting, and the backup's flag can disagree with the archive's WAL |
+| A flag that is only ever set, with the log's timeline as the clearing (chosen) | The first compute already starts the database's own timeline, in the append that also fences. So the WAL itself shows whether a compute has taken over, and a later promotion of a standby leaves that timeline again |
 
-The same holds for a writer without a mark. A library or `wal append` stores WAL up to an end that its caller states, and a compute on such a log is the documented way to run a copy.
-A build that required the shutdown checkpoint of every import refused those copies, in both cases of `test_first_compute_of_an_import_leaves_the_timeline_of_the_source`, and still missed the restarted source. It was undone.
+`ImportState::source` is set by the creation of an import, or by the first `wal follow` or `wal append` on a branch or a database from `--initdb`. A branch does not inherit it.
+Every route has it, so a compute still starts without a controller. A recovery from the archive gives the database another own timeline, so it drops the flag if the archive ends on the former one.
 
-The missing commits stay on the source, and were never acknowledged by the cluster. The two histories [no longer share a timeline](bug-root-database-shares-timeline.md).
+Until version 9 is active, writers save the marks instead, and a compute treats either like the flag. The code that kept a follower's mark current across writers is gone.
+After the activation, the controller copies a mark into the record, in [its one pass over earlier imports](bug-earlier-imports-keep-secrets.md).
 
-**Second reading, by a model.** The proof holds for every compute that must accept the documented move-in.
+## What remains
 
-## Test
+`pg_control` shows the source as of its reading. A copy that precedes the source's last run passes if the log also lacks that run, and nothing keeps the source from starting after the move.
+A library that appends to a branch or to a database from `--initdb` sets no flag, because such a writer can be a compute itself.
 
-`test_compute_has_the_commits_of_a_source_that_has_run_again` in `tests/compute/test_move_in.py` is expected to fail.
+## Cost
+
+A compute on an import that is still in use needs a branch or `--replace-writer`. The first append of a follower to a branch needs the controller.
+
+## Tests
+
+`tests/compute/test_move_in.py` and `tests/compatibility/test_move_in_during_upgrade.py`.

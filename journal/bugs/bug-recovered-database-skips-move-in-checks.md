@@ -1,6 +1,6 @@
 # The first compute of a recovered database skips the checks of a move-in
 
-Partly fixed. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
+Fixed in version 9. Reproduced on real processes by [an independent test of the operator's tools](../independent-test-of-operations-4.md), by a model.
 
 ## How it shows
 
@@ -20,16 +20,16 @@ By reading, the second case also applies to a branch that follows a diverged sou
 
 A copy with a mark replaces its source too. So both checks apply once a follower has run since the recovery, and that of the configuration also after `wal append`. A branch that has received the source's WAL now needs `config_file` as well.
 
-## Open
+## Second fix
 
-Without an append since the recovery, the successor has no mark. The marks are in the log's state, which the archive lacks.
+Without an append since the recovery, the successor had no mark, because the marks were in the log's state, which the archive lacks.
 
-| Option | Why it was not built |
+| Option | Outcome |
 |---|---|
 | Require a shutdown checkpoint of every recovered database | Every compute would need `--replace-writer` after a recovery |
-| Infer a source from the timeline | A database from `--initdb`, or with computes of 0.3.0, has a source's timeline too |
-| Keep the marks in the metadata backup | It changes the backup's format and the start of a successor's log, and there was no time left to test that. Nothing shows that it cannot work |
+| Infer a source from the timeline alone | A database from `--initdb`, or with computes of 0.3.0, has a source's timeline too |
+| Keep the fact in the database's record, and so in its backup (chosen) | [The successor inherits it](bug-move-in-misses-restarted-source.md#where-no-compute-yet-is-stored), unless the archive ends on the timeline of a compute |
 
 ## Tests
 
-The last two of `tests/compute/test_recovered_source_guards.py`. `test_first_compute_has_all_commits_of_the_source` is the expected failure.
+`tests/compute/test_recovered_source_guards.py`.

@@ -19,7 +19,9 @@ and then removes both. That covers libraries and programs of 0.3.0 as writers.
 The first design kept the timeline if the log ended with a shutdown checkpoint. But a source can start again after that, as when a move-in is abandoned, and [no compute can see it](bug-move-in-misses-restarted-source.md).
 A rule without a mark was rejected: the log of a killed compute of 0.3.0 looks like a source's, so an upgrade would have broken the standbys of databases from `--initdb`.
 
-An import of 0.3.0 or earlier keeps its timeline if no `wal append` or follower of this release has written to it before its first compute.
+Version 9 [replaces the marks](bug-move-in-misses-restarted-source.md#where-no-compute-yet-is-stored) by a field of the record, which `--initdb` sets to "no source". That reverses the default:
+a database without the field and without a mark also starts its own timeline, unless a compute has ever saved a file in its log, as every compute since 0.4.0 has. So an import that 0.3.0 alone has written is covered.
+The cost is the one rejected above, but only for a database that has had no compute of 0.4.0: its standbys get an error, and need a new base backup.
 
 ## What remains
 
@@ -28,7 +30,6 @@ which leaves about a million values for each. A random choice would thus replace
 It would also need stored state that shows a timeline to be the database's own, and a compute of 0.3.0 removes unknown files from that state. It has not been built.
 
 **Second reading, by a model.** No rule separates copies with certainty, and a random timeline would not separate those that are taken after the first compute's start, which no compute can tell from a restart.
-The argument does not cover every import of 0.3.0: a log without a shutdown checkpoint after its base backup has had no compute, so it could switch without a mark. That rule has not been built.
 
 ## Tests
 

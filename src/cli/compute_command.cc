@@ -171,9 +171,12 @@ class ComputeCommand : public DatabaseCommand {
     arguments.require_range(1, 30);
     arguments.add_flag("--read-only", options_.is_read_only,
                        "Run a hot standby that follows the log, and fence no writer");
+    arguments.add_option("--source-directory", "DIR", options_.source_directory,
+                         "The data directory of the stopped source, which the first compute of an "
+                         "import needs");
     arguments.add_flag("--replace-writer", options_.replaces_other_writer,
                        "Fence a running follower or `wal append` of the database, and accept the "
-                       "loss of the source's WAL that the log lacks");
+                       "loss of the source's data that the log lacks");
     arguments.add_option("--http-port", "PORT", options_.http_port,
                          "Serve /health and /metrics on this port; 0 selects a free one");
     arguments.add_option("--http-host", "HOST", options_.http_host,
@@ -185,6 +188,10 @@ class ComputeCommand : public DatabaseCommand {
   Status check_usage(const GlobalOptions& options) override {
     if (options_.is_read_only && options_.replaces_other_writer)
       return make_error(ErrorCode::kInvalidArgument, "--read-only excludes --replace-writer");
+    if (options_.source_directory && (options_.is_read_only || options_.replaces_other_writer)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--source-directory excludes --read-only and --replace-writer");
+    }
     if (!owner_name_ && ::geteuid() == 0) owner_name_ = "postgres";
     ASSIGN_OR_RETURN(options_.owner, fuse::FileOwner::find(owner_name_));
     if (options_.owner.user_id != 0) return ClientCommand::check_usage(options);

@@ -125,6 +125,7 @@ class CreateCommand final : public ClientCommand {
       const bool requires_manifest = !assumes_complete_ && !initdb_.is_selected();
       CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_, requires_manifest));
       backup->has_source = !initdb_.is_selected();
+      if (!backup->has_source) *request_.source = SourceState::kNone;
     }
     const std::string next_step =
         has_import && !initdb_.is_selected() ? describe_next_step(backup) : "";
@@ -133,9 +134,10 @@ class CreateCommand final : public ClientCommand {
     CO_ASSIGN_OR_RETURN(const auto database, co_await creation);
     if (has_import) {
       set_active_version(get_cluster_version(context.endpoint));  // For the files of the backup.
-      Task<Status> task = backup
-                              ? import_base_backup(context.runtime, *database, std::move(*backup))
-                              : import_from_server(context.runtime, *database, *source_conninfo_);
+      Task<Status> task =
+          backup
+              ? import_base_backup(context.runtime, context.client, *database, std::move(*backup))
+              : import_from_server(context.runtime, context.client, *database, *source_conninfo_);
       Status import = co_await task;
       if (import && initdb_.is_selected())
         import = co_await initdb_.append_backup_wal(context.runtime, *database);

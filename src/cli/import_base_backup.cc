@@ -3,7 +3,7 @@
 #include "cli/append_pipeline.h"
 #include "cli/progress.h"
 #include "cli/stop_signal.h"
-#include "client/follower_mark.h"
+#include "client/source_record.h"
 #include "postgres/state/backup_slru_check.h"
 #include "postgres/state/backup_state.h"
 #include "postgres/state/tablespace_check.h"
@@ -146,13 +146,14 @@ Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory,
                       wal.has_value()};
 }
 
-Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBackup backup) {
+Task<Status> import_base_backup(Runtime& runtime, Client& client, Database& database,
+                                OpenedBackup backup) {
   const postgres::BaseBackupReader& reader = *backup.reader;
   ProgressReporter state_progress("Importing state", ProgressReporter::Unit::kBytes);
   ProgressReporter progress("Importing", ProgressReporter::Unit::kBytes, reader.get_page_bytes());
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Writer> writer, co_await database.open_writer());
   if (backup.has_source)
-    CO_RETURN_IF_ERROR(co_await save_source_mark(database, writer->get_epoch()));
+    CO_RETURN_IF_ERROR(co_await record_source(client, database, writer->get_epoch()));
   AppendPipeline pipeline(runtime, *writer);
   const Lsn lsn = reader.get_cursor().end_lsn;
   const bool is_streamed = reader.is_streaming();
@@ -187,7 +188,8 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   co_return {};
 }
 
-Task<Status> import_from_server(Runtime& runtime, Database& database, std::string conninfo) {
+Task<Status> import_from_server(Runtime& runtime, Client& client, Database& database,
+                                std::string conninfo) {
   wal_source::BackupSlot slot(conninfo, wal_source::make_slot_name(database.get_route().name));
   CO_RETURN_IF_ERROR(slot.create_slot());
   auto reader = co_await run_offloaded(runtime, [conninfo] {
@@ -196,7 +198,7 @@ Task<Status> import_from_server(Runtime& runtime, Database& database, std::strin
   Status status = reader.map([](const auto& /*value*/) {});
   if (status) {
     status = co_await import_base_backup(
-        runtime, database,
+        runtime, client, database,
         {.reader = std::make_shared<postgres::BaseBackupReader>(std::move(*reader)),
          .conninfo = conninfo});
   }

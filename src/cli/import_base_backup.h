@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/database.h"
+#include "client/client.h"
 #include "postgres/base_backup.h"
 
 namespace pagestore {
@@ -20,10 +20,12 @@ Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory,
 // Appends the backup to the empty log of database, and shows progress. Fails once a stop is
 // requested (stop_signal.h). After a failure the database holds part of the backup and must be
 // deleted.
-Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBackup backup);
+Task<Status> import_base_backup(Runtime& runtime, Client& client, Database& database,
+                                OpenedBackup backup);
 
 // Imports a new base backup of a live server. Leaves the replication slot of `wal follow` on the
 // server, unless it fails.
-Task<Status> import_from_server(Runtime& runtime, Database& database, std::string conninfo);
+Task<Status> import_from_server(Runtime& runtime, Client& client, Database& database,
+                                std::string conninfo);
 
 }  // namespace pagestore

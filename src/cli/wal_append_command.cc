@@ -6,7 +6,7 @@
 #include "cli/log_ancestry.h"
 #include "cli/progress.h"
 #include "cli/validation_report.h"
-#include "client/follower_mark.h"
+#include "client/source_record.h"
 #include "wal_source/proven_wal_reader.h"
 
 namespace pagestore {
@@ -110,13 +110,8 @@ class WalAppendCommand : public DatabaseCommand {
       CO_RETURN_IF_ERROR(co_await check_branch_origin(context.client, database, *refusal));
     }
     CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
-    CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
-    if (has_follower_mark(files, position.active_writer_epoch)) {
-      CO_RETURN_IF_ERROR(co_await save_follower_mark(database, writer->get_epoch()));
-    } else if (position.cursor.consistent_lsn != Lsn{} && !has_source_mark(files)) {
-      // An import of release 0.3.0 or earlier has saved none.
-      CO_RETURN_IF_ERROR(co_await save_source_mark(database, writer->get_epoch()));
-    }
+    if (position.cursor.consistent_lsn != Lsn{})  // No compute runs without a base backup.
+      CO_RETURN_IF_ERROR(co_await record_source(context.client, database, writer->get_epoch()));
     if (writer->get_initial_cursor().end_lsn != end_lsn_) {
       CO_ASSIGN_OR_RETURN(*reader, co_await open_reader(database));
       chunks = co_await start_read(runtime, reader);

@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "cli/stop_signal.h"
 #include "cli/validation_report.h"
-#include "client/follower_mark.h"
+#include "client/source_record.h"
 #include "metadata/history.h"
 #include "protocol/writer_messages.h"
 
@@ -270,10 +270,13 @@ Task<Status> WalFollower::open_writer() {
   if (log.cursor != cursor_) co_return has_advanced;
   CO_ASSIGN_OR_RETURN(writer_, co_await database_->open_writer());
   writer_epoch_ = writer_->get_epoch();
-  // Makes the first compute require the source's shutdown checkpoint.
-  if (const Status status = co_await save_follower_mark(*database_, writer_epoch_); !status) {
-    writer_.reset();
-    co_return status;
+  if (cursor_.consistent_lsn != Lsn{}) {  // No compute runs without a base backup.
+    const Status status =
+        co_await record_source(client_, *database_, writer_epoch_, kFollowerMarkPath);
+    if (!status) {
+      writer_.reset();
+      co_return status;
+    }
   }
   if (writer_->get_initial_cursor() == cursor_) co_return {};
   // Only the log knows the state of the base backup at its new end.

@@ -29,6 +29,7 @@ Task<Result<std::unique_ptr<Database>>> Client::create_database_for_import(
     CreateDatabaseRequest request) {
   request.request_token = runtime_.get_random();
   request.starts_with_import = true;
+  if (*request.source == SourceState::kUnrecorded) *request.source = SourceState::kPresent;
   Result<DatabaseRoute> route = co_await call_controller(request, 4 * timeout_);
   if (route) co_return make_database(std::move(*route));
   if (!is_transient(route.error().code)) co_return Failure(route.error());
@@ -42,6 +43,8 @@ Task<Result<std::unique_ptr<Database>>> Client::create_database_for_import(
   }
   co_return Failure(route.error());
 }
+
+uint32_t Client::get_cluster_version() const { return pagestore::get_cluster_version(endpoint_); }
 
 Task<Result<std::unique_ptr<Database>>> Client::create_branch(CreateBranchRequest request) {
   request.request_token = runtime_.get_random();

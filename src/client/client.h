@@ -28,7 +28,8 @@ class Client {
 
   // request_token is set by these calls.
   Task<Result<std::unique_ptr<Database>>> create_database(CreateDatabaseRequest request);
-  // Sets starts_with_import. Deletes a database that does not start in time.
+  // Sets starts_with_import, and a source unless the request excludes one. Deletes a database that
+  // does not start in time.
   Task<Result<std::unique_ptr<Database>>> create_database_for_import(CreateDatabaseRequest request);
   Task<Result<std::unique_ptr<Database>>> create_branch(CreateBranchRequest request);
   // Deletes the database of a failed import. Returns cause, extended by the outcome.
@@ -38,6 +39,9 @@ class Client {
   // With database_id, the database must have it, and the call needs no etcd.
   Task<Result<std::unique_ptr<Database>>> open_database(std::string name,
                                                         DatabaseId database_id = DatabaseId::kNone);
+
+  // Returns the cluster's active version, as of the last reply.
+  [[nodiscard]] uint32_t get_cluster_version() const;
 
   // Sends an idempotent request to the active controller, with retries. A controller answers
   // kTimeout after a short wait while an operation is running, so that a paused one is noticed;

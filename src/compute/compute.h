@@ -23,6 +23,7 @@ struct ComputeOptions {
   Duration store_timeout = 20s;
   bool is_read_only = false;
   bool replaces_other_writer = false;
+  std::optional<std::string> source_directory;
   fuse::FileOwner owner;
   std::string http_host = "127.0.0.1";
   std::optional<uint16_t> http_port;

@@ -1,9 +1,8 @@
 #include "base/log.h"
-#include "client/follower_mark.h"
 #include "compute/mismatch_report.h"
 #include "compute/role.h"
 #include "compute/startup/listener_check.h"
-#include "compute/startup/start_check.h"
+#include "compute/startup/move_in.h"
 #include "compute/wal/wal_appender.h"
 #include "compute/writer_lease.h"
 #include "postgres/redo/resource_manager.h"
@@ -32,11 +31,11 @@ class PrimaryRole final : public Role {
     writer_epoch_ = writer_->get_epoch();
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
-    const bool is_followed = has_follower_mark(files, position.active_writer_epoch);
-    if (is_followed)
-      CO_RETURN_IF_ERROR(
-          co_await check_source_has_shut_down(context_, writer_->get_initial_cursor()));
-    const bool has_source = is_followed || has_source_mark(files);
+    const MoveIn move_in =
+        get_move_in(context_, files, position, writer_->get_initial_cursor().timeline);
+    if (move_in == MoveIn::kPending)
+      CO_RETURN_IF_ERROR(co_await check_source_directory(context_, writer_->get_initial_cursor()));
+    const bool has_source = move_in != MoveIn::kNone;
     CO_ASSIGN_OR_RETURN(previous_server_, ServerRecord::find_in_files(files));
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
@@ -201,8 +200,8 @@ class PrimaryRole final : public Role {
     const DatabaseRoute& route = context_.database.get_route();
     uint32_t timeline = cursor.timeline;
     if (has_source || wal_server::is_copy(route)) {
-      ASSIGN_OR_RETURN(timeline, wal_server::select_own_timeline(context_.options.cluster_uuid,
-                                                                 route.database_id, timeline));
+      ASSIGN_OR_RETURN(timeline, select_own_timeline(context_.options.cluster_uuid,
+                                                     route.database_id, timeline));
     }
     if (timeline != cursor.timeline) {
       log_info("timeline_started", {{"timeline", timeline}, {"lsn", cursor.end_lsn}});

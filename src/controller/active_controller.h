@@ -49,6 +49,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<Validation>> handle_request(AcceptDatabaseRequest request) {
     return validator_.accept_database(request);
   }
+  Task<Result<EmptyResponse>> handle_request(RecordSourceRequest request) {
+    return validator_.record_source(request);
+  }
   Task<Result<DatabaseRoute>> handle_request(CreateBranchRequest request) {
     return branches_.create_branch(std::move(request));
   }

@@ -128,7 +128,8 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
                       .retention_lsn = record.retention.lsn,
                       .retention_target_lsn = record.retention.target_lsn,
                       .record_revision = database.revision,
-                      .validation = *record.validation};
+                      .validation = *record.validation,
+                      .import_state = record.import_state};
   route.exceeds_size_limit = *record.exceeds_size_limit;
   route.max_log_bytes_per_second =
       route.exceeds_size_limit ? kMinLogBytesPerSecond : record.limits->max_log_bytes_per_second;

@@ -208,7 +208,7 @@ struct ArchiveEnd {
 };
 
 struct DatabaseRecord {
-  static constexpr Format kFormat{"PSDB", 8, /*first_version=*/4, /*previous_version=*/7};
+  static constexpr Format kFormat{"PSDB", 9, /*first_version=*/4, /*previous_version=*/8};
 
   DatabaseId id = DatabaseId::kNone;
   std::string name;
@@ -238,6 +238,7 @@ struct DatabaseRecord {
   Since<7, DatabaseLimits> limits;
   Since<7, bool> exceeds_size_limit;  // At the last measurement.
   Since<7, uint64_t> read_count;      // The controller adds the latest reads periodically.
+  Since<9, ImportState> import_state;
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;

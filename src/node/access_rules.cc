@@ -135,6 +135,7 @@ AccessRules create_rules() {
   add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
+  add_rules<RecordSourceRequest>(rules, {kWrite});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
       rules, {kClusterAdmin});
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,

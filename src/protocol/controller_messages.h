@@ -32,6 +32,7 @@ struct CreateDatabaseRequest {
   bool starts_with_import = false;
   // Creates nothing, and does not wait: returns what request_token has created, or kNotFound.
   bool is_lookup = false;
+  Since<9, SourceState> source;  // Of the import.
 };
 
 // Shard servers also answer this, from their copy, for the databases that they host; otherwise

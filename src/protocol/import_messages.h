@@ -19,6 +19,14 @@ struct AcceptDatabaseRequest {
   DatabaseId database_id = DatabaseId::kNone;
 };
 
+// Sets SourceState::kPresent. Succeeds when the database's backup has it too. Needs version 9.
+struct RecordSourceRequest {
+  static constexpr uint16_t kType = 67;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
+};
+
 // What the next WAL of a log must continue.
 struct WalPosition {
   postgres::WalCursor cursor;

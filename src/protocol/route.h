@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "base/lsn.h"
+#include "base/since.h"
+#include "protocol/import_state.h"
 #include "protocol/validation.h"
 #include "runtime/network.h"
 #include "sharding/shard_map.h"
@@ -86,6 +88,7 @@ struct DatabaseRoute {
   Lsn branch_lsn;
   uint64_t max_log_bytes_per_second = 0;  // The rate to which the leader slows writers; 0 is none.
   bool exceeds_size_limit = false;
+  Since<9, ImportState> import_state;
 
   // Orders routes also across a recovery of the metadata, which raises epochs and lowers revisions.
   using Version = std::pair<uint64_t, uint64_t>;

@@ -7,6 +7,7 @@
 #include "integrity/finding_log.h"
 #include "log/branch_tail.h"
 #include "metadata/replaced_name.h"
+#include "protocol/own_timeline.h"
 #include "recovery/archive_copy.h"
 #include "recovery/backup_sources.h"
 #include "recovery/published_failures.h"
@@ -118,7 +119,7 @@ class SuccessorPlanner {
         copier_(scheduler, object_store, former.record.id) {}
 
   // The result has no placements. Returns kNotFound or kCorruption if the objects do not suffice.
-  Task<Result<DatabasePlan>> plan_successor(DatabaseId id) {
+  Task<Result<DatabasePlan>> plan_successor(std::string cluster_uuid, DatabaseId id) {
     CO_RETURN_IF_ERROR(co_await copier_.list_source_objects());
     std::vector<LogPosition> positions;
     positions.reserve(former_.pointers.size());
@@ -131,7 +132,8 @@ class SuccessorPlanner {
                        .log = {.epoch = former.log.epoch},
                        .retention = {former.retention.window_seconds},
                        .validation = former.validation,
-                       .limits = former.limits}};
+                       .limits = former.limits,
+                       .import_state = former.import_state}};
     DatabaseRecord& record = plan.record;
     LogTail tail{.position = {.epoch = record.log.epoch}};
     BranchRecord branch{former.branch->value_or(BranchRecord{}).ancestors};
@@ -171,6 +173,12 @@ class SuccessorPlanner {
     if (copy.tail.pending_backup && record.validation->first_readable_lsn != Lsn{}) {
       copy.tail.pending_backup.reset();
       copy.tail.backup_end_lsn = record.validation->first_readable_lsn;
+    }
+    // The successor has another own timeline, which would not show the former one's compute.
+    if (SourceState& source = record.import_state->source;
+        source == SourceState::kPresent &&
+        is_own_timeline(cluster_uuid, former.id, copy.tail.cursor.timeline)) {
+      source = SourceState::kNone;
     }
     // The copied versions are those of the former database and of its relatives too.
     if (lsn != Lsn{}) {
@@ -317,11 +325,12 @@ std::string reserve_replaced_name(const DatabaseRecord& record, std::set<std::st
 
 Task<Status> replace_database(Scheduler& scheduler, ObjectStore& object_store, DatabasePlan& former,
                               const DatabaseSources& sources, const PublishedFailures& failures,
-                              DatabaseId id, std::optional<DatabasePlan>& successor) {
+                              std::string cluster_uuid, DatabaseId id,
+                              std::optional<DatabasePlan>& successor) {
   CO_RETURN_IF_ERROR(co_await object_store.put(make_copy_marker_name(id), Buffer()));
   CO_ASSIGN_OR_RETURN(const DatabasePlan source, choose_inherited_shards(former, sources.backup));
   SuccessorPlanner planner(scheduler, object_store, source, failures);
-  Result<DatabasePlan> plan = co_await planner.plan_successor(id);
+  Result<DatabasePlan> plan = co_await planner.plan_successor(std::move(cluster_uuid), id);
   if (plan) {
     successor = std::move(*plan);
     co_return {};
@@ -480,8 +489,8 @@ Task<Status> remove_unused_copies(Scheduler& scheduler, ObjectStore& object_stor
 }
 
 Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
-                            const ClusterInventory& inventory, uint64_t first_id,
-                            std::vector<DatabasePlan>& plans) {
+                            const ClusterInventory& inventory, std::string cluster_uuid,
+                            uint64_t first_id, std::vector<DatabasePlan>& plans) {
   const std::set<DatabaseId> replaced_ids = list_replaced_ids(inventory);
   std::vector<size_t> lost_indexes;
   for (size_t index = 0; index < plans.size(); ++index) {
@@ -500,7 +509,7 @@ Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
       scheduler, successors.size(), kConcurrentDatabaseCount, [&](size_t index) {
         DatabasePlan& former = plans[lost_indexes[index]];
         return replace_database(scheduler, object_store, former,
-                                inventory.databases.at(former.record.id), failures,
+                                inventory.databases.at(former.record.id), failures, cluster_uuid,
                                 DatabaseId{first_id + lost_indexes[index]}, successors[index]);
       }));
   std::set<std::string> names;

@@ -29,8 +29,8 @@ Task<Status> remove_unused_copies(Scheduler& scheduler, ObjectStore& object_stor
 // successor of an earlier recovery that lacks archived entries of the database that it has
 // replaced.
 Task<Status> add_successors(Scheduler& scheduler, ObjectStore& object_store,
-                            const ClusterInventory& inventory, uint64_t first_id,
-                            std::vector<DatabasePlan>& plans);
+                            const ClusterInventory& inventory, std::string cluster_uuid,
+                            uint64_t first_id, std::vector<DatabasePlan>& plans);
 
 // Stores the backups of the successors in plans, and the new names of the databases that they
 // replace.

@@ -187,6 +187,7 @@ Result<std::optional<DatabaseRecord>> make_record_without_backup(DatabaseId data
   if (sources.record_copy && *sources.record_copy) {
     record.name = (*sources.record_copy)->name;
     record.starts_with_import = (*sources.record_copy)->starts_with_import;
+    record.import_state = (*sources.record_copy)->import_state;
   }
   return record;
 }

@@ -266,8 +266,10 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
     reservation.last_database_id += plans.size();
     CO_RETURN_IF_ERROR(
         co_await store.commit({is_current_run, {{kTermKey, encode_record(reservation)}}}));
-    CO_RETURN_IF_ERROR(co_await add_successors(runtime, object_store, inventory,
-                                               term.last_database_id + 1, plans));
+    CO_ASSIGN_OR_RETURN(const auto cluster,
+                        co_await load_record<ClusterRecord>(store, kClusterKey));
+    CO_RETURN_IF_ERROR(co_await add_successors(
+        runtime, object_store, inventory, cluster.record.uuid, term.last_database_id + 1, plans));
     CO_RETURN_IF_ERROR(
         co_await store.commit({is_current_run, {{kTermKey, encode_record(reservation)}}}));
     CO_RETURN_IF_ERROR(co_await save_successors(runtime, object_store, plans));

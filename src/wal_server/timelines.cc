@@ -10,14 +10,6 @@
 namespace pagestore::wal_server {
 namespace {
 
-// Is above the timeline of any source, which grows by 1 at each promotion.
-constexpr uint32_t kMinOwnTimeline = 1 << 16;
-// Leaves the next timelines to restores and promoted standbys.
-constexpr uint32_t kTimelineSpacing = 16;
-// A prime, because the IDs of two generations differ by a multiple of a power of two.
-constexpr uint64_t kResidueCount = 1'048'573;
-constexpr uint64_t kTimelinePeriod = kResidueCount * kTimelineSpacing;
-
 Task<Result<LogEntry>> read_entry(Database& database, uint64_t index) {
   CO_ASSIGN_OR_RETURN(auto entries, co_await database.await_log(index, 1));
   if (!entries.empty()) co_return std::move(entries.front());
@@ -58,26 +50,6 @@ Result<postgres::TimelineHistory> list_ended_timelines(const LogEntry& entry) {
 }
 
 }  // namespace
-
-Result<uint32_t> select_own_timeline(std::string_view cluster_uuid, DatabaseId database_id,
-                                     uint32_t current_timeline) {
-  // The IDs of a cluster repeat those of another, from which a database can have been imported.
-  const uint64_t residue =
-      (compute_crc32c(to_bytes(cluster_uuid)) + static_cast<uint64_t>(database_id)) % kResidueCount;
-  uint64_t timeline = kMinOwnTimeline + residue * kTimelineSpacing;
-  while (timeline != current_timeline && timeline <= uint64_t{current_timeline} + 1)
-    timeline += kTimelinePeriod;
-  // PostgreSQL's WAL receiver parses a timeline as a signed number.
-  if (timeline <= INT32_MAX) return static_cast<uint32_t>(timeline);
-  return make_error(ErrorCode::kInvalidArgument,
-                    "no timeline above timeline={} is left for database_id={}; restore the "
-                    "database, and load its pg_dump into a new one",
-                    current_timeline, database_id);
-}
-
-bool follows_unused_timeline(uint32_t timeline) {
-  return timeline >= kMinOwnTimeline && timeline % kTimelineSpacing == 0;
-}
 
 postgres::WalWriter write_timeline_switch(postgres::WalCursor cursor, uint32_t timeline) {
   constexpr uint64_t kReplicaWalLevel = 1;  // With its padding. Only `minimal` affects a reader.

@@ -93,7 +93,7 @@ def test_command_ids_across_a_transaction_id_wraparound(
     backup = server.take_base_backup(scratch_directory / "backup", "--wal-method=stream")
     cluster.run("database", "create", "db", "--shards=2", f"--from-base-backup={backup}")
     cluster.run("wal", "append", "db", f"--wal-directory={backup / 'pg_wal'}")
-    compute = start_compute(cache_mib=1, **SETTINGS)
+    compute = start_compute("--replace-writer", cache_mib=1, **SETTINGS)
     create_filler(compute)
     compute.run_sql(
         "set synchronous_commit = off",

@@ -31,7 +31,7 @@ def test_copy_that_would_lose_data_is_refused(cluster, start_server, start_compu
     source.start()
     import_source(cluster, source)
     stop_source(cluster, source)
-    compute = start_compute()
+    compute = start_compute(source.get_move_in_option())
     compute.run_sql("CREATE DATABASE first TEMPLATE standard")
     with pytest.raises(psycopg2.Error, match="could not create file"):
         compute.run_sql("CREATE DATABASE second TEMPLATE nonstandard")

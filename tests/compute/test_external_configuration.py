@@ -11,7 +11,17 @@ pytestmark = pytest.mark.parametrize("is_external", [False, True])
 
 
 @pytest.fixture
-def move_source_in(cluster, start_server, scratch_directory, is_external):
+def move_in_options():
+    return []
+
+
+@pytest.fixture
+def start_primary(start_compute, move_in_options):
+    return lambda **settings: start_compute(*move_in_options, **settings)
+
+
+@pytest.fixture
+def move_source_in(cluster, start_server, scratch_directory, is_external, move_in_options):
     """Returns a function that imports a source as "db" and returns its computes' settings."""
 
     def move(source_settings):
@@ -25,6 +35,7 @@ def move_source_in(cluster, start_server, scratch_directory, is_external):
         cluster.run("database", "create", "db", "--shards=2", f"--source={source.conninfo}")
         source.stop()
         cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
+        move_in_options.append(source.get_move_in_option())
         return settings
 
     return move
@@ -35,7 +46,9 @@ def has_replayed_flushed_wal(replica, primary):
     return replica.run_sql(f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'") == [(True,)]
 
 
-def test_replica_keeps_the_archive_of_the_source(move_source_in, start_compute, scratch_directory):
+def test_replica_keeps_the_archive_of_the_source(
+    move_source_in, start_primary, start_compute, scratch_directory
+):
     archive = scratch_directory / "archive"
     archive.mkdir()
     postgres.grant_to_server_user(archive)
@@ -48,7 +61,7 @@ def test_replica_keeps_the_archive_of_the_source(move_source_in, start_compute, 
     )
     archived_paths = set(archive.iterdir())
     assert archived_paths
-    primary = start_compute(**settings)
+    primary = start_primary(**settings)
     replica = start_compute("--read-only", **settings)
     primary.run_sql("CREATE TABLE orders ()", "CHECKPOINT")
     wait_until(lambda: has_replayed_flushed_wal(replica, primary), "the replica has the checkpoint")
@@ -57,9 +70,11 @@ def test_replica_keeps_the_archive_of_the_source(move_source_in, start_compute, 
     check_promise(not deleted_paths, f"the replica has deleted {deleted_paths}")
 
 
-def test_replica_ignores_the_recovery_target_of_the_source(move_source_in, start_compute):
+def test_replica_ignores_the_recovery_target_of_the_source(
+    move_source_in, start_primary, start_compute
+):
     settings = move_source_in({"recovery_target_time": "2020-01-01 00:00+00"})
-    primary = start_compute(**settings)
+    primary = start_primary(**settings)
     replica = start_compute("--read-only", **settings)
     primary.run_sql("CREATE TABLE orders ()")
     query = "SELECT to_regclass('orders') IS NOT NULL, pg_is_wal_replay_paused()"
@@ -67,17 +82,19 @@ def test_replica_ignores_the_recovery_target_of_the_source(move_source_in, start
     check_promise(replica.run_sql(query) == [(True, False)], "the replica has paused its replay")
 
 
-def test_reset_of_all_settings_requires_no_standby_of_the_source(move_source_in, start_compute):
+def test_reset_of_all_settings_requires_no_standby_of_the_source(move_source_in, start_primary):
     settings = move_source_in({"synchronous_standby_names": "absent"})
-    start_compute(**settings).run_sql("ALTER SYSTEM RESET ALL")
-    [(names,)] = start_compute(**settings).run_sql("SHOW synchronous_standby_names")
+    start_primary(**settings).run_sql("ALTER SYSTEM RESET ALL")
+    [(names,)] = start_primary(**settings).run_sql("SHOW synchronous_standby_names")
     check_promise(names == "", f"each commit waits for synchronous_standby_names={names}")
 
 
-def test_replica_starts_after_the_primary_has_raised_a_limit(move_source_in, start_compute):
+def test_replica_starts_after_the_primary_has_raised_a_limit(
+    move_source_in, start_primary, start_compute
+):
     settings = move_source_in({})
-    start_compute(**settings).run_sql("ALTER SYSTEM SET max_connections = 150")
-    start_compute(**settings)
+    start_primary(**settings).run_sql("ALTER SYSTEM SET max_connections = 150")
+    start_primary(**settings)
     try:
         replica = start_compute("--read-only", **settings)
     except RuntimeError as error:
@@ -86,20 +103,20 @@ def test_replica_starts_after_the_primary_has_raised_a_limit(move_source_in, sta
     assert replica.run_sql("SHOW max_connections") == [("150",)]
 
 
-def test_successor_keeps_the_commit_timestamps(move_source_in, start_compute):
+def test_successor_keeps_the_commit_timestamps(move_source_in, start_primary):
     settings = move_source_in({})
-    primary = start_compute(**settings, track_commit_timestamp="on")
+    primary = start_primary(**settings, track_commit_timestamp="on")
     primary.run_sql("CREATE TABLE orders AS SELECT 1 AS id")
     query = "SELECT pg_xact_commit_timestamp(xmin) FROM orders"
     expected_rows = primary.run_sql(query)
-    start_compute(**settings)
-    rows = start_compute(**settings, track_commit_timestamp="on").run_sql(query)
+    start_primary(**settings)
+    rows = start_primary(**settings, track_commit_timestamp="on").run_sql(query)
     check_promise(rows == expected_rows, f"the commit timestamp is {rows}, not {expected_rows}")
 
 
-def test_successor_starts_with_more_slots_than_origins(move_source_in, start_compute, is_external):
+def test_successor_starts_with_more_slots_than_origins(move_source_in, start_primary, is_external):
     settings = move_source_in({"wal_level": "logical", "max_replication_slots": 50})
-    primary = start_compute(**settings)
+    primary = start_primary(**settings)
     primary.run_sql(
         "SELECT pg_replication_origin_create('origin_' || n), "
         "pg_replication_origin_advance('origin_' || n, '0/1') FROM generate_series(1, 11) n",
@@ -107,7 +124,7 @@ def test_successor_starts_with_more_slots_than_origins(move_source_in, start_com
         "FROM generate_series(1, 12) n",
     )
     try:
-        successor = start_compute(**settings)
+        successor = start_primary(**settings)
     except RuntimeError as error:
         check_promise("max_replication_slots=11 is too low" not in str(error), str(error))
         raise

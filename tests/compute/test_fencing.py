@@ -132,7 +132,7 @@ def test_followed_database_switches_to_a_compute_and_back(
     if not replaces_writer:
         follower.terminate()
         follower.wait()
-    compute = start_compute(*["--replace-writer"] * replaces_writer)
+    compute = start_compute("--replace-writer" if replaces_writer else source.get_move_in_option())
     compute.run_sql("insert into t values (3)")
     compute.stop()
 
@@ -151,7 +151,8 @@ def test_followed_database_switches_to_a_compute_and_back(
         backup = restored.take_base_backup(scratch_directory / "backup", "--wal-method=stream")
     cluster.run("database", "create", "db", "--shards=2", f"--from-base-backup={backup}")
     cluster.run("wal", "append", "db", f"--wal-directory={backup / 'pg_wal'}")
-    assert start_compute().run_sql("insert into t values (4)", "select sum(id) from t") == [(10,)]
+    compute = start_compute("--replace-writer")
+    assert compute.run_sql("insert into t values (4)", "select sum(id) from t") == [(10,)]
 
 
 def test_unusable_configuration_does_not_fence(cluster, create_database, scratch_directory):

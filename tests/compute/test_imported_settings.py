@@ -29,7 +29,7 @@ def test_first_compute_does_not_run_with_an_inactive_configuration(
     source.start(f"--config_file={active_path}")
     move_source_in(cluster, source)
     try:
-        compute = start_compute()
+        compute = start_compute(source.get_move_in_option())
     except RuntimeError as error:
         assert "-c config_file=FILE" in str(error)  # noqa: PT017
         return
@@ -60,7 +60,7 @@ def test_ssl_stays_off_without_its_certificate(cluster, start_server, start_comp
     source = start_server()
     source.add_settings({"ssl": "on"})  # Without a reload, the source needs no certificate.
     move_source_in(cluster, source)
-    start_compute().run_sql(f"ALTER SYSTEM {action}")
+    start_compute(source.get_move_in_option()).run_sql(f"ALTER SYSTEM {action}")
     try:
         successor = start_compute()
     except RuntimeError as error:

@@ -1,12 +1,13 @@
 """The first compute of a followed database has all commits of the source, or does not start."""
 
+import shutil
+
 import pytest
 
 from tests.oracle.conftest import sources
 from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, insert_note
 from tests.support.cluster import wait_until
 from tests.support.compute import Compute
-from tests.support.open_bugs import check_promise, open_bug
 
 __all__ = ["sources"]
 
@@ -24,7 +25,7 @@ def test_compute_refuses_a_log_without_the_shutdown_checkpoint(
     primary.stop()
     with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
         with pytest.raises(RuntimeError, match="without that server's shutdown checkpoint"):
-            compute.start()
+            compute.start(primary.get_move_in_option())
         sources.cluster.run("database", "branch", "copy", f"--from={DATABASE_NAME}")
         with Compute(sources.cluster, "copy", scratch_directory / "copy") as copy:
             copy.start()
@@ -32,7 +33,7 @@ def test_compute_refuses_a_log_without_the_shutdown_checkpoint(
             compute.start("--replace-writer")
         else:
             sources.run_command("wal append", f"--wal-directory={primary.wal_directory}")
-            compute.start()
+            compute.start(primary.get_move_in_option())
         compute.kill()
         compute.start()
         assert compute.run_sql(NOTES_QUERY) == [
@@ -56,7 +57,7 @@ def test_partial_append_keeps_the_check_of_the_shutdown_checkpoint(sources, scra
         Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute,
         pytest.raises(RuntimeError, match="without that server's shutdown checkpoint"),
     ):
-        compute.start()
+        compute.start(primary.get_move_in_option())
 
 
 def test_replica_of_a_followed_database_continues_after_the_move(sources, scratch_directory):
@@ -72,7 +73,7 @@ def test_replica_of_a_followed_database_continues_after_the_move(sources, scratc
             replica.start("--read-only")
             primary.stop()
             follower.terminate()
-        compute.start()
+        compute.start(primary.get_move_in_option())
         compute.run_sql("INSERT INTO event VALUES ('moved')")
         replica.wait_for_server(2)
         wait_until(
@@ -80,25 +81,79 @@ def test_replica_of_a_followed_database_continues_after_the_move(sources, scratc
         )
 
 
-@open_bug("bug-move-in-misses-restarted-source")
-def test_compute_has_the_commits_of_a_source_that_has_run_again(sources, scratch_directory):
+@pytest.mark.parametrize("writer", ["follower", "command"])
+def test_compute_has_the_commits_of_a_source_that_has_run_again(sources, scratch_directory, writer):
     primary = sources.start_primary()
     sources.import_server(primary)
-    with sources.start_follower(primary) as follower:
-        sources.wait_for_log(follower, insert_note(primary, "followed"))
+    lsn = insert_note(primary, "followed")
+    if writer == "follower":
+        with sources.start_follower(primary) as follower:
+            sources.wait_for_log(follower, lsn)
+            primary.stop()
+            follower.terminate()
+    else:
         primary.stop()
-        follower.terminate()
+        sources.append_wal(primary.wal_directory)
     primary.start()
     insert_note(primary, "missed")
-    primary.stop()
+    commit_lsn = sources.get_commit_lsn()
     with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
-        try:
+        with pytest.raises(RuntimeError, match="follows a source.*--source-directory"):
             compute.start()
-        except RuntimeError as error:
-            assert "follows a source" in str(error)  # noqa: PT017
-            return
-        notes = compute.run_sql(NOTES_QUERY)
-        check_promise(notes == [("followed,missed",)], f"the compute has notes={notes}")
+        with pytest.raises(RuntimeError, match="not that of a primary that has shut down"):
+            compute.start(primary.get_move_in_option())
+        primary.stop()
+        with pytest.raises(RuntimeError, match="without that server's shutdown checkpoint"):
+            compute.start(primary.get_move_in_option())
+        assert sources.get_commit_lsn() == commit_lsn
+        sources.append_wal(primary.wal_directory)
+        compute.start(primary.get_move_in_option())
+        assert compute.run_sql(NOTES_QUERY) == [("followed,missed",)]
+
+
+def test_compute_needs_the_current_control_file_of_its_own_source(sources, scratch_directory):
+    primary, other_primary = sources.start_primary(), sources.start_primary()
+    other_primary.stop()
+    sources.import_server(primary)
+    primary.stop()
+    directory = sources.create_directory()
+    (directory / "global").mkdir()
+    option = f"--source-directory={directory}"
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        sources.append_wal(primary.wal_directory)
+        with pytest.raises(RuntimeError, match="global/pg_control"):
+            compute.start(option)
+        with pytest.raises(RuntimeError, match="it has system_identifier"):
+            compute.start(other_primary.get_move_in_option())
+        shutil.copy(primary.data_directory / "global/pg_control", directory / "global")
+        primary.start()
+        insert_note(primary, "later")
+        primary.stop()
+        sources.append_wal(primary.wal_directory)
+        with pytest.raises(RuntimeError, match="outdated or of another history"):
+            compute.start(option)
+        shutil.copy(primary.data_directory / "global/pg_control", directory / "global")
+        compute.start(option)
+        compute.stop()
+        shutil.rmtree(directory)
+        compute.start(option)  # A service keeps its options after the move.
+        assert compute.run_sql(NOTES_QUERY) == [("later",)]
+
+
+def test_branch_that_has_received_wal_needs_its_source(sources, scratch_directory):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'parent')}")
+    sources.cluster.run("database", "branch", "copy", f"--from={DATABASE_NAME}")
+    insert_note(primary, "branch")
+    primary.stop()
+    id_option = f"--database-id={sources.cluster.show_database('copy')['id']}"
+    sources.cluster.run("wal", "append", "copy", id_option, *primary.get_wal_options())
+    with Compute(sources.cluster, "copy", scratch_directory / "compute") as compute:
+        with pytest.raises(RuntimeError, match="follows a source"):
+            compute.start()
+        compute.start(primary.get_move_in_option())
+        assert compute.run_sql(NOTES_QUERY) == [("branch,parent",)]
 
 
 @pytest.mark.parametrize("keeps_configuration", [True, False])
@@ -127,9 +182,9 @@ def test_move_of_a_debian_server_needs_a_choice_of_its_configuration(
         copy.start()
     with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
         with pytest.raises(RuntimeError, match="-c config_file=FILE"):
-            compute.start()
+            compute.start(primary.get_move_in_option())
         path = directory / "postgresql.conf" if keeps_configuration else "/dev/null"
-        compute.start(settings={"config_file": path})
+        compute.start(primary.get_move_in_option(), settings={"config_file": path})
         assert (
             compute.get_postmaster_pid()
             and not (primary.data_directory / "postmaster.pid").exists()

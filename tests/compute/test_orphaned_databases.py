@@ -66,7 +66,7 @@ def test_start_keeps_a_database_whose_row_is_lost(sources, scratch_directory, la
     sources.import_server(primary)
     sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'last')}")
     with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
-        compute.start()
+        compute.start("--replace-writer")
         assert (compute.mount_point / "base/30000/1259").exists()
         assert "databases_not_checked" in compute.read_log()
 

@@ -24,9 +24,9 @@ def use_external_file(source, scratch_directory, added_text, keeps_inactive_file
     return path
 
 
-def check_compute_starts(start_compute, error_text, **settings):
+def check_compute_starts(start_compute, error_text, *options, **settings):
     try:
-        return start_compute(**settings)
+        return start_compute(*options, **settings)
     except RuntimeError as error:
         check_promise(error_text not in str(error), str(error))
         raise
@@ -48,7 +48,7 @@ def test_compute_has_the_ssl_of_its_config_file(
     path = use_external_file(source, scratch_directory, text, keeps_inactive_file=True)
     assert source.run_sql("SHOW ssl") == "on"
     move_source_in(cluster, source)
-    [(value,)] = start_compute(config_file=path).run_sql("SHOW ssl")
+    [(value,)] = start_compute(source.get_move_in_option(), config_file=path).run_sql("SHOW ssl")
     check_promise(value == "on", f"the compute has ssl={value}")
 
 
@@ -62,7 +62,8 @@ def test_compute_has_the_min_wal_size_of_its_config_file(
     text = "min_wal_size = 2GB\n"
     path = use_external_file(source, scratch_directory, text, keeps_inactive_file=False)
     move_source_in(cluster, source)
-    start_compute(config_file=path).run_sql("ALTER SYSTEM RESET min_wal_size")
+    compute = start_compute(source.get_move_in_option(), config_file=path)
+    compute.run_sql("ALTER SYSTEM RESET min_wal_size")
     [(value,)] = start_compute(config_file=path).run_sql("SHOW min_wal_size")
     check_promise(value == "2GB", f"the successor has min_wal_size={value}")
 
@@ -76,7 +77,12 @@ def test_compute_with_default_settings_starts_with_large_segments(
     source = start_server({}, ["--wal-segsize=64"])
     use_external_file(source, scratch_directory, "", keeps_inactive_file)
     move_source_in(cluster, source)
-    compute = check_compute_starts(start_compute, "must be at least twice", config_file="/dev/null")
+    compute = check_compute_starts(
+        start_compute,
+        "must be at least twice",
+        source.get_move_in_option(),
+        config_file="/dev/null",
+    )
     assert compute.run_sql("SHOW min_wal_size") == [("320MB",)]
 
 
@@ -91,7 +97,7 @@ def test_successor_raises_the_automatic_origin_limit_of_the_source(
     source = start_server()
     source.run_sql(f"ALTER SYSTEM SET {name} = 10")
     move_source_in(cluster, source)
-    primary = start_compute(**{name: 50})
+    primary = start_compute(source.get_move_in_option(), **{name: 50})
     primary.run_sql(
         "SELECT pg_replication_origin_create('origin_' || n), "
         "pg_replication_origin_advance('origin_' || n, '0/1') FROM generate_series(1, 11) n"

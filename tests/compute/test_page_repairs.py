@@ -83,7 +83,7 @@ def start_restored_server(cluster, directory):
         yield server
 
 
-def check_each_successor(cluster, start_compute, scratch_directory, check_server):
+def check_each_successor(cluster, start_compute, scratch_directory, check_server, *options):
     """Calls check_server with a restore, a mount, a branch's compute and the next compute."""
     with start_restored_server(cluster, scratch_directory / "restored") as server:
         check_server(server)
@@ -97,7 +97,7 @@ def check_each_successor(cluster, start_compute, scratch_directory, check_server
     with Compute(cluster, "copy", scratch_directory / "branch") as branch:
         branch.start(settings=SETTINGS)
         check_server(branch)
-    successor = start_compute(**SETTINGS)
+    successor = start_compute(*options, **SETTINGS)
     check_server(successor)
     successor.stop()
     cluster.run("verify", "db")
@@ -130,7 +130,7 @@ def test_moved_source_repeats_no_values_and_skips_none_of_its_backup(
     import_source(cluster, source)
     draw_unlogged_values(source)
     stop_source(cluster, source)
-    compute = start_compute()
+    compute = start_compute(source.get_move_in_option())
     assert compute.run_sql("SELECT nextval('idle')") == [(2,)]
     last_values = compute.run_sql("SELECT last_value FROM copied", database="tenant")
     compute.stop()
@@ -224,7 +224,13 @@ def test_copied_indexes_of_version_10_find_all_rows_on_each_successor(
     import_source(cluster, source)
     source.run_sql("CREATE DATABASE tenant TEMPLATE seed")
     stop_source(cluster, source)
-    check_each_successor(cluster, start_compute, scratch_directory, check_indexes_of_version_10)
+    check_each_successor(
+        cluster,
+        start_compute,
+        scratch_directory,
+        check_indexes_of_version_10,
+        source.get_move_in_option(),
+    )
 
     # A compute's own copies are logged completely.
     start_compute().run_sql("DROP DATABASE tenant", "CREATE DATABASE tenant TEMPLATE seed")
@@ -285,7 +291,9 @@ def test_posting_trees_of_version_9_3_are_copied_whole_or_unreadable(
         run_script(server, "REINDEX INDEX item_tags")
         assert count_by_index(server, query) == 200
 
-    check_each_successor(cluster, start_compute, scratch_directory, check_server)
+    check_each_successor(
+        cluster, start_compute, scratch_directory, check_server, source.get_move_in_option()
+    )
     start_compute().run_sql("DROP DATABASE tenant", "CREATE DATABASE tenant TEMPLATE seed")
     assert count_by_index(start_compute(), query) == 200
 
@@ -304,7 +312,7 @@ def test_copy_keeps_data_between_the_bounds_of_a_page(cluster, start_server, sta
     source.start()
     import_source(cluster, source)
     stop_source(cluster, source)
-    compute = start_compute()
+    compute = start_compute(source.get_move_in_option())
     compute.run_sql("CREATE DATABASE tenant TEMPLATE seed", "CHECKPOINT")
     query = "SELECT pg_read_binary_file(pg_relation_filepath('item'), 4096, 14)::text"
     expected_rows = compute.run_sql(query, database="seed")

@@ -46,7 +46,7 @@ def test_table_with_only_the_rows_of_later_wal_is_not_served(sources, scratch_di
     ):
         mount.start()
     commit_lsn = sources.get_commit_lsn()
-    for options in ([], ["--read-only"]):
+    for options in (["--replace-writer"], ["--read-only"]):
         with (
             Compute(sources.cluster, DATABASE_NAME, sources.make_path()) as compute,
             pytest.raises(RuntimeError, match=REFUSAL),

@@ -7,7 +7,7 @@ from tests.faults.test_recovery_outcomes import archive_logs
 from tests.oracle.conftest import sources
 from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, insert_note
 from tests.support.compute import Compute
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 __all__ = ["sources"]
 
@@ -33,10 +33,7 @@ def test_renamed_branch_needs_its_id_for_the_first_append(sources, is_recovered)
     assert b"--database-id" in result.stderr
 
 
-@pytest.mark.parametrize(
-    "is_recovered",
-    [False, pytest.param(True, marks=open_bug("bug-recovered-database-skips-move-in-checks"))],
-)
+@pytest.mark.parametrize("is_recovered", [False, True])
 def test_first_compute_has_all_commits_of_the_source(sources, scratch_directory, is_recovered):
     primary = sources.start_primary()
     sources.import_server(primary)
@@ -49,13 +46,28 @@ def test_first_compute_has_all_commits_of_the_source(sources, scratch_directory,
     insert_note(primary, "missed")
     primary.stop()
     with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
-        try:
+        with pytest.raises(RuntimeError, match="follows a source"):
             compute.start()
-        except RuntimeError as error:
-            assert "follows a source" in str(error)  # noqa: PT017
-            return
-        notes = compute.run_sql(NOTES_QUERY)
-        check_promise(notes == [("followed,missed",)], f"the compute has notes={notes}")
+        with pytest.raises(RuntimeError, match="without that server's shutdown checkpoint"):
+            compute.start(primary.get_move_in_option())
+        sources.append_wal(primary.wal_directory)
+        compute.start(primary.get_move_in_option())
+        assert compute.run_sql(NOTES_QUERY) == [("followed,missed",)]
+
+
+def test_recovery_after_the_move_needs_no_source(sources, scratch_directory):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    primary.stop()
+    sources.append_wal(primary.wal_directory)
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        compute.start(primary.get_move_in_option())
+        compute.run_sql("INSERT INTO event VALUES ('moved')")
+        compute.stop()
+        archive_logs(sources.cluster, DATABASE_NAME)
+        recover_from_archive(sources.cluster)
+        compute.start()
+        assert compute.run_sql(NOTES_QUERY) == [("moved",)]
 
 
 @pytest.mark.parametrize("is_recovered", [False, True])
@@ -78,9 +90,8 @@ def test_first_compute_needs_the_configuration_of_a_debian_source(
         sources.wait_for_log(follower, insert_note(primary, "later"))
         primary.stop()
         follower.terminate()
-    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
-        try:
-            compute.start()
-        except RuntimeError as error:
-            assert "-c config_file=FILE" in str(error)  # noqa: PT017
-        check_promise(not compute.is_running(), "the compute runs with the default settings")
+    with (
+        Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute,
+        pytest.raises(RuntimeError, match="-c config_file=FILE"),
+    ):
+        compute.start(primary.get_move_in_option())

@@ -18,7 +18,7 @@ def test_role_of_the_source_has_no_effect(cluster, start_server, start_compute):
     options = ["--shards=2", f"--from-base-backup={backup_directory}", "--assume-complete"]
     cluster.run("database", "create", "db", *options)
     cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
-    start_compute().run_sql("ALTER SYSTEM RESET ALL")
+    start_compute(source.get_move_in_option()).run_sql("ALTER SYSTEM RESET ALL")
 
     primary = start_compute()
     assert primary.run_sql("SHOW synchronous_standby_names") == [("",)]
@@ -67,5 +67,7 @@ def test_reset_of_an_imported_worker_limit_is_kept(cluster, start_server, start_
     source.stop()
     cluster.run("database", "create", "db", "--shards=2", f"--from-base-backup={backup_directory}")
     cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
-    start_compute().run_sql("ALTER SYSTEM RESET max_logical_replication_workers")
+    start_compute(source.get_move_in_option()).run_sql(
+        "ALTER SYSTEM RESET max_logical_replication_workers"
+    )
     assert start_compute().run_sql(SHOW_WORKER_LIMIT) == [("4",)]

@@ -38,7 +38,7 @@ def test_starts_at_the_wraparound_keep_committed_and_prepared_subtransactions(
     )
     source.crash()
     database.append()
-    start_compute().kill()
+    start_compute("--replace-writer").kill()
     replica = start_compute("--read-only")
     primary = start_compute()
     primary.run_sql(format_subtransactions(4, 900))

@@ -35,7 +35,7 @@ def test_slot_is_invalid_after_a_promoted_standby_has_written(
     with open_client(cluster) as client:
         client.open_database("db").open_writer()  # The last writer is one that appends nothing.
     for _ in range(2):
-        compute = start_compute(wal_level="logical")
+        compute = start_compute(standby.get_move_in_option(), wal_level="logical")
         assert compute.run_sql("select id from t") == [(1,)]
         assert compute.run_sql("select wal_status from pg_replication_slots") == [("lost",)]
         with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState):

@@ -191,7 +191,9 @@ def test_first_compute_of_an_import_leaves_the_timeline_of_the_source(
             driver.append_bytes(content, postgres.parse_lsn(lsn))
     source_lsn = insert_note(primary, "only on the source")
     with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
-        compute.start()
+        with pytest.raises(RuntimeError, match="follows a source"):
+            compute.start()
+        compute.start("--replace-writer")
         timeline = read_timeline(compute)
         assert timeline > 2
         compute.kill()

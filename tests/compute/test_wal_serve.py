@@ -184,7 +184,7 @@ def test_standby_and_replica_follow_an_import_of_timeline_2(
     source.run_sql("create table t as select 1 id")
     source.stop()
     database.append()
-    compute = start_compute()
+    compute = start_compute(source.get_move_in_option())
     replica = start_compute("--read-only")
     compute.run_client("pg_basebackup", "-cfast", "--no-sync", "-D", scratch_directory / "standby")
     (scratch_directory / "standby/standby.signal").touch()

@@ -237,6 +237,10 @@ class PostgresServer:
             "ELSE pg_current_wal_flush_lsn() END"
         )
 
+    def get_move_in_option(self) -> str:
+        """Returns the option of the first compute that replaces this server."""
+        return f"--source-directory={self.data_directory}"
+
     def get_wal_options(self) -> list[str]:
         return get_wal_options(self.wal_directory)
 

@@ -109,6 +109,14 @@ class Validation:
 
 
 @dataclass(frozen=True)
+class ImportState:
+    """The values are those of SourceState and StoredFileState in the wire protocol."""
+
+    source: int
+    files: int
+
+
+@dataclass(frozen=True)
 class DatabaseRoute:
     database_id: int
     revision: int
@@ -124,6 +132,7 @@ class DatabaseRoute:
     branch_lsn: int
     max_log_bytes_per_second: int
     exceeds_size_limit: bool
+    import_state: ImportState
 
     @property
     def shards(self) -> list[ShardPlacement]:

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hook.h"
-#include "client/follower_mark.h"
+#include "client/source_record.h"
 #include "compute/archive_mode.h"
 #include "compute/files/path_rules.h"
 #include "compute/startup/slot_state.h"

@@ -1,18 +1,17 @@
 #include "compute/startup/start_check.h"
 
 #include "base/parse_number.h"
-#include "client/follower_mark.h"
 #include "compute/archive_mode.h"
 #include "compute/files/mounted_directory.h"
 #include "compute/files/path_rules.h"
 #include "compute/postgres_command.h"
 #include "compute/startup/hba_check.h"
 #include "compute/startup/listener_check.h"
+#include "compute/startup/move_in.h"
 #include "compute/wal/received_wal.h"
 #include "postgres/state/detached_configuration.h"
 #include "postgres/state/restored_settings.h"
 #include "postgres/version_layouts.h"
-#include "wal_server/timelines.h"
 
 namespace pagestore::compute {
 namespace {
@@ -42,11 +41,6 @@ Status check_state_settings(const postgres::SettingValues& values, const Compute
                       values.at(name), used_count);
   }
   return {};
-}
-
-// A copy inherits no mark, so it has one only if the source's WAL has been appended to the copy.
-bool replaces_source(const ComputeFiles& saved, const WalPosition& position) {
-  return has_source_mark(saved) || has_follower_mark(saved, position.active_writer_epoch);
 }
 
 // The source's applications would otherwise continue with other settings and access rules.
@@ -85,30 +79,10 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
   // open_first_writer refuses a connected follower.
   if (writers.has_other_writer) co_return true;
   CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
-  if (has_follower_mark(files, position.active_writer_epoch))
-    CO_RETURN_IF_ERROR(co_await check_source_has_shut_down(context, position.cursor));
-  co_return writers.has_predecessor || replaces_source(files, position);
-}
-
-Task<Status> check_source_has_shut_down(const ComputeContext& context,
-                                        postgres::WalCursor log_end) {
-  if (context.options.replaces_other_writer) co_return {};
-  // A compute can have failed between its timeline switch and the removal of the mark.
-  if (wal_server::select_own_timeline(context.options.cluster_uuid,
-                                      context.database.get_route().database_id,
-                                      log_end.timeline) == log_end.timeline)
-    co_return {};
-  CO_ASSIGN_OR_RETURN(const auto checkpoint,
-                      co_await context.host.read_checkpoint(log_end.end_lsn));
-  // Only a shutdown checkpoint is its own redo point.
-  if (checkpoint.redo_lsn == log_end.last_record_lsn) co_return {};
-  co_return make_error(
-      ErrorCode::kConflict,
-      "database '{}' follows a source, and its log ends at lsn={} without that server's shutdown "
-      "checkpoint, so it can lack commits. Shut the source down cleanly, and append its pg_wal "
-      "with "
-      "`wal append`. If the source is lost, pass --replace-writer. For a copy, use a branch",
-      context.database.get_route().name, log_end.end_lsn);
+  if (get_move_in(context, files, position, position.cursor.timeline) != MoveIn::kPending)
+    co_return writers.has_predecessor;
+  CO_RETURN_IF_ERROR(co_await check_source_directory(context, position.cursor));
+  co_return true;
 }
 
 Task<Status> check_configuration(const ComputeContext& context,
@@ -162,7 +136,7 @@ Task<Status> check_configuration(const ComputeContext& context,
     CO_ASSIGN_OR_RETURN(values[names[index]], read_setting(queries[index], context.options.owner));
   }
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await context.database.get_wal_position());
-  if (lacks_main_file && replaces_source(saved, position))
+  if (lacks_main_file && get_move_in(context, saved, position, cursor.timeline) == MoveIn::kPending)
     CO_RETURN_IF_ERROR(
         check_source_configuration(values["config_file"], context.options.mount_point));
   CO_RETURN_IF_ERROR(check_state_settings(values, saved, prepared_count));

@@ -18,8 +18,4 @@ Task<Status> check_configuration(const ComputeContext& context,
                                  const CacheDirectory& cache_directory,
                                  std::vector<std::string> command);
 
-// For a log that has the follower's mark. Fails unless the log ends with a shutdown checkpoint or
-// the options accept a loss.
-Task<Status> check_source_has_shut_down(const ComputeContext& context, postgres::WalCursor log_end);
-
 }  // namespace pagestore::compute

@@ -166,6 +166,8 @@ Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies&
                  .branch = std::optional(std::move(branch)),
                  .limits = parent.limits};
   plan.record.validation->minimal_wal_lsn = {};  // It is above the branch point.
+  if (get_active_version() >= 9)
+    *plan.record.import_state = {SourceState::kNone, parent.import_state->files};
   co_return plan;
 }
 

@@ -122,6 +122,11 @@ Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseReq
         edit.record.creation_token = request.request_token;
         edit.record.map = map;
         edit.record.starts_with_import = request.starts_with_import;
+        if (get_active_version() >= 9) {
+          *edit.record.import_state = {
+              request.starts_with_import ? *request.source : SourceState::kNone,
+              StoredFileState::kFiltered};
+        }
         if (!request.starts_with_import)
           edit.record.validation = Validation{ValidationState::kValid};
         edit.record.retention.window_seconds = request.retention_seconds;

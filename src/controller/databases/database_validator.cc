@@ -135,4 +135,20 @@ Task<Result<Validation>> DatabaseValidator::accept_database(AcceptDatabaseReques
   co_return route.validation;
 }
 
+Task<Result<EmptyResponse>> DatabaseValidator::record_source(RecordSourceRequest request) {
+  if (get_active_version() < 9)
+    co_return make_error(ErrorCode::kUnavailable, "a database's source needs active_version=9");
+  const auto set_source = [](CatalogWriter::DatabaseEdit& edit) -> Status {
+    edit.record.import_state->source = SourceState::kPresent;
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
+  CO_RETURN_IF_ERROR(co_await context_.writer.update_database(request.database_id, set_source));
+  if (const auto saved = co_await backups_.save_database(request.database_id); !saved) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the database's source is not in the backup yet: {}", saved.error());
+  }
+  co_return EmptyResponse{};
+}
+
 }  // namespace pagestore

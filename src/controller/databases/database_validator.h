@@ -24,6 +24,7 @@ class DatabaseValidator {
   void record_activity(DatabaseId database_id);
 
   Task<Result<Validation>> accept_database(AcceptDatabaseRequest request);
+  Task<Result<EmptyResponse>> record_source(RecordSourceRequest request);
 
  private:
   // Attempts for databases without activity take at most half, so that an upgrade of many idle

@@ -1,0 +1,62 @@
+"""The first compute of a database that was imported while version 8 was active."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.compute.test_timelines import read_timeline
+from tests.mount.conftest import require_fuse
+from tests.oracle.conftest import scratch_directory
+from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, Sources, insert_note
+from tests.support.cluster import Cluster
+from tests.support.compute import Compute
+
+__all__ = ["require_fuse", "scratch_directory"]
+
+ARCHIVE = Path(__file__).parent / "fixtures/0.3.0.tar.zst"
+
+
+@pytest.fixture
+def sources(tmp_path, scratch_directory):
+    subprocess.run(["tar", "--extract", f"--file={ARCHIVE}"], cwd=tmp_path, check=True)
+    with Cluster(tmp_path / "cluster", has_hooks=True) as cluster, contextlib.ExitStack() as stack:
+        cluster.start()
+        assert cluster.run_json("node", "list")["active_version"] == 8
+        yield Sources(cluster, scratch_directory, stack)
+
+
+def import_stopped_source(sources):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    insert_note(primary, "appended")
+    primary.stop()
+    sources.append_wal(primary.wal_directory)
+    return primary
+
+
+@pytest.mark.parametrize("is_activated", [False, True])
+def test_first_compute_needs_the_source(sources, scratch_directory, is_activated):
+    primary = import_stopped_source(sources)
+    if is_activated:
+        sources.cluster.run("version", "activate", 9)
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        with pytest.raises(RuntimeError, match="follows a source"):
+            compute.start()
+        compute.start(primary.get_move_in_option())
+        compute.stop()
+        compute.start()
+        assert compute.run_sql(NOTES_QUERY) == [("appended",)]
+
+
+def test_import_of_release_030_gets_its_own_timeline_once(sources, scratch_directory):
+    sources.cluster.activate_hook("defect.source.omit_record")
+    import_stopped_source(sources)
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        compute.start()
+        timeline = read_timeline(compute)
+        assert timeline > 2
+        compute.stop()
+        compute.start()
+        assert read_timeline(compute) == timeline
