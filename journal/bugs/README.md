@@ -264,6 +264,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [An import needed three times the size of a server log in memory](bug-import-holds-whole-log-file.md)
 - [An import that was killed before its first chunk served zeros](bug-import-killed-before-first-chunk.md)
 - [An import stored an inactive `pg_hba.conf`](bug-import-stores-inactive-hba.md)
+- [A copy admitted clients that its source rejects](bug-copy-applies-outdated-rules.md)
 - [An import stored passwords and the targets of symbolic links](bug-import-stores-secrets.md)
 - [In a store outage, the shard of an imported database never fails back](bug-imported-database-never-fails-back.md)
 - [A restored server ran on the source's data directory](bug-included-file-names-source-directory.md)

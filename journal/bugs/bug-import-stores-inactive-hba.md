@@ -1,6 +1,6 @@
 # An import stored an inactive `pg_hba.conf`
 
-**Found by** a review of the known limits, and reproduced by an independent test, by a model. Fixed, except for a path that only the source's command line has.
+**Found by** a review of the known limits, and reproduced by an independent test, by a model. Fixed.
 
 **Symptom.** The source's `hba_file` was a file named `pg_hba.conf` outside the data directory, and required a password. The restore admitted a superuser
 without it.
@@ -25,6 +25,5 @@ directory, and the import stored neither the rules nor the mappings. They stay w
 **Cost.** A source that sets an absolute `hba_file` inside its data directory without `data_directory` needs a confirmation, unless the role of `--source` may read the
 settings. A role that may not leaves one `permission denied` in the source's log.
 
-**Open.** A backup directory has no trace of `hba_file` or `config_file` on the source's command line, nor of a link in an `include_dir`, which `pg_basebackup` skips.
-Such a backup equals that of a default server, so only withholding the rules of every backup would close this. `test_backup_of_a_source_with_hba_file_on_its_command_line_has_no_inactive_rule` is expected to fail.
-The fallback `local all all peer` admits a Unix user to the role of the same name, also if the source requires a password of that role.
+**Remainder.** A backup directory has no trace of `hba_file` or `config_file` on the source's command line, nor of a link in an `include_dir`, which `pg_basebackup` skips.
+Such a backup equals that of a default server, so only withholding the rules of every backup closes this. [That is now the rule](bug-copy-applies-outdated-rules.md), and the decision above only selects the file to review.

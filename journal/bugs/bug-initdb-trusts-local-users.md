@@ -14,4 +14,4 @@ does by naming the superuser after its caller. An explicit local method gets no 
 **Tests.** `test_initdb_without_options_trusts_nobody` and `test_initdb_admits_only_its_caller_and_owner_as_the_superuser` in
 `tests/compute/test_authentication_rules.py`.
 
-**Cost.** TCP clients need a password. Databases that `--initdb` of 0.3.0 has created keep `trust`, which cannot be told from an explicit `--auth=trust`.
+**Cost.** TCP clients need a password. Databases that `--initdb` of 0.3.0 has created have `trust`, which cannot be told from an explicit `--auth=trust`, so [their rules are withheld](bug-copy-applies-outdated-rules.md).

@@ -118,9 +118,9 @@ class CommandHost final : public compute::ComputeHost {
                                             read_lsn, postgres::ForkScope::kRelations));
     CO_RETURN_IF_ERROR(co_await check_no_partial_tablespace(*reader, content, state.fork_ids));
     std::vector<postgres::SlruSegment> deferred_segments;
-    CO_ASSIGN_OR_RETURN(
-        state.control_file,
-        co_await write_restore_content(*reader, writer, content, point, &deferred_segments));
+    CO_ASSIGN_OR_RETURN(state.control_file,
+                        co_await write_restore_content(*reader, writer, content, point,
+                                                       options_.owner.user_id, &deferred_segments));
     for (const postgres::SlruSegment& segment : deferred_segments) {
       state.deferred_files.push_back({segment.get_path(), segment.page_count * kPageSize,
                                       [reader, control = content.state, segment] {

@@ -163,7 +163,8 @@ Task<Status> import_base_backup(Runtime& runtime, Client& client, Database& data
         runtime, [backup] { return check_streamed_slru_pages(*backup.reader, backup.conninfo); }));
   }
   const postgres::WalCursor cursor = reader.get_cursor();
-  CO_ASSIGN_OR_RETURN(auto opened_state, postgres::BackupStateReader::open(reader));
+  CO_ASSIGN_OR_RETURN(auto opened_state,
+                      postgres::BackupStateReader::open(reader, backup.has_source));
   const auto state_reader = std::make_shared<postgres::BackupStateReader>(std::move(opened_state));
   CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, state_progress, lsn, state_reader));
   const auto state_forks = state_reader->list_forks();

@@ -307,8 +307,9 @@ class MountCommand : public DatabaseCommand {
     }));
     CO_RETURN_IF_ERROR(
         co_await reader.run_blocking_work([&] { return create_forks(writer, inherited_forks); }));
-    CO_ASSIGN_OR_RETURN(const Bytes control_file,
-                        co_await write_restore_content(reader, writer, content, point));
+    CO_ASSIGN_OR_RETURN(
+        const Bytes control_file,
+        co_await write_restore_content(reader, writer, content, point, owner_.user_id));
     co_return co_await reader.run_blocking_work([&]() -> Status {
       RETURN_IF_ERROR(write_page_repairs(writer, repairs, content.checksums.has_value()));
       RETURN_IF_ERROR(directory.write_unchecked_keys(unchecked_keys));

@@ -24,10 +24,10 @@ Task<Result<RestoreContent>> read_restore_content(SnapshotReader& reader,
 Task<Result<Bytes>> write_restore_content(SnapshotReader& reader,
                                           const postgres::DataDirectoryWriter& writer,
                                           const RestoreContent& content,
-                                          const postgres::RestorePoint& point,
+                                          const postgres::RestorePoint& point, uid_t server_user_id,
                                           std::vector<postgres::SlruSegment>* deferred_segments) {
-  CO_RETURN_IF_ERROR(co_await restore_state_files(reader, writer, content.state,
-                                                  content.state_forks, deferred_segments));
+  CO_RETURN_IF_ERROR(co_await restore_state_files(
+      reader, writer, content.state, content.state_forks, server_user_id, deferred_segments));
   CO_RETURN_IF_ERROR(
       co_await export_forks(reader, writer, content.relation_forks, content.checksums));
   co_return write_startup_files(writer, content.state, point);

@@ -21,10 +21,10 @@ Task<Result<RestoreContent>> read_restore_content(
     SnapshotReader& reader, postgres::ForkScope scope = postgres::ForkScope::kRelationsAndState);
 
 // Writes every file except pg_control, whose content it returns. Does not sync. For
-// deferred_segments, see restore_state_files.
+// deferred_segments, see restore_state_files. For server_user_id, see withhold_access_rules.
 Task<Result<Bytes>> write_restore_content(
     SnapshotReader& reader, const postgres::DataDirectoryWriter& writer,
-    const RestoreContent& content, const postgres::RestorePoint& point,
+    const RestoreContent& content, const postgres::RestorePoint& point, uid_t server_user_id,
     std::vector<postgres::SlruSegment>* deferred_segments = nullptr);
 
 }  // namespace pagestore

@@ -214,6 +214,7 @@ Task<Result<Bytes>> read_slru_segment(SnapshotReader& reader, const ControlState
 
 Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWriter& writer,
                                  const ControlState& state, std::span<const ForkListing> forks,
+                                 uid_t server_user_id,
                                  std::vector<SlruSegment>* deferred_segments) {
   for (const auto& [fork_id, block_count] : forks) {
     if (!postgres::is_restored_whole(fork_id.relation)) continue;
@@ -223,8 +224,8 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
     CO_RETURN_IF_ERROR(co_await reader.run_blocking_work(
         [&] { return postgres::write_state_relation(writer, state, fork_id.relation, pages); }));
   }
-  CO_RETURN_IF_ERROR(
-      co_await reader.run_blocking_work([&] { return postgres::install_staged_files(writer); }));
+  CO_RETURN_IF_ERROR(co_await reader.run_blocking_work(
+      [&] { return postgres::install_staged_files(writer, state, server_user_id); }));
   CO_ASSIGN_OR_RETURN(auto segments, co_await restore_first_segments(reader, writer, state));
   CO_ASSIGN_OR_RETURN(const auto prepared_ids, co_await read_prepared_ids(reader, state, forks));
   std::ranges::copy(postgres::list_prepared_timestamp_segments(prepared_ids, segments),

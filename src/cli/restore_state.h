@@ -39,7 +39,7 @@ Task<Result<Bytes>> read_slru_segment(SnapshotReader& reader, const postgres::Co
 Task<Status> restore_state_files(SnapshotReader& reader,
                                  const postgres::DataDirectoryWriter& writer,
                                  const postgres::ControlState& state,
-                                 std::span<const ForkListing> forks,
+                                 std::span<const ForkListing> forks, uid_t server_user_id,
                                  std::vector<postgres::SlruSegment>* deferred_segments);
 
 }  // namespace pagestore

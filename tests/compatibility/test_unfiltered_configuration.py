@@ -27,7 +27,7 @@ def test_restore_filters_the_stored_files(run_with_read_token, tmp_path):
     directory = tmp_path / "restored"
     result = run_with_read_token("restore", "db", f"--output-directory={directory}")
     assert result.returncode == 0, result.stderr
-    assert "local all all trust" in (directory / "pg_hba.conf").read_text()
+    assert "local all all trust" in (directory / "pg_hba.unconfirmed.conf").read_text()
     assert not [p for p in directory.rglob("*") if p.is_file() and COMMENT in p.read_bytes()]
 
 

@@ -222,7 +222,12 @@ class Sources:
         postgres.grant_to_server_user(directory)
         return directory
 
-    def query_restore(self, query: str = NOTES_QUERY, lsn: str = "") -> str:
-        with PostgresServer(self.restore_database(lsn)) as server:
+    def query_restore(
+        self, query: str = NOTES_QUERY, lsn: str = "", confirms_rules: bool = False
+    ) -> str:
+        directory = self.restore_database(lsn)
+        if confirms_rules:
+            (directory / "pg_hba.unconfirmed.conf").rename(directory / "pg_hba.conf")
+        with PostgresServer(directory) as server:
             server.start()
             return server.run_sql(query)

@@ -116,7 +116,7 @@ def test_removal_of_secrets_keeps_the_configuration_usable(sources):
     sources.import_backup(backup_directory)
     sources.append_wal(backup_directory / "pg_wal")
     directory = sources.restore_database()
-    assert (directory / "pg_hba.conf").read_text() == f"{rule}\n"
+    assert (directory / "pg_hba.unconfirmed.conf").read_text() == f"{rule}\n"
     assert "ssl = off" in (directory / "postgresql.auto.conf").read_text()
 
 

@@ -1,14 +1,15 @@
 """An import stores the configuration of a backup, without any text that can have a secret."""
 
+import getpass
 import shutil
 
 import pytest
 
 from tests.support import postgres
-from tests.support.open_bugs import check_promise, open_bug
 
 PASSWORD = "example-password"
-PEER_RULE = "local all all peer"
+OWNER_RULE = f'local all,replication "{postgres.SERVER_USER or getpass.getuser()}" peer'
+UNCERTAINTY_NOTE = "# Also, "
 
 
 def restore_backup(sources, backup_directory):
@@ -30,9 +31,10 @@ def test_import_stores_no_secret_of_pg_hba_conf(sources):
             file.write(f"{ldap_rule} {option} ldapbasedn=b\n")
         file.write("host all ann 127.0.0.1/32 radius radiusservers=127.0.0.1 ")
         file.write(f'radiussecrets="""a {PASSWORD}"""\n')
-    assert PASSWORD not in (restore_backup(sources, backup_directory) / "pg_hba.conf").read_text()
+    path = restore_backup(sources, backup_directory) / "pg_hba.unconfirmed.conf"
+    assert PASSWORD not in path.read_text()
     query = "SELECT count(*) FILTER (WHERE user_name = '{ann}'), count(error)"
-    assert sources.query_restore(f"{query} FROM pg_hba_file_rules") == "5|0"
+    assert sources.query_restore(f"{query} FROM pg_hba_file_rules", confirms_rules=True) == "5|0"
 
 
 @pytest.mark.parametrize("source_kind", ["plain", "tar", "server"])
@@ -69,7 +71,7 @@ def test_import_stores_no_free_text(sources, source_kind):
     query = """SELECT current_setting('work_mem'), current_setting('search_path'),
         (SELECT user_name FROM pg_hba_file_rules WHERE auth_method = 'reject'),
         (SELECT map_name FROM pg_ident_file_mappings)"""
-    assert sources.query_restore(query) == '7MB|"a#b"|{ann,bob}|admins'
+    assert sources.query_restore(query, confirms_rules=True) == '7MB|"a#b"|{ann,bob}|admins'
 
 
 @pytest.mark.parametrize(
@@ -89,7 +91,7 @@ def test_rule_keeps_its_other_options(sources, options):
     restore_backup(sources, sources.take_backup(primary))
     query = """SELECT string_agg(o, ' ') FROM pg_hba_file_rules, unnest(options) o
         WHERE o NOT LIKE 'ldapbindpasswd=%'"""
-    assert sources.query_restore(query) == primary.run_sql(query) != ""
+    assert sources.query_restore(query, confirms_rules=True) == primary.run_sql(query) != ""
 
 
 def test_import_keeps_an_included_file_with_pgpass_in_its_name(sources):
@@ -116,7 +118,7 @@ def test_omitted_setting_does_not_revert_to_an_overridden_value(sources):
         file.write("app.row_filter = 'strict'\napp.limit = 5\n")
     directory = restore_backup(sources, sources.take_backup(primary))
     query = "SELECT current_setting('app.row_filter', true) IS NULL, current_setting('app.limit')"
-    assert sources.query_restore(query) == "t|5"
+    assert sources.query_restore(query, confirms_rules=True) == "t|5"
     assert "app.row_filter" in (directory / "postgresql.auto.conf").read_text()
 
 
@@ -164,9 +166,9 @@ def test_rules_that_hba_file_replaces_stay_inactive(sources, is_in_backup):
         {"hba_file": directory / "hba.conf", "data_directory": primary.data_directory}
     )
     restored_directory = restore_backup(sources, sources.take_backup(primary))
-    expected_rules = rules if is_in_backup else "local all all peer\n"
-    assert (restored_directory / "pg_hba.conf").read_text().endswith(expected_rules)
-    assert "trust" not in (restored_directory / "pg_hba.conf").read_text()
+    path = restored_directory / "pg_hba.unconfirmed.conf"
+    assert (path.read_text() if path.exists() else None) == (rules if is_in_backup else None)
+    assert list_rules(restored_directory / "pg_hba.conf") == [OWNER_RULE]
     assert (restored_directory / "admins").exists() == is_in_backup
 
 
@@ -184,7 +186,8 @@ def test_rules_that_the_source_may_not_read_are_withheld(sources, cause):
     else:
         path.unlink()
     directory = restore_backup(sources, backup_directory)
-    assert list_rules(directory / "pg_hba.conf") == [PEER_RULE]
+    assert list_rules(directory / "pg_hba.conf") == [OWNER_RULE]
+    assert UNCERTAINTY_NOTE in (directory / "pg_hba.conf").read_text()
     assert "local all all trust" in list_rules(directory / "pg_hba.unconfirmed.conf")
 
 
@@ -204,10 +207,11 @@ def test_import_asks_the_source_for_its_rule_files(sources, is_inside, user_name
     source_option = f"--source={primary.conninfo} user={user_name}"
     errors = sources.run_command("database create", "--shards=1", source_option).stderr.decode()
     sources.append_wal(primary.wal_directory)
-    rules = list_rules(sources.restore_database() / "pg_hba.conf")
+    path = sources.restore_database() / "pg_hba.conf"
     is_confirmed = is_inside and user_name == "postgres"
-    assert "local all all trust" in rules if is_confirmed else rules == [PEER_RULE]
-    assert ("only_local_peers_admitted" in errors) != is_confirmed
+    assert list_rules(path) == [OWNER_RULE]
+    assert (UNCERTAINTY_NOTE in path.read_text()) != is_confirmed
+    assert ("access_rules_uncertain" in errors) != is_confirmed
 
 
 def test_source_with_a_linked_data_directory_keeps_its_probable_rules(sources):
@@ -221,23 +225,23 @@ def test_source_with_a_linked_data_directory_keeps_its_probable_rules(sources):
     sources.import_server(primary)
     sources.append_wal(primary.wal_directory)
     directory = sources.restore_database()
-    assert list_rules(directory / "pg_hba.conf") == [PEER_RULE]
+    assert list_rules(directory / "pg_hba.conf") == [OWNER_RULE]
+    assert UNCERTAINTY_NOTE in (directory / "pg_hba.conf").read_text()
     assert "local all all trust" in list_rules(directory / "pg_hba.unconfirmed.conf")
     assert list_rules(directory / "pg_ident.conf") == ["admins ann postgres"]
 
 
-@pytest.mark.parametrize(("library", "is_withheld"), [("auto_explain", False), ("sepgsql", True)])
-def test_rules_are_withheld_if_a_preloaded_library_can_lack_a_setting(
-    sources, library, is_withheld
+@pytest.mark.parametrize(("library", "is_uncertain"), [("auto_explain", False), ("sepgsql", True)])
+def test_rules_are_uncertain_if_a_preloaded_library_can_lack_a_setting(
+    sources, library, is_uncertain
 ):
     primary = sources.start_primary()
     primary.add_settings({"shared_preload_libraries": library, "policy.blocked_roles": "ann"})
     directory = restore_backup(sources, sources.take_backup(primary))
-    assert (list_rules(directory / "pg_hba.conf") == [PEER_RULE]) == is_withheld
-    assert (directory / "pg_hba.unconfirmed.conf").exists() == is_withheld
+    assert list_rules(directory / "pg_hba.conf") == [OWNER_RULE]
+    assert (UNCERTAINTY_NOTE in (directory / "pg_hba.conf").read_text()) == is_uncertain
 
 
-@open_bug("bug-import-stores-inactive-hba")
 def test_backup_of_a_source_with_hba_file_on_its_command_line_has_no_inactive_rule(sources):
     primary = sources.start_primary()
     path = sources.create_directory() / "pg_hba.conf"
@@ -245,4 +249,4 @@ def test_backup_of_a_source_with_hba_file_on_its_command_line_has_no_inactive_ru
     primary.stop()
     primary.start(f"--hba_file={path}")
     rules = list_rules(restore_backup(sources, sources.take_backup(primary)) / "pg_hba.conf")
-    check_promise("local all all trust" not in rules, "the restore has the inactive rules")
+    assert rules == [OWNER_RULE]

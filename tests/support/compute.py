@@ -1,8 +1,10 @@
 """The process of `pagestore compute`, and connections to its PostgreSQL server."""
 
 import contextlib
+import ctypes
 import json
 import os
+import pwd
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -16,6 +18,22 @@ from tests.support.cluster import Cluster, fetch_url, wait_until
 from tests.support.events import record_events
 
 Rows = list[tuple[Any, ...]]
+
+
+@contextlib.contextmanager
+def act_as_server_user() -> Iterator[None]:
+    """Changes the effective user for peer authentication. os.seteuid would change every thread."""
+
+    def set_thread_user(user_id: int) -> None:
+        setresuid_number = 117
+        assert ctypes.CDLL(None).syscall(setresuid_number, -1, user_id, -1) == 0
+
+    user_id = os.geteuid()
+    set_thread_user(pwd.getpwnam(postgres.SERVER_USER).pw_uid if postgres.SERVER_USER else user_id)
+    try:
+        yield
+    finally:
+        set_thread_user(user_id)
 
 
 class Session:
@@ -134,7 +152,8 @@ class Compute:
 
     @contextlib.contextmanager
     def open_session(self, database: str = "postgres") -> Iterator[Session]:
-        session = Session(f"{self.conninfo} dbname={database}")
+        with act_as_server_user():
+            session = Session(f"{self.conninfo} dbname={database}")
         with contextlib.closing(session.connection):
             yield session
 

@@ -65,7 +65,8 @@ Result<std::map<Number, std::string>> list_numbered_files(const fs::path& direct
 
 }  // namespace
 
-Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relations) {
+Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relations,
+                                                  bool has_source) {
   BackupStateReader reader;
   reader.directory_ = relations.get_directory();
   reader.major_version_ = relations.get_cursor().major_version;
@@ -73,7 +74,7 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
   RETURN_IF_ERROR(reader.add_slru_files());
   RETURN_IF_ERROR(reader.add_prepared_transactions());
   RETURN_IF_ERROR(reader.add_database_directories(relations));
-  RETURN_IF_ERROR(reader.add_configuration_files(relations.get_source_paths()));
+  RETURN_IF_ERROR(reader.add_configuration_files(relations.get_source_paths(), has_source));
   if (std::error_code error; fs::exists(reader.directory_ / kOriginFilePath, error)) {
     reader.sources_.push_back({std::string(kOriginFilePath),
                                make_state_key(StateKind::kReplicationOrigins, 0),
@@ -173,10 +174,10 @@ Status BackupStateReader::add_database_directories(const BaseBackupReader& relat
   return {};
 }
 
-Status BackupStateReader::add_configuration_files(
-    const BaseBackupReader::SourcePaths& source_paths) {
-  ASSIGN_OR_RETURN(const auto files,
-                   read_imported_configuration(directory_, major_version_, source_paths));
+Status BackupStateReader::add_configuration_files(const BaseBackupReader::SourcePaths& source_paths,
+                                                  bool has_source) {
+  ASSIGN_OR_RETURN(const auto files, read_imported_configuration(directory_, major_version_,
+                                                                 source_paths, has_source));
   for (uint32_t file_number = 0; const BackupFile& file : files) {
     sources_.push_back({.first_key = {make_state_relation(StateKind::kBackupFile, ++file_number)},
                         .convert = [file](const Bytes& /*content*/) {

@@ -11,8 +11,9 @@ namespace pagestore::postgres {
 // Holds one file in memory at a time. Not thread-safe.
 class BackupStateReader {
  public:
-  // Lists the files of the backup that relations has opened.
-  static Result<BackupStateReader> open(const BaseBackupReader& relations);
+  // Lists the files of the backup that relations has opened. has_source is false only for the
+  // result of --initdb.
+  static Result<BackupStateReader> open(const BaseBackupReader& relations, bool has_source);
 
   // Returns the next state pages, or nullopt after the last. Returns kCorruption for a file that
   // PostgreSQL would refuse at its start.
@@ -35,7 +36,8 @@ class BackupStateReader {
   Status add_slru_files();
   Status add_prepared_transactions();
   Status add_database_directories(const BaseBackupReader& relations);
-  Status add_configuration_files(const BaseBackupReader::SourcePaths& source_paths);
+  Status add_configuration_files(const BaseBackupReader::SourcePaths& source_paths,
+                                 bool has_source);
   Result<Bytes> read_source(const Source& source) const;
   Status load_source(const Source& source);
 

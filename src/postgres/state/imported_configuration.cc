@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "postgres/backup_paths.h"
+#include "postgres/state/access_rules.h"
 #include "postgres/state/detached_configuration.h"
 #include "postgres/state/imported_settings.h"
 #include "postgres/state/restored_settings.h"
@@ -36,10 +37,11 @@ constexpr const char* kAutomaticConfigurationName = "postgresql.auto.conf";
 // The type, the databases and the users in pg_hba.conf, and all fields of pg_ident.conf.
 constexpr size_t kNameFieldCount = 3;
 
-constexpr const char* kRulesName = "pg_hba.conf";
-constexpr const char* kUnconfirmedRulesName = "pg_hba.unconfirmed.conf";
-// An empty file, which imports of release 0.3.0 and earlier lack. It is not restored.
+// A file that imports of release 0.3.0 and earlier lack. It is not restored. Release 0.4.0 has left
+// it empty.
 constexpr const char* kFilterMarkerName = "pagestore_filtered_configuration";
+constexpr std::string_view kMarkerOfInitdb = "initdb\n";
+constexpr std::string_view kMarkerOfSource = "source\n";
 constexpr std::string_view kOmissionPrefix = "# pagestore has not imported the value of ";
 // Starts the comment before the `ssl = off` that an import of any release has added.
 constexpr std::string_view kSslOverridePrefix = "# pagestore does not store ";
@@ -250,12 +252,11 @@ Status ConfigurationReader::add_access_rules() {
   if (!cause.empty()) {
     if (contents_.contains(kRulesName)) {
       contents_[kUnconfirmedRulesName] = contents_[kRulesName];
-      cause +=
-          fmt::format("; review {}, and set hba_file to its absolute path", kUnconfirmedRulesName);
     }
-    log_warning("only_local_peers_admitted", {{"cause", cause}});
+    log_warning("access_rules_uncertain", {{"cause", cause}});
+    // Only the copies of release 0.4.0 apply this rule.
     contents_[kRulesName] =
-        fmt::format("# Only local peers are admitted: {}.\nlocal all all peer\n", cause);
+        fmt::format("{}{}.\nlocal all all peer\n", kUncertainRulesPrefix, cause);
   }
   return {};
 }
@@ -382,24 +383,21 @@ Result<std::vector<BackupFile>> ConfigurationReader::read_files(
   return files;
 }
 
-}  // namespace
-
-Result<std::vector<BackupFile>> read_imported_configuration(
-    const fs::path& directory, uint16_t major_version,
-    const BaseBackupReader::SourcePaths& source_paths) {
-  ConfigurationReader reader(directory, InputKind::kBackup);
-  ASSIGN_OR_RETURN(auto files, reader.read_files(major_version, source_paths));
-  files.push_back({kFilterMarkerName});
-  return files;
-}
-
-Status install_stored_configuration(const fs::path& stored_directory,
-                                    const DataDirectoryWriter& writer) {
-  if (std::error_code error; fs::remove(stored_directory / kFilterMarkerName, error)) {
-    fs::copy(stored_directory, writer.get_directory(), fs::copy_options::recursive, error);
-    if (!error) return {};
-    return make_error(ErrorCode::kIoError, "cannot copy {} to {}: {}", stored_directory.string(),
-                      writer.get_directory().string(), error.message());
+// Returns true if the stored files have a marker, and are the result of --initdb.
+Result<bool> install_files(const fs::path& stored_directory, const DataDirectoryWriter& writer,
+                           const ControlFile& backup) {
+  const Result<Bytes> marker = read_whole_file(stored_directory / kFilterMarkerName);
+  if (!marker && marker.error().code != ErrorCode::kNotFound) return Failure(marker.error());
+  if (marker) {
+    std::error_code error;
+    if (fs::remove(stored_directory / kFilterMarkerName, error))
+      fs::copy(stored_directory, writer.get_directory(), fs::copy_options::recursive, error);
+    if (error) {
+      return make_error(ErrorCode::kIoError, "cannot copy {} to {}: {}", stored_directory.string(),
+                        writer.get_directory().string(), error.message());
+    }
+    if (marker->empty()) return is_result_of_initdb(stored_directory, backup);
+    return to_text(*marker) == kMarkerOfInitdb;
   }
   ConfigurationReader reader(stored_directory, InputKind::kStoredImport);
   ASSIGN_OR_RETURN(const auto files, reader.read_files(writer.get_major_version(), {}));
@@ -407,7 +405,26 @@ Status install_stored_configuration(const fs::path& stored_directory,
     RETURN_IF_ERROR(file.is_directory ? writer.create_directory(file.path)
                                       : writer.write_file(file.path, file.content));
   }
-  return {};
+  return false;
+}
+
+}  // namespace
+
+Result<std::vector<BackupFile>> read_imported_configuration(
+    const fs::path& directory, uint16_t major_version,
+    const BaseBackupReader::SourcePaths& source_paths, bool has_source) {
+  ConfigurationReader reader(directory, InputKind::kBackup);
+  ASSIGN_OR_RETURN(auto files, reader.read_files(major_version, source_paths));
+  files.push_back({kFilterMarkerName, /*is_directory=*/false,
+                   Bytes(to_bytes(has_source ? kMarkerOfSource : kMarkerOfInitdb))});
+  return files;
+}
+
+Status install_stored_configuration(const fs::path& stored_directory,
+                                    const DataDirectoryWriter& writer, const ControlFile& backup,
+                                    uid_t server_user_id) {
+  ASSIGN_OR_RETURN(const bool is_from_initdb, install_files(stored_directory, writer, backup));
+  return is_from_initdb ? Status() : withhold_access_rules(writer, server_user_id);
 }
 
 }  // namespace pagestore::postgres

@@ -9,8 +9,11 @@ namespace {
 
 using Files = std::map<std::string, std::string>;
 
+constexpr const char* kMarkerName = "pagestore_filtered_configuration";
+constexpr const char* kOwnerRule = ".\nlocal all,replication \"postgres\" peer\n";
+
 // Returns the restored files, without PG_VERSION.
-Files install_files(const Files& stored_files) {
+Files install_files(const Files& stored_files, const ControlFile& backup = {}) {
   const TemporaryDirectory stored_directory;
   const auto stored_writer = DataDirectoryWriter::create(stored_directory.get_path(), 15).value();
   for (const auto& [path, content] : stored_files) {
@@ -18,7 +21,8 @@ Files install_files(const Files& stored_files) {
   }
   const TemporaryDirectory directory;
   const auto writer = DataDirectoryWriter::create(directory.get_path(), 15).value();
-  CHECK(install_stored_configuration(stored_directory.get_path(), writer));
+  CHECK(install_stored_configuration(stored_directory.get_path(), writer, backup,
+                                     /*server_user_id=*/0));
   Files files;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path())) {
     if (!entry.is_regular_file() || entry.path().filename() == "PG_VERSION") continue;
@@ -41,9 +45,13 @@ TEST(StoredConfigurationTest, RemovesSecretsAndInactiveRulesOfRelease021) {
        "work_mem = 7MB\n# pagestore has not imported the value of archive_command.\n"
        "data_directory = '/data'\nhba_file = '/data/access/rules'\n"},
       {"pg_hba.conf", "local all all ldap ldapbindpasswd=removed\n"}};
-  EXPECT_EQ(install_files(stored_files), expected_files);
-  // Release 0.3.0 has stored that result.
-  EXPECT_EQ(install_files(expected_files), expected_files);
+  // Release 0.3.0 has stored the result.
+  for (const Files& input_files : {stored_files, expected_files}) {
+    Files files = install_files(input_files);
+    EXPECT_TRUE(files["pg_hba.conf"].ends_with(kOwnerRule));
+    files["pg_hba.conf"] = files.extract("pg_hba.unconfirmed.conf").mapped();
+    EXPECT_EQ(files, expected_files);
+  }
 }
 
 TEST(StoredConfigurationTest, WithholdsUncertainRulesOfRelease030) {
@@ -52,7 +60,8 @@ TEST(StoredConfigurationTest, WithholdsUncertainRulesOfRelease030) {
                                "# pagestore has not imported the value of policy.roles.\n"}) {
     Files files =
         install_files({{"postgresql.conf", settings}, {"pg_hba.conf", "local all all trust\n"}});
-    EXPECT_TRUE(files["pg_hba.conf"].ends_with(".\nlocal all all peer\n")) << settings;
+    EXPECT_TRUE(files["pg_hba.conf"].ends_with(kOwnerRule)) << settings;
+    EXPECT_NE(files["pg_hba.conf"].find("# Also, "), std::string::npos) << settings;
     EXPECT_EQ(files["pg_hba.unconfirmed.conf"], "local all all trust\n");
   }
 }
@@ -62,7 +71,7 @@ TEST(StoredConfigurationTest, KeepsRulesWithoutMappingsIfOnlyIdentFileIsOutside)
       {{"postgresql.conf", "data_directory = '/data'\nident_file = '/etc/pg_ident.conf'\n"},
        {"pg_hba.conf", "local all all peer map=admins\n"},
        {"pg_ident.conf", "admins ann postgres\n"}});
-  EXPECT_EQ(files["pg_hba.conf"], "local all all peer map=admins\n");
+  EXPECT_EQ(files["pg_hba.unconfirmed.conf"], "local all all peer map=admins\n");
   EXPECT_FALSE(files.contains("pg_ident.conf"));
 }
 
@@ -70,7 +79,35 @@ TEST(StoredConfigurationTest, WithholdsRulesWithOptionalIncludeOutsideOfBackup) 
   Files files = install_files(
       {{"postgresql.conf", ""},
        {"pg_hba.conf", "include_if_exists /nonexistent/reject.conf\nlocal all all trust\n"}});
-  EXPECT_TRUE(files["pg_hba.conf"].ends_with(".\nlocal all all peer\n"));
+  EXPECT_TRUE(files["pg_hba.conf"].ends_with(kOwnerRule));
+  EXPECT_NE(files["pg_hba.conf"].find("include_if_exists"), std::string::npos);
+}
+
+TEST(StoredConfigurationTest, AppliesOnlyTheRulesOfInitdbSinceRelease040) {
+  const ControlFile new_cluster{
+      .system_identifier = uint64_t{5000} << 32,
+      .checkpoint = {.timeline = 1, .next_oid = 14000, .unix_time = 5002}};
+  const auto applies_rules = [](const char* marker, const ControlFile& backup,
+                                const char* settings = "") {
+    Files files{{"postgresql.conf", "max_connections = 100\n"},
+                {"postgresql.auto.conf", settings},
+                {"pg_hba.conf", "local all all trust\n"}};
+    if (marker != nullptr) files[kMarkerName] = marker;
+    return install_files(files, backup)["pg_hba.conf"] == "local all all trust\n";
+  };
+  EXPECT_TRUE(applies_rules("initdb\n", {}));
+  EXPECT_FALSE(applies_rules("source\n", new_cluster));
+  EXPECT_FALSE(applies_rules(nullptr, new_cluster));
+
+  // The marker of release 0.4.0 is empty.
+  EXPECT_TRUE(applies_rules("", new_cluster));
+  EXPECT_FALSE(applies_rules("", new_cluster, "listen_addresses = '*'\n"));
+  ControlFile cluster_with_role = new_cluster;
+  cluster_with_role.checkpoint.next_oid = 16385;
+  EXPECT_FALSE(applies_rules("", cluster_with_role));
+  ControlFile old_cluster = new_cluster;
+  old_cluster.checkpoint.unix_time += 3600;
+  EXPECT_FALSE(applies_rules("", old_cluster));
 }
 
 }  // namespace

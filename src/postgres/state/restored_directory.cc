@@ -186,10 +186,12 @@ Status write_state_relation(const DataDirectoryWriter& writer, const ControlStat
   return write_relation_map(writer, relation.directory, content);
 }
 
-Status install_staged_files(const DataDirectoryWriter& writer) {
+Status install_staged_files(const DataDirectoryWriter& writer, const ControlState& state,
+                            uid_t server_user_id) {
+  ASSIGN_OR_RETURN(const ControlFile backup, parse_backup_control_file(state));
   const fs::path directory = writer.get_directory() / kStagingName;
   RETURN_IF_ERROR(writer.create_directory(kStagingName));
-  Status status = install_stored_configuration(directory, writer);
+  Status status = install_stored_configuration(directory, writer, backup, server_user_id);
   std::error_code error;
   fs::remove_all(directory, error);
   if (!error) return status;

@@ -26,7 +26,8 @@ Status write_state_relation(const DataDirectoryWriter& writer, const ControlStat
                             const RelationId& relation, const Buffer& pages);
 
 // Follows the last write_state_relation, which only stages the configuration files.
-Status install_staged_files(const DataDirectoryWriter& writer);
+Status install_staged_files(const DataDirectoryWriter& writer, const ControlState& state,
+                            uid_t server_user_id);
 
 struct RestorePoint {
   Lsn lsn;

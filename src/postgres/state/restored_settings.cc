@@ -118,7 +118,6 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
   RETURN_IF_ERROR(
       write_if_missing(writer, kMainName, format_missing_parameters({}, required.parameters)));
   RETURN_IF_ERROR(write_if_missing(writer, kAutomaticName, ""));
-  RETURN_IF_ERROR(write_if_missing(writer, "pg_hba.conf", "local all all peer\n"));
   RETURN_IF_ERROR(write_if_missing(writer, "pg_ident.conf", ""));
   ASSIGN_OR_RETURN(const DetachedSettings settings, detach_configuration(writer));
   // ALTER SYSTEM RESET ALL empties postgresql.auto.conf, and config_file replaces postgresql.conf.
