@@ -21,9 +21,8 @@ class CommandHost final : public compute::ComputeHost {
   CommandHost(ClientContext& context, Database& database, const compute::ComputeOptions& options)
       : context_(context), database_(database), options_(options) {}
 
-  Task<Result<postgres::Checkpoint>> read_checkpoint(Lsn lsn) override {
-    CO_ASSIGN_OR_RETURN(const auto state, co_await read_control_state(*make_reader(lsn)));
-    co_return state.checkpoint;
+  Task<Result<postgres::ControlState>> read_control(Lsn lsn) override {
+    co_return co_await read_control_state(*make_reader(lsn));
   }
 
   Task<Result<compute::StartupState>> restore_state(const postgres::DataDirectoryWriter& writer,
@@ -203,7 +202,6 @@ class ComputeCommand : public DatabaseCommand {
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     install_stop_handlers();
     options_.cluster_uuid = get_cluster_uuid(context.endpoint);
-    options_.cluster_version = get_cluster_version(context.endpoint);
     CommandHost host(context, database, options_);
     co_return co_await compute::run_compute(
         {context.system_runtime, context.client, database, host, options_});

@@ -64,7 +64,8 @@ class ExportCommand : public DatabaseCommand {
     CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work([&] {
       return DataDirectoryWriter::create(output_directory_, major_version);
     }));
-    Status result = co_await export_forks(reader, writer, forks, std::nullopt);
+    const std::set<RelationId> saved_relations;  // Recovery empties every unlogged relation.
+    Status result = co_await export_forks(reader, writer, forks, std::nullopt, saved_relations);
     if (result) result = writer.sync();
     if (result) result = validation_status;
     if (!result) {

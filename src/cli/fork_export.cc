@@ -1,7 +1,5 @@
 #include "cli/fork_export.h"
 
-#include <set>
-
 #include "cli/progress.h"
 #include "postgres/page_checksum.h"
 
@@ -36,10 +34,24 @@ void ChecksumOptions::set_checksums(const PageKey& first_key, MutableByteSpan pa
                                is_map_fork(first_key.fork) ? Lsn{} : backup_lsn);
 }
 
-void remove_unlogged_content(std::vector<ForkListing>& forks) {
+std::set<RelationId> list_saved_relations(std::span<const ForkListing> forks) {
+  std::set<RelationId> relations;
+  for (const auto& [fork_id, block_count] : forks) {
+    if (fork_id.fork == Fork::kInit &&
+        std::ranges::binary_search(forks, ForkId{fork_id.relation, Fork::kMain}, {},
+                                   &ForkListing::fork_id)) {
+      relations.insert(fork_id.relation);
+    }
+  }
+  return relations;
+}
+
+void remove_unlogged_content(std::vector<ForkListing>& forks,
+                             const std::set<RelationId>& saved_relations) {
   std::set<RelationId> unlogged_relations;
   for (const ForkListing& fork : forks) {
-    if (fork.fork_id.fork == Fork::kInit) unlogged_relations.insert(fork.fork_id.relation);
+    if (fork.fork_id.fork == Fork::kInit && !saved_relations.contains(fork.fork_id.relation))
+      unlogged_relations.insert(fork.fork_id.relation);
   }
   std::erase_if(forks, [&](const ForkListing& fork) {
     return fork.fork_id.fork != Fork::kInit && unlogged_relations.contains(fork.fork_id.relation);
@@ -56,16 +68,16 @@ Status create_forks(const DataDirectoryWriter& writer, std::span<const ForkListi
 }
 
 Task<Status> export_forks(SnapshotReader& reader, const DataDirectoryWriter& writer,
-                          std::vector<ForkListing> forks,
-                          std::optional<ChecksumOptions> checksums) {
-  remove_unlogged_content(forks);
+                          std::vector<ForkListing> forks, std::optional<ChecksumOptions> checksums,
+                          const std::set<RelationId>& saved_relations) {
+  remove_unlogged_content(forks, saved_relations);
   CO_RETURN_IF_ERROR(
       co_await reader.run_blocking_work([&] { return create_forks(writer, forks); }));
   ProgressReporter progress("Writing", ProgressReporter::Unit::kPages, count_pages(forks));
   CO_RETURN_IF_ERROR(co_await reader.read_pages(
       forks, std::bind_front(write_batch, writer, checksums), std::ref(progress)));
   for (const auto& [fork_id, block_count] : forks) {
-    if (fork_id.fork != Fork::kInit) continue;
+    if (fork_id.fork != Fork::kInit || saved_relations.contains(fork_id.relation)) continue;
     CO_RETURN_IF_ERROR(writer.copy_init_fork(fork_id.relation, block_count));
   }
   co_return {};

@@ -281,7 +281,7 @@ class MountCommand : public DatabaseCommand {
                               OverlayDescription& description) const {
     CO_RETURN_IF_ERROR(co_await check_no_partial_tablespace(reader, content));
     description.major_version = content.major_version;
-    remove_unlogged_content(content.relation_forks);
+    remove_unlogged_content(content.relation_forks, content.saved_relations);
     if (!is_temporary_ && !forces_copy_)
       CO_RETURN_IF_ERROR(check_space_for_copy(directory, count_pages(content.relation_forks)));
     std::set<PageKey> unchecked_keys;  // A mount also starts with corrupt pages.
@@ -311,7 +311,7 @@ class MountCommand : public DatabaseCommand {
         const Bytes control_file,
         co_await write_restore_content(reader, writer, content, point, owner_.user_id));
     co_return co_await reader.run_blocking_work([&]() -> Status {
-      RETURN_IF_ERROR(write_page_repairs(writer, repairs, content.checksums.has_value()));
+      RETURN_IF_ERROR(write_page_repairs(writer, repairs, content));
       RETURN_IF_ERROR(directory.write_unchecked_keys(unchecked_keys));
       return directory.finish_creation(description, control_file, owner_);
     });

@@ -359,12 +359,12 @@ Task<Result<std::vector<PageRepair>>> read_page_repairs(SnapshotReader& reader,
 }
 
 Status write_page_repairs(const postgres::DataDirectoryWriter& writer,
-                          std::span<const PageRepair> repairs, bool has_checksums) {
-  for (const auto& [key, content] : repairs) {
-    Bytes page(content);
-    if (has_checksums) postgres::set_page_checksums(key.block, page);
+                          std::span<const PageRepair> repairs, const RestoreContent& content) {
+  for (const auto& [key, repaired_page] : repairs) {
+    Bytes page(repaired_page);
+    if (content.checksums) postgres::set_page_checksums(key.block, page);
     RETURN_IF_ERROR(writer.write_pages(key, page));
-    if (key.fork == Fork::kInit)
+    if (key.fork == Fork::kInit && !content.saved_relations.contains(key.relation))
       RETURN_IF_ERROR(writer.write_pages({key.relation, Fork::kMain, key.block}, page));
   }
   return {};

@@ -26,6 +26,7 @@ Task<Result<std::vector<postgres::PageRepair>>> read_page_repairs(SnapshotReader
 
 // Overwrites the pages in forks that have been written. Does not sync.
 Status write_page_repairs(const postgres::DataDirectoryWriter& writer,
-                          std::span<const postgres::PageRepair> repairs, bool has_checksums);
+                          std::span<const postgres::PageRepair> repairs,
+                          const RestoreContent& content);
 
 }  // namespace pagestore

@@ -62,7 +62,7 @@ class RestoreCommand : public DatabaseCommand {
     CO_RETURN_IF_ERROR(co_await add_missing_init_forks(reader, catalogs, content));
     CO_ASSIGN_OR_RETURN(const Bytes control_file, co_await write_restore_content(
                                                       reader, writer, content, point, ::geteuid()));
-    CO_RETURN_IF_ERROR(write_page_repairs(writer, repairs, content.checksums.has_value()));
+    CO_RETURN_IF_ERROR(write_page_repairs(writer, repairs, content));
     CO_RETURN_IF_ERROR(publish_control_file(writer, control_file));
     co_return count_pages(content.relation_forks);
   }

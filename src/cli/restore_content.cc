@@ -1,6 +1,7 @@
 #include "cli/restore_content.h"
 
 #include "cli/restore_state.h"
+#include "postgres/state/saved_stop.h"
 
 namespace pagestore {
 
@@ -18,6 +19,8 @@ Task<Result<RestoreContent>> read_restore_content(SnapshotReader& reader,
     const bool is_state = postgres::is_state_relation(fork.fork_id.relation);
     (is_state ? content.state_forks : content.relation_forks).push_back(fork);
   }
+  if (postgres::has_saved_stop(content.state))
+    content.saved_relations = list_saved_relations(content.relation_forks);
   co_return content;
 }
 
@@ -28,8 +31,8 @@ Task<Result<Bytes>> write_restore_content(SnapshotReader& reader,
                                           std::vector<postgres::SlruSegment>* deferred_segments) {
   CO_RETURN_IF_ERROR(co_await restore_state_files(
       reader, writer, content.state, content.state_forks, server_user_id, deferred_segments));
-  CO_RETURN_IF_ERROR(
-      co_await export_forks(reader, writer, content.relation_forks, content.checksums));
+  CO_RETURN_IF_ERROR(co_await export_forks(reader, writer, content.relation_forks,
+                                           content.checksums, content.saved_relations));
   co_return write_startup_files(writer, content.state, point);
 }
 

@@ -14,6 +14,7 @@ struct RestoreContent {
   std::optional<ChecksumOptions> checksums;  // Present if the cluster has data checksums.
   std::vector<ForkListing> state_forks;
   std::vector<ForkListing> relation_forks;
+  std::set<RelationId> saved_relations;  // The unlogged ones whose content a clean stop has saved.
 };
 
 // Lists the forks of scope. Also calls reader.omit_failed_fsm_keys.

@@ -30,7 +30,6 @@ struct ComputeOptions {
   std::optional<std::string> bin_directory;
   std::vector<std::string> postgres_options;
   std::string cluster_uuid;
-  uint32_t cluster_version = 0;  // The active one at the start of the command.
 };
 
 // Sets pd_checksum in a page from the store. Empty if the cluster has no data checksums.
@@ -51,6 +50,7 @@ struct StartupState {
   ChecksumSetter set_checksum;
   // The pages, and the size keys of the forks, that read_startup_changes could not read.
   std::set<PageKey> unchecked_keys;
+  bool has_saved_stop = false;  // See postgres/state/saved_stop.h. Is false for a replica.
 };
 
 // What a primary appends before its server starts.
@@ -70,8 +70,8 @@ class ComputeHost {
  public:
   virtual ~ComputeHost() = default;
 
-  // Returns ControlState::checkpoint. Fails if no data directory can be restored at lsn.
-  virtual Task<Result<postgres::Checkpoint>> read_checkpoint(Lsn lsn) = 0;
+  // Fails if no data directory can be restored at lsn.
+  virtual Task<Result<postgres::ControlState>> read_control(Lsn lsn) = 0;
   // Restores the state at read_lsn. Is never cancelled.
   virtual Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer,
                                                    Lsn read_lsn, postgres::RestorePoint point) = 0;

@@ -33,11 +33,19 @@ Instance::Instance(const ComputeContext& context, const CacheDirectory& cache_di
 }
 
 Task<Status> Instance::run_server(std::vector<std::string> command) {
-  const Status status = co_await start_and_supervise(std::move(command));
+  Status status = co_await start_and_supervise(std::move(command));
   get_metrics().is_ready.Set(0);
   if (status && is_ready_) {
     if (const Status report = co_await role_->report_mismatches(*directory_); !report)
       log_error("mismatches_not_reported", {{"error", report.error()}});
+  }
+  if (status_ && (!process_ || process_->poll_outcome())) {
+    const Status saved = co_await role_->save_stop(process_ ? directory_.get() : nullptr);
+    if (!saved) {
+      log_error("unlogged_relations_not_saved",
+                {{"error", saved.error()}, {"effect", "the next start may empty them"}});
+      if (status) status = saved;
+    }
   }
   if (process_) process_->terminate_server();
   directory_ = nullptr;

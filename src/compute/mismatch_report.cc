@@ -19,8 +19,8 @@ Task<Status> append_mismatched_pages(const ComputeContext& context, const CacheC
   const Lsn end_lsn = cache.store.get_read_lsn();
   CO_ASSIGN_OR_RETURN(const LogStatus log, co_await context.database.get_log_status());
   if (log.cursor.end_lsn != end_lsn) co_return {};  // A successor has appended.
-  CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await context.host.read_checkpoint(end_lsn));
-  if (checkpoint.redo_lsn != log.cursor.last_record_lsn) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto control, co_await context.host.read_control(end_lsn));
+  if (control.checkpoint.redo_lsn != log.cursor.last_record_lsn) co_return {};
   postgres::WalWriter wal(log.cursor);
   for (const auto& [key, source] : candidates) {
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_written_page(cache, key, source));

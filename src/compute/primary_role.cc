@@ -3,9 +3,11 @@
 #include "compute/role.h"
 #include "compute/startup/listener_check.h"
 #include "compute/startup/move_in.h"
+#include "compute/unlogged_relations.h"
 #include "compute/wal/wal_appender.h"
 #include "compute/writer_lease.h"
 #include "postgres/redo/resource_manager.h"
+#include "postgres/state/saved_stop.h"
 #include "runtime/concurrency.h"
 #include "wal_server/timelines.h"
 
@@ -42,10 +44,19 @@ class PrimaryRole final : public Role {
     CO_RETURN_IF_ERROR(co_await saved_files_->adopt_slots(writer_->get_initial_cursor()));
     // Only an append shows the predecessor that it has been replaced, so one precedes the restore.
     CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor(), has_source));
+    const bool switches_timeline =
+        startup_wal_.get_cursor().timeline != writer_->get_initial_cursor().timeline;
+    if (switches_timeline) {  // That voids the mark of a saved stop, so the same append renews it.
+      CO_ASSIGN_OR_RETURN(postgres::Checkpoint checkpoint, co_await read_last_checkpoint());
+      checkpoint.timeline = startup_wal_.get_cursor().timeline;
+      if (has_saved_stop_)
+        postgres::append_marked_checkpoint(startup_wal_, checkpoint, backup_start_lsn_);
+    }
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
     fencing_time_ = context_.runtime.get_time();
     lease_.emplace(context_.runtime, database, writer_epoch_, send_time, on_failure_);
+    if (!switches_timeline) CO_RETURN_IF_ERROR(co_await read_last_checkpoint());
     // Until the switch is in the log, a successor must repeat it.
     CO_RETURN_IF_ERROR(co_await saved_files_->remove_source_marks());
     CO_ASSIGN_OR_RETURN(const StartupChanges changes,
@@ -93,6 +104,8 @@ class PrimaryRole final : public Role {
     CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await append_startup_wal());
     appender_.emplace(context_.runtime, context_.database, *writer_, *saved_files_,
                       startup_wal_.get_cursor(), chunk, on_failure_);
+    startup_checkpoint_ = control.checkpoint;
+    state.has_saved_stop = has_saved_stop_;
     co_return state;
   }
 
@@ -119,6 +132,29 @@ class PrimaryRole final : public Role {
   Task<Status> report_mismatches(MountedDirectory& directory) override {
     return append_mismatched_pages(context_, directory.get_cache_context(), directory.get_tree(),
                                    *writer_);
+  }
+
+  Task<Status> save_stop(MountedDirectory* directory) override {
+    std::optional<postgres::Checkpoint> checkpoint = startup_checkpoint_;
+    std::vector<RelationId> relations;
+    if (directory != nullptr) {
+      // The end of the log does not suffice: a crash can follow changes that have written no WAL.
+      const auto control = postgres::parse_control_file(co_await directory->read_control_file());
+      if (!control || !control->is_shut_down) co_return {};
+      checkpoint = control->checkpoint;
+      CO_ASSIGN_OR_RETURN(relations, co_await list_unlogged_relations(*directory));
+    }
+    if (!checkpoint || (relations.empty() && !has_saved_stop_)) co_return {};
+    CO_ASSIGN_OR_RETURN(const LogStatus log, co_await context_.database.get_log_status());
+    postgres::WalCursor log_end = log.cursor;
+    if (directory != nullptr) {
+      CO_ASSIGN_OR_RETURN(log_end, co_await append_unlogged_relations(
+                                       *directory, std::move(relations), *writer_, log_end));
+    }
+    postgres::WalWriter wal(log_end);
+    postgres::append_marked_checkpoint(wal, *checkpoint, backup_start_lsn_);
+    CO_RETURN_IF_ERROR(co_await writer_->append(WalChunk{log_end.end_lsn, wal.take_chunk()}));
+    co_return {};
   }
 
   Task<> report_server_exit() override {
@@ -152,6 +188,14 @@ class PrimaryRole final : public Role {
   }
 
  private:
+  // Also sets has_saved_stop_ and backup_start_lsn_.
+  Task<Result<postgres::Checkpoint>> read_last_checkpoint() {
+    CO_ASSIGN_OR_RETURN(const auto control, co_await context_.host.read_control(appended_lsn_));
+    has_saved_stop_ = postgres::has_saved_stop(control);
+    backup_start_lsn_ = control.backup_start_lsn;
+    co_return control.checkpoint;
+  }
+
   [[nodiscard]] std::optional<std::string_view> find_proof_of_exit(Duration elapsed) const {
     if (previous_server_->has_exited_locally()) return "local_exit";
     if (lease_->get_exited_server_id() == previous_server_->server_id) return "reported_exit";
@@ -232,6 +276,9 @@ class PrimaryRole final : public Role {
   std::unique_ptr<Writer> writer_;
   postgres::WalWriter startup_wal_;
   Lsn appended_lsn_;
+  Lsn backup_start_lsn_;
+  bool has_saved_stop_ = false;                             // Before this start.
+  std::optional<postgres::Checkpoint> startup_checkpoint_;  // Once it is in the log.
   TimePoint fencing_time_;  // No earlier compute is confirmed for a request that it sends later.
   std::optional<ServerRecord> previous_server_;
   std::optional<ServerRecord> server_;

@@ -55,13 +55,21 @@ Task<Result<bool>> RelationCatalog::load_batch(RelationId first, RelationId last
                       co_await store_.read_initial_sizes(fork_ids));
   Files files;
   for (const ForkListing& fork : forks) {
-    const ForkId init_id{fork.fork_id.relation, Fork::kInit};
-    if (fork.fork_id == init_id) {
-      CO_RETURN_IF_ERROR(co_await append_main_segments(cache_, fork, files));
-    } else if (std::ranges::binary_search(forks, init_id, {}, &ForkListing::fork_id)) {
-      continue;
+    const auto has_fork = [&](Fork other) {
+      const ForkId id{fork.fork_id.relation, other};
+      return std::ranges::binary_search(forks, id, {}, &ForkListing::fork_id);
+    };
+    const bool is_saved = has_saved_stop_ && has_fork(Fork::kMain);
+    if (fork.fork_id.fork == Fork::kInit) {
+      if (!is_saved) CO_RETURN_IF_ERROR(co_await append_main_segments(cache_, fork, files));
+      append_segments(cache_, fork, files);
+    } else if (!has_fork(Fork::kInit)) {
+      append_segments(cache_, fork, files);
+    } else if (is_saved) {
+      const size_t first_index = files.size();
+      append_segments(cache_, fork, files);
+      for (const auto& file : std::span(files).subspan(first_index)) file->mark_unlogged();
     }
-    append_segments(cache_, fork, files);
   }
   for (const auto& file : files) {
     // A concurrent call may have added the file, and PostgreSQL may have changed it since.
@@ -103,6 +111,21 @@ Task<Status> RelationCatalog::load_directory(std::string directory_path) {
     CO_ASSIGN_OR_RETURN(has_loaded, co_await load_batch(first, {first.directory, UINT32_MAX}));
   }
   co_return {};
+}
+
+Task<Status> RelationCatalog::load_reset_relations() {
+  if (has_saved_stop_) co_return {};
+  std::vector<RelationId> relations;
+  for (const ForkId& fork_id : unloaded_forks_) {
+    if (fork_id.fork == Fork::kInit) relations.push_back(fork_id.relation);
+  }
+  const auto load = [this](RelationId relation) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await load_batch(relation, relation));
+    co_return {};
+  };
+  co_return co_await run_concurrently(cache_.get_context().scheduler, relations.size(),
+                                      kConcurrentSizeReadCount,
+                                      [&](size_t index) { return load(relations[index]); });
 }
 
 Task<Result<std::set<DirectoryId>>> RelationCatalog::list_stored_directories(

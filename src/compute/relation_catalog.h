@@ -12,19 +12,20 @@ namespace pagestore::compute {
 
 class RelationCatalog {
  public:
-  // fork_ids is a superset of the existing forks.
-  RelationCatalog(DatabaseStore& store, PageCache& cache, FileTree& tree,
-                  std::span<const ForkId> fork_ids)
+  RelationCatalog(DatabaseStore& store, PageCache& cache, FileTree& tree, const StartupState& state)
       : store_(store),
         cache_(cache),
         tree_(tree),
-        unloaded_forks_(fork_ids.begin(), fork_ids.end()) {}
+        has_saved_stop_(state.has_saved_stop),
+        unloaded_forks_(state.fork_ids.begin(), state.fork_ids.end()) {}
 
   // Creates each missing directory that has a relation.
   Task<Status> create_directories();
   // Both have no effect for a path of another kind.
   Task<Status> load_relation(std::string file_path);
   Task<Status> load_directory(std::string directory_path);
+  // Loads the unlogged relations, unless they start as the store has them.
+  Task<Status> load_reset_relations();
   // Returns the directories in which the store has a relation of that database. Lists all
   // relations.
   Task<Result<std::set<DirectoryId>>> list_stored_directories(uint32_t database_oid);
@@ -37,6 +38,7 @@ class RelationCatalog {
   DatabaseStore& store_;
   PageCache& cache_;
   FileTree& tree_;
+  const bool has_saved_stop_;
   absl::btree_set<ForkId> unloaded_forks_;
 };
 

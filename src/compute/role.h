@@ -29,6 +29,9 @@ class Role {
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
   // Is called if the server has exited without a failure, while directory is still mounted.
   virtual Task<Status> report_mismatches(MountedDirectory& /*directory*/) { co_return {}; }
+  // Saves what PostgreSQL keeps without WAL, unless the server has crashed. Is called once the
+  // server has exited, or with a null directory if none has started.
+  virtual Task<Status> save_stop(MountedDirectory* /*directory*/) { co_return {}; }
   // Tells a successor that the server has exited. Is called only if this process exits too.
   virtual Task<> report_server_exit() { co_return; }
 };

@@ -149,7 +149,9 @@ Bytes make_shutdown_control_file(const ControlFileContent& earlier_content,
   return make_control_file(earlier_content,
                            {.unix_time = checkpoint.unix_time,
                             .checkpoint_lsn = checkpoint.redo_lsn,
-                            .checkpoint = checkpoint},
+                            .checkpoint = checkpoint,
+                            // Above the pd_lsn of each saved page of an unlogged GiST index.
+                            .unlogged_lsn = checkpoint.redo_lsn},
                            parameters);
 }
 

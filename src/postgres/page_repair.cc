@@ -186,6 +186,13 @@ bool has_data_between_bounds(Page page) {
   return std::ranges::any_of(ByteSpan(page).subspan(lower, upper - lower), std::identity());
 }
 
+std::optional<std::pair<int64_t, bool>> find_sequence_value(Page page) {
+  const ByteSpan bytes = find_sequence_state(page);
+  if (bytes.empty()) return std::nullopt;
+  const auto state = load<SequenceState>(bytes.data());
+  return std::pair(int64_t{state.last_value}, state.is_called != 0);
+}
+
 bool allows_unlogged_values(Page page) {
   const ByteSpan bytes = find_sequence_state(page);
   if (bytes.empty()) return false;

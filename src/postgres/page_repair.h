@@ -39,6 +39,8 @@ void append_fork_creation(WalWriter& writer, const ForkId& fork_id);
 // Returns true if a standard image of page would omit a byte that is not zero.
 [[nodiscard]] bool has_data_between_bounds(Page page);
 
+// Returns last_value and is_called, or nullopt unless page is a sequence.
+[[nodiscard]] std::optional<std::pair<int64_t, bool>> find_sequence_value(Page page);
 // Returns true if page is a sequence whose next calls of nextval write no WAL.
 [[nodiscard]] bool allows_unlogged_values(Page page);
 // Returns page after those calls.

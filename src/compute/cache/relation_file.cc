@@ -72,6 +72,14 @@ std::vector<std::pair<PageKey, PageSource>> RelationFile::list_unexplained_pages
   return pages;
 }
 
+std::vector<BlockNumber> RelationFile::list_written_blocks() const {
+  std::vector<BlockNumber> blocks;
+  for (const auto& [block, entry] : entries_) {
+    if (entry.is_written) blocks.push_back(block);
+  }
+  return blocks;
+}
+
 void RelationFile::set_source(CacheEntry& entry, PageSource source) {
   entry.unlink();
   if (is_not_logged(entry.source)) --not_logged_count_;

@@ -40,6 +40,8 @@ class RelationFile final : public MutableContent,
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
   // Returns the logged pages whose last comparison has had ResidualCause::kUnexplained.
   [[nodiscard]] std::vector<std::pair<PageKey, PageSource>> list_unexplained_pages() const;
+  // Returns the blocks that can differ from the store's, in ascending order.
+  [[nodiscard]] std::vector<BlockNumber> list_written_blocks() const;
   // Also removes entry from its queue.
   void set_source(CacheEntry& entry, PageSource source);
   void remove_entry(CacheEntry& entry);

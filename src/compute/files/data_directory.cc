@@ -305,6 +305,10 @@ Task<Reply<std::vector<fuse::DirectoryEntry>>> DataDirectory::list_directory(Nod
   entries.reserve(directory.children.size());
   for (const auto& [name, node] : directory.children)
     entries.push_back({name, node->id, node->mode});
+  // A copy of the directory then has its unlogged files marked from their first write. A comparison
+  // could replace their pages with the outdated ones that the store copies.
+  std::ranges::partition(
+      entries, [](const fuse::DirectoryEntry& entry) { return entry.name.ends_with("_init"); });
   co_return entries;
 }
 

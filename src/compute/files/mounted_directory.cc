@@ -82,7 +82,7 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       cache_(make_cache_context(wal.get_start_cursor().major_version, state.set_checksum != nullptr,
                                 on_failure),
              page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
-      catalog_(store_, cache_, tree_, state.fork_ids),
+      catalog_(store_, cache_, tree_, state),
       template_check_(store_, tree_, wal.get_start_cursor().major_version),
       directory_({tree_, catalog_, template_check_, cache_, state_blocks_, wal, saved_files,
                   context.options.owner}) {

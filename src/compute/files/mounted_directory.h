@@ -23,6 +23,8 @@ class MountedDirectory {
   void set_postmaster_id(pid_t process_id) { directory_.set_postmaster_id(process_id); }
   [[nodiscard]] SizeLimitSettings& get_size_limit_settings() { return *size_limit_settings_; }
   [[nodiscard]] FileTree& get_tree() { return tree_; }
+  [[nodiscard]] RelationCatalog& get_catalog() { return catalog_; }
+  [[nodiscard]] DatabaseStore& get_store() { return store_; }
   [[nodiscard]] const CacheContext& get_cache_context() const { return cache_.get_context(); }
   // Returns true if postmaster.pid states that the server accepts connections.
   Task<bool> is_server_ready();

@@ -40,6 +40,52 @@ Status check_control_file(const postgres::ControlFile& source, const postgres::W
       source.checkpoint_lsn, source.checkpoint.timeline, log_end.last_record_lsn, log_end.timeline);
 }
 
+// A table has an empty init fork. init_page is the first page of any other relation's.
+Status check_main_fork(const fs::path& path, const std::optional<Buffer>& init_page) {
+  const auto initial_value =
+      init_page ? postgres::find_sequence_value(load<Page>(init_page->data())) : std::nullopt;
+  if (init_page && !initial_value) return {};  // An index has only the rows of its table.
+  ASSIGN_OR_RETURN(const BlockingFile file, BlockingFile::open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size, file.get_size());
+  if (!initial_value && size == 0) return {};
+  if (initial_value && size == kPageSize) {
+    ASSIGN_OR_RETURN(const Bytes page, read_whole_file(file));
+    if (page.size() == kPageSize &&
+        postgres::find_sequence_value(load<Page>(page.data())) == initial_value) {
+      return {};
+    }
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "{} has the data of an unlogged {}, which is not in the WAL. On the source, make "
+      "it logged with SET LOGGED, or empty it with TRUNCATE ... RESTART IDENTITY; or "
+      "pass --replace-writer to lose that data",
+      path.string(), initial_value ? "sequence" : "table");
+}
+
+Task<Status> check_no_unlogged_data(const ComputeContext& context, fs::path directory,
+                                    postgres::WalCursor log_end) {
+  Database& database = context.database;
+  CO_ASSIGN_OR_RETURN(auto fork_ids, co_await database.list_fork_ids(
+                                         log_end.end_lsn, postgres::ForkScope::kRelations));
+  std::erase_if(fork_ids, [](const ForkId& fork_id) { return fork_id.fork != Fork::kInit; });
+  for (const ForkId& fork_id : fork_ids) {
+    CO_ASSIGN_OR_RETURN(const ForkSize size, co_await database.get_size(fork_id, log_end.end_lsn));
+    if (!size.exists) continue;
+    std::optional<Buffer> init_page;
+    if (size.block_count != 0) {
+      CO_ASSIGN_OR_RETURN(PageData page,
+                          co_await database.get_page(make_page_key(fork_id, 0), log_end.end_lsn));
+      init_page = std::move(page.bytes);
+    }
+    const fs::path path = directory / postgres::get_segment_path({{fork_id.relation, Fork::kMain}},
+                                                                 log_end.major_version);
+    CO_RETURN_IF_ERROR(
+        co_await run_offloaded(context.runtime, std::bind_front(check_main_fork, path, init_page)));
+  }
+  co_return {};
+}
+
 }  // namespace
 
 MoveIn get_move_in(const ComputeContext& context, const ComputeFiles& files,
@@ -68,13 +114,13 @@ Task<Status> check_source_directory(const ComputeContext& context, postgres::Wal
         name, log_end.end_lsn);
   }
   const fs::path directory = *context.options.source_directory;
-  CO_ASSIGN_OR_RETURN(const auto checkpoint,
-                      co_await context.host.read_checkpoint(log_end.end_lsn));
-  const Status status = co_await run_offloaded(context.runtime, [=]() -> Status {
+  CO_ASSIGN_OR_RETURN(const auto control, co_await context.host.read_control(log_end.end_lsn));
+  Status status = co_await run_offloaded(context.runtime, [=]() -> Status {
     ASSIGN_OR_RETURN(const Bytes content, read_whole_file(directory / postgres::kControlFilePath));
     ASSIGN_OR_RETURN(const postgres::ControlFile source, postgres::parse_control_file(content));
-    return check_control_file(source, log_end, checkpoint);
+    return check_control_file(source, log_end, control.checkpoint);
   });
+  if (status) status = co_await check_no_unlogged_data(context, directory, log_end);
   if (status) co_return {};
   co_return wrap_error(status.error(), "database '{}' cannot replace --source-directory={}: {}",
                        name, directory.string(), status.error().message);

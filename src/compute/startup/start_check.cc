@@ -71,7 +71,7 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
                          "--initdb, or import a base backup and append its WAL",
                          database.get_route().name);
   }
-  CO_RETURN_IF_ERROR(co_await context.host.read_checkpoint(position.cursor.end_lsn));
+  CO_RETURN_IF_ERROR(co_await context.host.read_control(position.cursor.end_lsn));
   CO_RETURN_IF_ERROR(check_program_version(command.front(), position.cursor.major_version));
   CO_RETURN_IF_ERROR(read_setting(option_check, owner));
   if (context.options.is_read_only) co_return false;
