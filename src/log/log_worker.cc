@@ -26,6 +26,7 @@
 #include "protocol/deletion_messages.h"
 #include "protocol/log_release_messages.h"
 #include "protocol/log_wait_messages.h"
+#include "protocol/read_access.h"
 #include "protocol/record_cursors.h"
 #include "protocol/route_copy_messages.h"
 #include "protocol/traffic_messages.h"
@@ -490,6 +491,12 @@ class LogWorkerImpl final : public LogWorker {
 
   Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request, LogReader reader) {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
+    CO_RETURN_IF_ERROR(check_read_access(*replica->find_route(), *reader.channel));
+    co_return co_await read_log(request, std::move(reader));
+  }
+
+  Task<Result<ReadLogRequest::Response>> read_log(ReadLogRequest request, LogReader reader) {
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
     CO_ASSIGN_OR_RETURN(const auto reservation,
                         co_await reserve_large_reply(replica, request, std::move(reader)));
     if (request.skips_peers) co_return co_await read_own_entries(replica, request);
@@ -497,9 +504,9 @@ class LogWorkerImpl final : public LogWorker {
   }
 
   Task<Result<RecordCursors>> handle(ListRecordCursorsRequest request, LogReader reader) {
-    CO_ASSIGN_OR_RETURN(
-        auto entries,
-        co_await handle(ReadLogRequest{request.database_id, request.index, 1}, std::move(reader)));
+    CO_ASSIGN_OR_RETURN(auto entries,
+                        co_await read_log(ReadLogRequest{request.database_id, request.index, 1},
+                                          std::move(reader)));
     if (entries.empty()) {
       co_return make_error(ErrorCode::kUnavailable, "index={} is not committed", request.index);
     }

@@ -1,1 +1,1 @@
-add_component(validation LIBRARIES pagestore_client)
+add_component(validation LIBRARIES pagestore_client pagestore_wal_source)

@@ -7,10 +7,12 @@ from pathlib import Path
 import pytest
 
 from tests.compute.test_timelines import read_timeline
+from tests.faults.recovering import recover_from_archive
+from tests.faults.test_recovery_outcomes import archive_logs
 from tests.mount.conftest import require_fuse
 from tests.oracle.conftest import scratch_directory
 from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, Sources, insert_note
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.compute import Compute
 
 __all__ = ["require_fuse", "scratch_directory"]
@@ -60,3 +62,23 @@ def test_import_of_release_030_gets_its_own_timeline_once(sources, scratch_direc
         compute.stop()
         compute.start()
         assert read_timeline(compute) == timeline
+
+
+def test_activation_records_the_source_for_a_recovery(sources, scratch_directory, create_client):
+    cluster = sources.cluster
+    import_stopped_source(sources)
+    cluster.run("version", "activate", 9)
+    client, present_source = create_client(cluster), 2
+    wait_until(
+        lambda: (
+            client.open_database(DATABASE_NAME).get_route().import_state.source == present_source
+        ),
+        "the record has the source",
+    )
+    archive_logs(cluster, DATABASE_NAME)
+    recover_from_archive(cluster)
+    with (
+        Compute(cluster, DATABASE_NAME, scratch_directory / "compute") as compute,
+        pytest.raises(RuntimeError, match="follows a source"),
+    ):
+        compute.start()

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "validation/database_validation.h"
+#include "validation/import_check.h"
 
 namespace pagestore {
 namespace {
@@ -19,6 +20,14 @@ constexpr Duration kMaxIdleInterval = 10min;
 // The reads of an attempt are activity themselves.
 constexpr Duration kBlockedInterval = 10s;
 constexpr Duration kCallTimeout = 10s;
+
+constexpr Duration kActivationPollInterval = 1s;
+
+// A database that predates version 9 and has a base backup.
+bool has_unchecked_import(const DatabaseRecord& database) {
+  return database.import_state->files == StoredFileState::kUnchecked &&
+         database.validation->first_readable_lsn != Lsn{};
+}
 
 bool needs_operator(const DatabaseRecord& database) {
   const Validation& validation = *database.validation;
@@ -38,6 +47,17 @@ void DatabaseValidator::on_database_change(const DatabaseRecord* previous,
   if (previous == nullptr && is_unfinished(current.id)) {
     tasks_.spawn(validate_until_finished(current.id));
   }
+  if (has_unchecked_import(current) && get_active_version() < 9 &&
+      !std::exchange(awaits_activation_, true)) {
+    tasks_.spawn(check_imports_after_activation());
+  }
+}
+
+Task<> DatabaseValidator::check_imports_after_activation() {
+  while (get_active_version() < 9) co_await sleep_for(context_.runtime, kActivationPollInterval);
+  for (const auto& [id, database] : context_.catalog.get_databases()) {
+    if (is_unfinished(id) && !activities_.contains(id)) tasks_.spawn(validate_until_finished(id));
+  }
 }
 
 void DatabaseValidator::record_activity(DatabaseId database_id) {
@@ -49,7 +69,8 @@ void DatabaseValidator::record_activity(DatabaseId database_id) {
 
 bool DatabaseValidator::is_unfinished(DatabaseId database_id) const {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
-  return database != nullptr && !database->validation->is_finished();
+  return database != nullptr && (!database->validation->is_finished() ||
+                                 (has_unchecked_import(*database) && get_active_version() >= 9));
 }
 
 Task<> DatabaseValidator::validate_until_finished(DatabaseId database_id) {
@@ -73,7 +94,8 @@ Task<> DatabaseValidator::validate_until_finished(DatabaseId database_id) {
     }
     const DatabaseRecord* database = context_.catalog.find_database(database_id);
     const bool is_blocked =
-        database != nullptr && database->validation->state == ValidationState::kBlocked;
+        database != nullptr && (database->validation->state == ValidationState::kBlocked ||
+                                (!status && status.error().code == ErrorCode::kCorruption));
     co_await sleep_for(runtime, is_blocked ? kBlockedInterval : active_backoff.take_delay());
   }
   activities_.erase(database_id);
@@ -92,6 +114,8 @@ Task<Status> DatabaseValidator::attempt_validation(DatabaseId database_id) {
       context_.runtime, context_.endpoint, std::move(route),
       [this, database_id](DatabaseRoute::Version /*known*/) { return get_route(database_id); },
       kCallTimeout);
+  if (database.get_route().validation.is_finished())
+    co_return co_await store_import_state(database);
   CO_ASSIGN_OR_RETURN(const Validation result,
                       co_await validate_database(context_.runtime, database));
   if (result.state == ValidationState::kPending ||
@@ -110,6 +134,27 @@ Task<Status> DatabaseValidator::attempt_validation(DatabaseId database_id) {
     log_info("database_validated",
              {{"database", name}, {"first_readable_lsn", result.first_readable_lsn}});
   }
+  co_return {};
+}
+
+Task<Status> DatabaseValidator::store_import_state(Database& database) {
+  const DatabaseId database_id = database.get_route().database_id;
+  if (!is_unfinished(database_id)) co_return {};  // An operator has accepted it.
+  CO_ASSIGN_OR_RETURN(const ImportState state, co_await check_import(context_.runtime, database));
+  const auto store_state = [state](CatalogWriter::DatabaseEdit& edit) -> Status {
+    edit.record.import_state->files = state.files;
+    if (state.source == SourceState::kPresent) edit.record.import_state->source = state.source;
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await context_.writer.update_database(database_id, store_state));
+  if (state.files == StoredFileState::kUnfiltered) {
+    log_warning("import_has_unfiltered_files",
+                {{"database", database.get_route().name},
+                 {"effect", "tokens of this database cannot read it; import it again"}});
+  }
+  // A recovery from the archive lacks the mark.
+  if (state.source == SourceState::kPresent)
+    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
   co_return {};
 }
 

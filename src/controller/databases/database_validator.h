@@ -1,10 +1,13 @@
-// Validates each database once, before it is readable. See src/validation/README.md.
+// Validates each database once, before it is readable, and completes the ImportState of those that
+// predate version 9. See src/validation/README.md.
 #pragma once
 
 #include "controller/backup_writer.h"
 #include "protocol/import_messages.h"
 
 namespace pagestore {
+
+class Database;
 
 // Returns true if an advance of the retention LSN could remove what the validation will read.
 [[nodiscard]] inline bool is_retained_for_validation(const Validation& validation,
@@ -39,6 +42,8 @@ class DatabaseValidator {
   [[nodiscard]] bool is_unfinished(DatabaseId database_id) const;
   Task<> validate_until_finished(DatabaseId database_id);
   Task<Status> attempt_validation(DatabaseId database_id);
+  Task<> check_imports_after_activation();
+  Task<Status> store_import_state(Database& database);
   Task<Result<DatabaseRoute>> get_route(DatabaseId database_id) const;
 
   const TermContext& context_;
@@ -47,6 +52,7 @@ class DatabaseValidator {
   Semaphore permits_{context_.runtime, kMaxAttemptCount};
   size_t attempt_count_ = 0;  // Includes those that wait for a permit.
   int64_t unreadable_count_ = 0;
+  bool awaits_activation_ = false;
   TaskGroup tasks_;
 };
 

@@ -1,5 +1,6 @@
 #include "postgres/state/imported_configuration.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <set>
@@ -383,6 +384,16 @@ Result<std::vector<BackupFile>> ConfigurationReader::read_files(
   return files;
 }
 
+// Omits blank lines.
+std::set<std::string> list_lines(std::string_view text) {
+  return absl::StrSplit(std::string(text), '\n', absl::SkipWhitespace());
+}
+
+// Such a comment of an import has no value of the source.
+bool is_generated_comment(std::string_view line) {
+  return line.starts_with(kOmissionPrefix) || line.starts_with(kSslOverridePrefix);
+}
+
 // Returns true if the stored files have a marker, and are the result of --initdb.
 Result<bool> install_files(const fs::path& stored_directory, const DataDirectoryWriter& writer,
                            const ControlFile& backup) {
@@ -418,6 +429,28 @@ Result<std::vector<BackupFile>> read_imported_configuration(
   files.push_back({kFilterMarkerName, /*is_directory=*/false,
                    Bytes(to_bytes(has_source ? kMarkerOfSource : kMarkerOfInitdb))});
   return files;
+}
+
+Result<bool> has_unfiltered_content(const fs::path& stored_directory, uint16_t major_version) {
+  std::error_code error;
+  if (fs::exists(stored_directory / kFilterMarkerName, error)) return false;
+  ConfigurationReader reader(stored_directory, InputKind::kStoredImport);
+  ASSIGN_OR_RETURN(const auto files, reader.read_files(major_version, {}));
+  std::set<std::string> kept_lines;
+  for (const BackupFile& file : files) {
+    kept_lines.merge(list_lines(to_text(file.content)));
+  }
+  for (fs::recursive_directory_iterator entry(stored_directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (!entry->is_regular_file(error)) continue;
+    ASSIGN_OR_RETURN(const Bytes content, read_whole_file(entry->path()));
+    for (const std::string& line : list_lines(to_text(content))) {
+      if (!kept_lines.contains(line) && !is_generated_comment(line)) return true;
+    }
+  }
+  if (!error) return false;
+  return make_error(ErrorCode::kIoError, "cannot list {}: {}", stored_directory.string(),
+                    error.message());
 }
 
 Status install_stored_configuration(const fs::path& stored_directory,

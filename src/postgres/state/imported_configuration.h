@@ -17,6 +17,11 @@ Result<std::vector<BackupFile>> read_imported_configuration(
     const std::filesystem::path& directory, uint16_t major_version,
     const BaseBackupReader::SourcePaths& source_paths, bool has_source);
 
+// Returns true if the stored files of an import, which are in stored_directory, have a line that
+// read_imported_configuration omits.
+Result<bool> has_unfiltered_content(const std::filesystem::path& stored_directory,
+                                    uint16_t major_version);
+
 // Writes the stored files of an import, which are in stored_directory, to the directory of writer.
 // Those of release 0.3.0 and earlier pass the rules of read_imported_configuration first. Calls
 // withhold_access_rules, unless --initdb of release 0.4.0 or later has written the files.

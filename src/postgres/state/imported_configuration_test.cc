@@ -110,5 +110,25 @@ TEST(StoredConfigurationTest, AppliesOnlyTheRulesOfInitdbSinceRelease040) {
   EXPECT_FALSE(applies_rules("", old_cluster));
 }
 
+TEST(StoredConfigurationTest, FindsEachKindOfUnfilteredContent) {
+  const auto is_unfiltered = [](Files files) {
+    // As release 0.3.0 has stored them.
+    files.insert({{"PG_VERSION", "15\n"},
+                  {"postgresql.conf",
+                   "work_mem = 7MB\n# pagestore has not imported the value of archive_command.\n"},
+                  {"pg_hba.conf", "local all all ldap ldapbindpasswd=removed\n"}});
+    const TemporaryDirectory directory;
+    const auto writer = DataDirectoryWriter::create(directory.get_path(), 15).value();
+    for (const auto& [path, content] : files) CHECK(writer.write_file(path, to_bytes(content)));
+    return has_unfiltered_content(directory.get_path(), 15).value();
+  };
+  EXPECT_FALSE(is_unfiltered({}));
+  EXPECT_TRUE(is_unfiltered({{"postgresql.conf", "work_mem = 7MB # secret\n"}}));
+  EXPECT_TRUE(is_unfiltered({{"postgresql.auto.conf", "primary_conninfo = 'password=secret'"}}));
+  EXPECT_TRUE(is_unfiltered({{"pg_hba.conf", "local all all ldap ldapbindpasswd=secret\n"}}));
+  EXPECT_TRUE(is_unfiltered({{"log/server.log", "secret"}}));
+  EXPECT_FALSE(is_unfiltered({{"postgresql.conf", "# A generated comment.\n"}, {kMarkerName, ""}}));
+}
+
 }  // namespace
 }  // namespace pagestore::postgres

@@ -199,6 +199,11 @@ Status install_staged_files(const DataDirectoryWriter& writer, const ControlStat
                     error.message());
 }
 
+Result<bool> has_unfiltered_staged_files(const DataDirectoryWriter& writer) {
+  RETURN_IF_ERROR(writer.create_directory(kStagingName));
+  return has_unfiltered_content(writer.get_directory() / kStagingName, writer.get_major_version());
+}
+
 Result<Bytes> write_startup_files(const DataDirectoryWriter& writer, const ControlState& state,
                                   const RestorePoint& point) {
   ASSIGN_OR_RETURN(const ControlFile backup, parse_backup_control_file(state));

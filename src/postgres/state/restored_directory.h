@@ -29,6 +29,9 @@ Status write_state_relation(const DataDirectoryWriter& writer, const ControlStat
 Status install_staged_files(const DataDirectoryWriter& writer, const ControlState& state,
                             uid_t server_user_id);
 
+// Calls has_unfiltered_content for the staged files.
+Result<bool> has_unfiltered_staged_files(const DataDirectoryWriter& writer);
+
 struct RestorePoint {
   Lsn lsn;
   uint32_t new_timeline = 0;

@@ -8,6 +8,7 @@
 #include "net/byte_stream.h"
 #include "postgres/free_space_map.h"
 #include "postgres/page_verification.h"
+#include "protocol/read_access.h"
 #include "runtime/concurrency.h"
 #include "shard/serving/fsm_replay.h"
 #include "shard/validation_wait.h"
@@ -509,6 +510,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   trace_read(TraceEvent::kReadAdmitted, request);
   ReadSource source{std::move(std::get<ReadSnapshot>(decision)), *channel, deadline};
   ShardReplica& replica = *source.replica;
+  CO_RETURN_IF_ERROR(check_read_access(replica.get_database().get_route(), *channel));
   if (kReadsPages && replica.get_read_lease().needs_key_checks() && !request.keys.empty())
       [[unlikely]] {
     CO_RETURN_IF_ERROR(co_await replica.get_read_lease().check_keys(request.keys));
