@@ -12,4 +12,4 @@ A debugger showed 2^32 + 10 as the last number, and 800 million as the loop's.
 
 **Fix.** Without a later live segment, the function returns the journal's last number. A yield in the loop would have unblocked the worker, but would have kept a core busy and the early archiving off for those minutes.
 
-**Test.** `JournalTest.NextSequenceJumpsOverSkippedSegmentsAfterFailedFirstWrite`. The former function returns 2 there instead of a number above 2^32.
+**Test.** `JournalTest.NextSequenceJumpsOverSkippedSegmentsAfterFailedFirstWrite`. It expects a number above 2^32, where the former function had `sequence + 1`.
