@@ -18,6 +18,7 @@ class SummaryTest : public StoreFixture {
             .page_cache_bytes = 0,
             .max_flush_age = 1h,
             .compaction_fanout = 4,
+            .max_layer_count = 8,
             .max_plain_merge_flush_count = 0,
             .barrier_reclaim_interval = 1s};
   }
@@ -116,6 +117,13 @@ TEST_F(SummaryTest, RetentionFreesLayersAndKeepsLaterSummaries) {
   remove_summary_objects();
   restart(replica);
   expect_history(replica, 48);
+}
+
+TEST_F(SummaryTest, BoundsTheLayersOfTheManifest) {
+  write_layers(128);
+  EXPECT_LE(get_manifest().layers.size(), 8 * cluster.options.max_layer_count);
+  EXPECT_LE(count_blocks_per_read(flushed_lsns.back()), 5);
+  expect_history(replica);
 }
 
 TEST_F(SummaryTest, Version8StoresNoSummary) {
