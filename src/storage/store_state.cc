@@ -340,9 +340,17 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
       }
     }
   });
-  context.metrics.layers.Increment(
-      static_cast<double>(std::ranges::distance(layers.select_live_layers()) -
-                          std::ranges::distance(previous.select_live_layers())));
+  const LayerSelection live_layers = layers.select_live_layers();
+  for (const StoredLayerEntry& entry : previous.select_live_layers()) {
+    // Another shard of the worker can still use a layer from before a split.
+    if (!kept_layers.contains(entry.layer.get()) || entry.layer->info.range != identity.range ||
+        std::ranges::count(live_layers, entry.layer, &StoredLayerEntry::layer) > 0) {
+      continue;
+    }
+    for (const LayerFilePtr& file : entry.layer->files) context.disk_cache.mark_covered(*file);
+  }
+  context.metrics.layers.Increment(static_cast<double>(
+      std::ranges::distance(live_layers) - std::ranges::distance(previous.select_live_layers())));
 }
 
 void StoreState::release_replaced_files() {

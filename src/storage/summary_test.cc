@@ -16,6 +16,7 @@ class SummaryTest : public StoreFixture {
   static StorageOptions make_options() {
     return {.cache_directory = make_tiny_options().cache_directory,
             .page_cache_bytes = 0,
+            .disk_cache_bytes = 1 * kMiB,
             .max_flush_age = 1h,
             .compaction_fanout = 4,
             .max_layer_count = 8,
@@ -124,6 +125,26 @@ TEST_F(SummaryTest, BoundsTheLayersOfTheManifest) {
   EXPECT_LE(get_manifest().layers.size(), 8 * cluster.options.max_layer_count);
   EXPECT_LE(count_blocks_per_read(flushed_lsns.back()), 5);
   expect_history(replica);
+}
+
+TEST_F(SummaryTest, CoveredLayersLeaveHalfOfTheDiskCacheFree) {
+  const double initial_bytes = metrics.disk_cache_bytes.Value();
+  write_layers(256);
+  collect();
+  EXPECT_GT(get_object_bytes(), cluster.options.disk_cache_bytes);
+  EXPECT_LE(metrics.disk_cache_bytes.Value() - initial_bytes, cluster.options.disk_cache_bytes / 2);
+}
+
+TEST_F(SummaryTest, ImportedPagesAreStoredOnce) {
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    cluster.log.append_import({make_imported_page(make_key(block), draw_content())}, Lsn{1000},
+                              block + 1 == kPageCount);
+    ASSERT_TRUE(replica.ingest_log());
+    flush(replica);
+    run_for(1s);
+  }
+  EXPECT_LE(get_manifest().layers.size(), 4);
+  EXPECT_TRUE(get_manifest().summaries->empty());
 }
 
 TEST_F(SummaryTest, Version8StoresNoSummary) {

@@ -240,6 +240,7 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool 
   }
   if (file.recency_entry_ && counts_as_use) {
     local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
+    file.is_covered_ = false;
   }
   co_return co_await handle->read(extent.offset, extent.end - extent.offset);
 }
@@ -532,6 +533,7 @@ void DiskCache::set_local_bytes(LayerFile& file, uint64_t byte_count) {
   if (file.is_pinned_) pinned_bytes_ += increase;
   metrics_.disk_cache_bytes.Increment(increase);
   file.local_bytes_ = byte_count;
+  file.is_covered_ = false;
   if (file.recency_entry_) local_files_.erase(*std::exchange(file.recency_entry_, std::nullopt));
   if (byte_count > 0) file.recency_entry_ = local_files_.insert(local_files_.end(), &file);
 }
@@ -553,8 +555,20 @@ uint64_t DiskCache::get_capacity() const {
   return std::min(reduced_capacity_bytes_ + step_count * options_.scan_fetch_bytes, max_bytes);
 }
 
+void DiskCache::mark_covered(LayerFile& file) {
+  if (!file.recency_entry_ || file.is_pinned_ || file.is_covered_) return;
+  local_files_.splice(std::ranges::find(local_files_, false, &LayerFile::is_covered_), local_files_,
+                      *file.recency_entry_);
+  file.is_covered_ = true;
+  make_space(0);
+}
+
 bool DiskCache::make_space(uint64_t byte_count) {
   const uint64_t capacity_bytes = get_capacity();
+  while (!local_files_.empty() && local_files_.front()->is_covered_ &&
+         used_bytes_ + byte_count > capacity_bytes / 2) {
+    evict_file(*local_files_.front());
+  }
   auto cursor = local_files_.begin();
   while (used_bytes_ + byte_count > capacity_bytes) {
     if (cursor == local_files_.end()) return false;

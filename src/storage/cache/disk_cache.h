@@ -97,6 +97,7 @@ class LayerFile {
   bool is_provisional_ = false;
   bool is_pinned_ = false;
   bool is_summary_ = false;
+  bool is_covered_ = false;  // From DiskCache::mark_covered until its next use.
   bool is_obsolete_ = false;
   TimePoint min_removal_time_;
   bool is_lost_ = false;
@@ -185,6 +186,9 @@ class DiskCache {
   // Tells that a shard is dropping its reference. The local copy of an obsolete file is deleted
   // once no reference remains.
   void release_file(LayerFile& file, bool is_obsolete);
+  // Tells that only reads at old LSNs still need the file. It is then evicted first, and as soon as
+  // the cache is half full, so that a prefetch finds space for the live layers.
+  void mark_covered(LayerFile& file);
   // Deletes the released files that are obsolete or pinned and have no reference. Returns true if
   // it should be called again.
   bool remove_unused_files();

@@ -30,8 +30,9 @@ std::optional<MergeWindow> choose_read_window(std::span<const LayerStatistics> l
   return window;
 }
 
-// Returns the available prefix if its later layers are as large as its first, the base. That bounds
-// the size of the live layers where reads pay for no merge, as with full-page images.
+// Returns the available prefix if the history in its later layers is as large as its first, the
+// base. That bounds the size of the live layers where reads pay for no merge, as with full-page
+// images.
 std::optional<MergeWindow> choose_base_window(std::span<const LayerStatistics> layers,
                                               const MergeLimits& limits) {
   double later_bytes = 0;
@@ -39,7 +40,7 @@ std::optional<MergeWindow> choose_base_window(std::span<const LayerStatistics> l
   size_t end_index = 0;
   for (; end_index < layers.size() && layers[end_index].is_available; ++end_index) {
     if (end_index == 0) continue;
-    later_bytes += layers[end_index].get_byte_count();
+    later_bytes += layers[end_index].history_bytes;
     expired_bytes += layers[end_index].expired_bytes;
   }
   // Retention is about to rewrite the base anyway if most of the later bytes have expired.
@@ -166,8 +167,13 @@ std::optional<Compaction> MergePlanner::take_compaction(const LayerSet& layers,
   if (!window) window = take_window(sources, limits);
   if (!window) return choose_covered_window(layers, statistics, limits);
   Compaction compaction = live.make_compaction(*window, range);
+  // A summary of imported pages would only be a second copy, which no retention removes.
+  double history_bytes = 0;
+  for (size_t index = window->begin_index; index < window->end_index; ++index) {
+    history_bytes += sources[index].history_bytes;
+  }
   compaction.is_summary |=
-      window->end_index - window->begin_index > 1 && compaction.byte_count > limits.max_plain_bytes;
+      window->end_index - window->begin_index > 1 && history_bytes > limits.max_plain_bytes;
   // FSM entries are derived from the whole history of pages.
   for (size_t index = compaction.window.begin_index; index < compaction.window.end_index; ++index) {
     if (layers.layers[index].layer->info.unlisted_fsm_lsn > layers.oldest_lsn)
