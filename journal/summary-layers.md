@@ -65,6 +65,9 @@ A quarter of the model's seeds now have four times as many barriers. The hook `d
 Two more were found by reading. Summaries of an import would have been copies that retention never removes, so only history counts towards the limit. And covered layers would have filled
 the disk cache, at which a secondary stops its prefetch, so they are evicted once it is half full.
 
+`BoundedWorkTest` then found a read at an old LSN of 173 pieces, above its bound of 160. The probable cause was that small layers under a summary are never merged again, and so
+get no images. Three or more adjacent small layers are now merged plainly before a summary covers them, and the test passes. The tables above precede that rule.
+
 ## What is left
 
 - Retention still rewrites the base, from the summaries up to its cutoff. Making a base summary the oldest layer would save that, but it needs duplicates and a read-back.

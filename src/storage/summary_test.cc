@@ -16,7 +16,7 @@ class SummaryTest : public StoreFixture {
   static StorageOptions make_options() {
     return {.cache_directory = make_tiny_options().cache_directory,
             .page_cache_bytes = 0,
-            .disk_cache_bytes = 1 * kMiB,
+            .disk_cache_bytes = 512 * kKiB,
             .max_flush_age = 1h,
             .compaction_fanout = 4,
             .max_layer_count = 8,

@@ -120,6 +120,25 @@ class SelectedLayers {
     return sources;
   }
 
+  // Returns the longest run of layers in window that a plain merge can take, if it has at least
+  // kMinRunLength. Otherwise they would stay separate, without images, for all reads at old LSNs.
+  [[nodiscard]] std::optional<MergeWindow> find_small_layers(MergeWindow window,
+                                                             const MergeLimits& limits) const {
+    constexpr size_t kMinRunLength = 3;
+    MergeWindow longest;
+    for (size_t begin_index = window.begin_index; begin_index < window.end_index; ++begin_index) {
+      size_t end_index = begin_index;
+      for (double byte_count = 0; end_index < window.end_index; ++end_index) {
+        byte_count += totals_[end_index].get_byte_count();
+        if (entries_[end_index]->layer->is_summary || byte_count > limits.max_plain_bytes) break;
+      }
+      if (end_index - begin_index > longest.end_index - longest.begin_index)
+        longest = {begin_index, end_index};
+    }
+    if (longest.end_index - longest.begin_index < kMinRunLength) return std::nullopt;
+    return longest;
+  }
+
   [[nodiscard]] Compaction make_compaction(MergeWindow window, HashRange range) const {
     Compaction compaction{{boundaries_[window.begin_index], boundaries_[window.end_index]}};
     for (size_t index = window.begin_index; index < window.end_index; ++index) {
@@ -163,6 +182,7 @@ std::optional<Compaction> MergePlanner::take_compaction(const LayerSet& layers,
     credit_bytes_ -= compaction.byte_count;
     return compaction;
   }
+  const double initial_credit_bytes = credit_bytes_;
   std::optional<MergeWindow> window = choose_base_window(sources, limits);
   if (!window) window = take_window(sources, limits);
   if (!window) return choose_covered_window(layers, statistics, limits);
@@ -174,6 +194,12 @@ std::optional<Compaction> MergePlanner::take_compaction(const LayerSet& layers,
   }
   compaction.is_summary |=
       window->end_index - window->begin_index > 1 && history_bytes > limits.max_plain_bytes;
+  if (const auto small_layers = live.find_small_layers(*window, limits);
+      small_layers && compaction.is_summary) {
+    compaction = live.make_compaction(*small_layers, range);
+    credit_bytes_ = initial_credit_bytes - compaction.byte_count;
+    return compaction;
+  }
   // FSM entries are derived from the whole history of pages.
   for (size_t index = compaction.window.begin_index; index < compaction.window.end_index; ++index) {
     if (layers.layers[index].layer->info.unlisted_fsm_lsn > layers.oldest_lsn)
