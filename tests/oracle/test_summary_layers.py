@@ -28,7 +28,7 @@ def test_summaries_and_their_loss_give_no_wrong_page(cluster, start_server):
     server.run_sql("CREATE TABLE t (id int PRIMARY KEY, body text)")
     server.run_sql("CREATE DATABASE copy OID 30000 TEMPLATE template0")
     database = OracleDatabase(cluster, "db", Recording.start(server))
-    database.create(shard_count=2, stripe_size=256)
+    database.create(shard_count=2, stripe_size=256, keeps_history=True)
     insert = "INSERT INTO t SELECT g, repeat('{}', 900) FROM generate_series({}, {}) g"
     server.run_sql(insert.format("a", 1, 8000))
     old_lsn = server.mark_lsn()
