@@ -51,6 +51,8 @@ An upload that shares nothing needs the PUT, three requests for its receipt, fou
 `SlowDatabaseTest` counts 323 calls without its markers, so its limit of 250 with every request counted is not restored either. Not built: one receipt for all concurrent uploads under a prefix, and a HEAD in place of the last listing.
 `test_upload_takes_at_most_three_requests` in `tests/faults/test_s3_request_rates.py` is expected to fail. It counts only the requests of one worker with 64 shards, which are about 6 for each upload.
 
+[Concurrent uploads now share their confirmation](../confirming-uploads-together.md), and that test passes with about 2. A single upload still has all of these requests but the last listing.
+
 ## Independent test
 
 No violation was found by reading `await_covering_marker`, nor in 150 simulated rounds in which a copy replaced the store under 1 to 8 uploading workers: each of the 86 copies that lacked an acknowledged upload was refused.

@@ -13,6 +13,7 @@
 
 namespace pagestore {
 
+class ArchivePipeline;
 class Replica;
 
 // Keeps the most recently inserted payloads alive. Their users hold weak references.
@@ -64,8 +65,7 @@ struct LogEnvironment {
         self{{context.node.name, context.worker_index}, context.node.disk_uuid},
         journal(runtime, context.data_directory + "/journal", context.node.disk_uuid, options),
         archive(runtime, context.object_store, options),
-        cache(options.cache_bytes),
-        upload_permits(runtime, kMaxConcurrentUploads) {}
+        cache(options.cache_bytes) {}
 
   // Returns the timeout of a request to a peer that waits behind byte_count bytes.
   [[nodiscard]] Duration get_peer_timeout(size_t byte_count) const {
@@ -79,7 +79,8 @@ struct LogEnvironment {
     link_relief_end_time = runtime.get_time() + options.link_limit.relief_duration;
   }
 
-  static constexpr size_t kMaxConcurrentUploads = 8;
+  // The archive's uploads, and its read-backs, each hold the bytes of this many whole objects.
+  static constexpr size_t kTransferredObjectCount = 8;
   static constexpr size_t kMaxConcurrentCatchUpReads = 4;
   static constexpr size_t kMaxConcurrentArchiveReads = 32;
 
@@ -102,7 +103,7 @@ struct LogEnvironment {
   Journal journal;
   Archive archive;
   PayloadCache cache;
-  Semaphore upload_permits;
+  ByteSemaphore upload_bytes{runtime, kTransferredObjectCount* options.archive_object_bytes};
   // After the restart of a shard server, thousands of cursors would otherwise queue their disk
   // reads and their routing ahead of the appends.
   Semaphore catch_up_permits{runtime, kMaxConcurrentCatchUpReads};

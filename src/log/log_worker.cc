@@ -2,6 +2,7 @@
 #include "log/log_worker.h"
 
 #include "integrity/scrubber.h"
+#include "log/archive/archive_uploader.h"
 #include "log/archive/journal_cleaner.h"
 #include "log/archive/journal_eraser.h"
 #include "log/archive/tail_archiver.h"

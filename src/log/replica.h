@@ -130,7 +130,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void set_listeners(Listeners listeners) { listeners_ = std::move(listeners); }
 
   // Serializes archiving.
-  [[nodiscard]] Semaphore& get_archive_mutex() { return archive_mutex_; }
+  [[nodiscard]] std::weak_ptr<ArchivePipeline>& get_archive_pipeline() { return archive_pipeline_; }
 
  private:
   struct ReadErrors {
@@ -180,7 +180,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::unique_ptr<LogStatus> status_;
   LogState status_state_;
   Listeners listeners_;
-  Semaphore archive_mutex_;
+  std::weak_ptr<ArchivePipeline> archive_pipeline_;
   ByteSemaphore large_reply_bytes_{environment_.runtime,
                                    environment_.options.max_large_reply_bytes};
 };

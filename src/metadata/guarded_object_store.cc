@@ -10,7 +10,12 @@ namespace {
 constexpr Duration kMarkerInterval = 500ms;
 constexpr Duration kMaxMarkerRetryInterval = 1min;
 // A worker advances the marker despite another's claim after this time, since that one may be down.
-constexpr Duration kMaxClaimWait = 1s;
+// On a slow store it waits for as long as this many requests take; an advance has seven.
+constexpr Duration kMinClaimWait = 1s;
+constexpr int kClaimWaitRequestCount = 12;
+constexpr Duration kMaxClaimWait = 5s;
+constexpr Duration kRequestedMarkerInterval = 1s;
+constexpr size_t kMaxRemovalsPerCheck = 1000;  // One request to S3.
 constexpr Duration kClaimPollInterval = 300ms;
 // Uploads continue during an outage of etcd, with the last marker that is known.
 constexpr Duration kMaxMarkerLoadWait = 200ms;
@@ -65,20 +70,63 @@ Task<Status> GuardedObjectStore::check_identity(bool checks_other_workers) {
   co_return {};
 }
 
-Task<Status> GuardedObjectStore::advance_own_marker() {
+// The lookups follow the marker: a copy can have replaced the store between an upload and that.
+Task<Status> GuardedObjectStore::confirm_pending_uploads() {
+  const PendingUploads uploads = std::exchange(pending_uploads_, {});
   has_advanced_own_marker_ = true;
-  return own_series_.advance_marker([this] { return verification_.request_execution(); });
+  is_marker_requested_ = false;
+  TaskGroup lookup_task;
+  std::optional<Future<Status>> lookups;
+  CO_RETURN_IF_ERROR(co_await own_series_.advance_marker([&] {
+    lookups = start_task(runtime_, lookup_task, look_up_uploads(uploads));
+    return verification_.request_execution();
+  }));
+  if (!uploads.empty()) {
+    has_unmarked_upload_ = true;
+    if (marker_advance_task_.get_task_count() == 0) marker_advance_task_.spawn(mark_uploads());
+  }
+  co_return co_await *lookups;
+}
+
+Task<Status> GuardedObjectStore::look_up_uploads(PendingUploads uploads) {
+  std::vector<std::string> names;
+  for (const auto& upload : uploads) names.push_back(upload->name);
+  const std::vector<Status> statuses = co_await object_store_.confirm_uploads(std::move(names));
+  for (size_t index = 0; index < uploads.size(); ++index) uploads[index]->status = statuses[index];
+  co_return {};
+}
+
+Task<std::vector<Status>> GuardedObjectStore::confirm_uploads(std::vector<std::string> names) {
+  PendingUploads uploads;
+  for (std::string& name : names) {
+    const Failure failure = make_error(ErrorCode::kUnavailable, "object={} is unconfirmed", name);
+    uploads.push_back(std::make_shared<PendingUpload>(std::move(name), failure));
+    pending_uploads_.push_back(uploads.back());
+  }
+  const Status marker_status = co_await confirmation_.request_execution();
+  std::vector<Status> statuses;
+  for (const auto& upload : uploads) {
+    if (!upload->status) upload->status.error().code = ErrorCode::kUnavailable;
+    statuses.push_back(marker_status ? upload->status : marker_status);
+  }
+  co_return statuses;
 }
 
 void GuardedObjectStore::request_own_marker() {
-  std::ignore = requested_advance_.request_execution();
+  is_marker_requested_ = true;
+  if (requested_marker_task_.get_task_count() == 0) {
+    requested_marker_task_.spawn(write_requested_markers());
+  }
 }
 
-// The next request repeats a failed attempt.
-Task<Status> GuardedObjectStore::write_requested_marker() {
-  CO_RETURN_IF_ERROR(co_await options_.authorize_upload());
-  CO_RETURN_IF_ERROR(co_await verification_.request_execution());
-  co_return co_await own_advance_.request_execution();
+// The marker of an upload serves too. The next request repeats a failed attempt.
+Task<> GuardedObjectStore::write_requested_markers() {
+  while (std::exchange(is_marker_requested_, false)) {
+    if (co_await options_.authorize_upload() && co_await verification_.request_execution()) {
+      std::ignore = co_await confirmation_.request_execution();
+    }
+    co_await sleep_for(runtime_, kRequestedMarkerInterval);
+  }
 }
 
 Task<> GuardedObjectStore::load_marker() {
@@ -129,7 +177,9 @@ Task<Result<bool>> GuardedObjectStore::await_covering_marker() {
   const WorkerMarker own_marker = own_series_.get_last_marker();
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
   CO_ASSIGN_OR_RETURN(RequiredMarkers markers, co_await load_required_markers(metadata_store_));
-  TimePoint claim_deadline = runtime_.get_time() + kMaxClaimWait;
+  const Duration claim_wait =
+      std::clamp(kClaimWaitRequestCount * check_duration_, kMinClaimWait, kMaxClaimWait);
+  TimePoint claim_deadline = runtime_.get_time() + claim_wait;
   std::optional<StoreMarker> foreign_claim;
   for (int change_count = 0; change_count < 2;) {
     const StoreMarker recorded = markers.cluster_marker;
@@ -149,7 +199,7 @@ Task<Result<bool>> GuardedObjectStore::await_covering_marker() {
     CO_ASSIGN_OR_RETURN(markers, co_await load_required_markers(metadata_store_));
     if (markers.cluster_marker.sequence > recorded.sequence) {
       ++change_count;
-      claim_deadline = runtime_.get_time() + kMaxClaimWait;
+      claim_deadline = runtime_.get_time() + claim_wait;
     }
   }
   // In the order of advance_store_marker, which detects any single replacement of the store.
@@ -178,8 +228,13 @@ Task<> GuardedObjectStore::mark_uploads() {
 
 Task<Status> GuardedObjectStore::verify_identity() {
   co_await refresh_marker();
+  const TimePoint start_time = runtime_.get_time();
   const Status status = co_await check_identity(/*checks_other_workers=*/true);
-  if (status) is_refused_ = false;
+  if (status) {
+    is_refused_ = false;
+    // A single slow request says nothing about the next ones.
+    check_duration_ = std::min(runtime_.get_time() - start_time, 2 * check_duration_ + 100ms);
+  }
   if (status || is_transient(status.error().code)) co_return status;
   if (!std::exchange(is_refused_, true)) {
     log_error("object_store_refused", {{"error", status.error().message}});
@@ -187,17 +242,15 @@ Task<Status> GuardedObjectStore::verify_identity() {
   co_return Failure(Error{ErrorCode::kUnavailable, status.error().message});
 }
 
-Task<Status> GuardedObjectStore::guard_upload(std::string name, Task<Status> upload) {
+Task<Status> GuardedObjectStore::put_unconfirmed(std::string name, UploadSource source) {
   CO_RETURN_IF_ERROR(co_await options_.authorize_upload());
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
-  CO_RETURN_IF_ERROR(co_await upload);
-  CO_RETURN_IF_ERROR(co_await own_advance_.request_execution());
-  has_unmarked_upload_ = true;
-  if (marker_advance_task_.get_task_count() == 0) marker_advance_task_.spawn(mark_uploads());
-  // A copy can have replaced the store between the upload and its marker.
-  Status status = co_await object_store_.check_object_exists(std::move(name));
-  if (!status) status.error().code = ErrorCode::kUnavailable;
-  co_return status;
+  co_return co_await object_store_.put_unconfirmed(std::move(name), std::move(source));
+}
+
+Task<Status> GuardedObjectStore::put_and_confirm(std::string name, UploadSource source) {
+  CO_RETURN_IF_ERROR(co_await put_unconfirmed(name, std::move(source)));
+  co_return (co_await confirm_uploads({std::move(name)})).front();
 }
 
 template <typename T>
@@ -212,15 +265,15 @@ Task<Result<T>> GuardedObjectStore::guard_read(Task<Result<T>> read) {
 }
 
 Task<Status> GuardedObjectStore::put(std::string name, Buffer content) {
-  return guard_upload(name, object_store_.put(name, std::move(content)));
+  return put_and_confirm(std::move(name), {.content = std::move(content)});
 }
 
 Task<Status> GuardedObjectStore::put_file(std::string name, std::string path) {
-  return guard_upload(name, object_store_.put_file(name, std::move(path)));
+  return put_and_confirm(std::move(name), {.path = std::move(path)});
 }
 
 Task<Status> GuardedObjectStore::link_file(std::string name, std::string path) {
-  return guard_upload(name, object_store_.link_file(name, std::move(path)));
+  return put_and_confirm(std::move(name), {.path = std::move(path), .may_link = true});
 }
 
 Task<Status> GuardedObjectStore::put_provisional_file(std::string name, std::string path,
@@ -232,6 +285,16 @@ Task<Status> GuardedObjectStore::put_provisional_file(std::string name, std::str
 Task<Status> GuardedObjectStore::remove(std::string name) {
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
   co_return co_await object_store_.remove(std::move(name));
+}
+
+// A store that is replaced during the call loses at most the objects of one check.
+Task<Status> GuardedObjectStore::remove_objects(std::vector<std::string> names) {
+  for (auto first = names.begin(); first != names.end();) {
+    const auto end = first + std::min<ptrdiff_t>(kMaxRemovalsPerCheck, names.end() - first);
+    CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+    CO_RETURN_IF_ERROR(co_await object_store_.remove_objects({std::exchange(first, end), end}));
+  }
+  co_return {};
 }
 
 Task<Status> GuardedObjectStore::remove_partial_uploads(std::string prefix) {

@@ -13,7 +13,8 @@ namespace pagestore {
 //   - after each upload, so that no caller releases its own copy of data that went elsewhere;
 //   - after each listing and each kNotFound, so that no caller takes an object for lost.
 //
-// Concurrent calls share a check. While such an object is missing, they fail with
+// Concurrent calls share a check, and all uploads that have returned share one confirmation; see
+// journal/confirming-uploads-together.md. While such an object is missing, they fail with
 // kUnavailable, as in an outage.
 class GuardedObjectStore final : public ObjectStore {
  public:
@@ -32,7 +33,10 @@ class GuardedObjectStore final : public ObjectStore {
   Task<Status> link_file(std::string name, std::string path) override;
   // Needs no authorize_upload, which can need etcd, and writes no marker.
   Task<Status> put_provisional_file(std::string name, std::string path, bool may_link) override;
+  Task<Status> put_unconfirmed(std::string name, UploadSource source) override;
+  Task<std::vector<Status>> confirm_uploads(std::vector<std::string> names) override;
   Task<Status> remove(std::string name) override;
+  Task<Status> remove_objects(std::vector<std::string> names) override;
   Task<Status> remove_partial_uploads(std::string prefix) override;
   Task<Result<Buffer>> get(std::string name) override;
   Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override;
@@ -56,6 +60,12 @@ class GuardedObjectStore final : public ObjectStore {
   void request_own_marker();
 
  private:
+  struct PendingUpload {
+    std::string name;
+    Status status;  // Of its lookup.
+  };
+  using PendingUploads = std::vector<std::shared_ptr<PendingUpload>>;
+
   Task<> load_marker();
   Task<> refresh_marker();
   Task<> mark_uploads();
@@ -64,10 +74,11 @@ class GuardedObjectStore final : public ObjectStore {
   Task<> sleep_with_jitter(Duration interval);
   Task<Status> load_identity();
   Task<Status> check_identity(bool checks_other_workers);
-  Task<Status> advance_own_marker();
-  Task<Status> write_requested_marker();
+  Task<Status> confirm_pending_uploads();
+  Task<Status> look_up_uploads(PendingUploads uploads);
+  Task<> write_requested_markers();
   Task<Status> verify_identity();
-  Task<Status> guard_upload(std::string name, Task<Status> upload);
+  Task<Status> put_and_confirm(std::string name, UploadSource source);
   Task<Result<std::vector<ObjectInfo>>> guard_listing(
       Task<Result<std::vector<ObjectInfo>>> listing);
   template <typename T>
@@ -90,14 +101,17 @@ class GuardedObjectStore final : public ObjectStore {
   bool is_confirmed_ = false;
   bool has_advanced_own_marker_ = false;  // The store has had the marker of the previous process.
   bool has_unmarked_upload_ = false;
+  bool is_marker_requested_ = false;
+  PendingUploads pending_uploads_;  // For the next confirmation.
+  Duration check_duration_{};       // Of the last successful check, which is about one request.
   TimePoint marker_load_deadline_;
   Signal marker_signal_{runtime_};
   TaskGroup marker_load_task_;
   CoalescedOperation identity_load_{runtime_, [this] { return load_identity(); }};
   CoalescedOperation verification_{runtime_, [this] { return verify_identity(); }};
-  CoalescedOperation own_advance_{runtime_, [this] { return advance_own_marker(); }};
-  CoalescedOperation requested_advance_{runtime_, [this] { return write_requested_marker(); }};
   TaskGroup marker_advance_task_;
+  CoalescedOperation confirmation_{runtime_, [this] { return confirm_pending_uploads(); }};
+  TaskGroup requested_marker_task_;
 };
 
 }  // namespace pagestore

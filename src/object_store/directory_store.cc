@@ -12,6 +12,7 @@
 
 #include "net/file_handle.h"
 #include "object_store/directory_job_runner.h"
+#include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
@@ -24,6 +25,7 @@ namespace fs = std::filesystem;
 // nothing.
 constexpr size_t kCopyChunkBytes = 512 * kKiB;
 constexpr size_t kWholeObject = std::numeric_limits<size_t>::max();
+constexpr size_t kMaxConcurrentRemovalCount = 16;
 constexpr size_t kMaxOpenFileCount = 64;
 constexpr Duration kOpenFileLifetime = 1s;
 constexpr size_t kMaxKnownDirectoryCount = 4096;
@@ -228,6 +230,11 @@ class DirectoryStore final : public ObjectStore {
     Status status = co_await remove_file(get_path(name));
     open_files_.erase(name);
     co_return convert_to_store_error(std::move(status));
+  }
+
+  Task<Status> remove_objects(std::vector<std::string> names) override {
+    co_return co_await run_concurrently(runtime_, names.size(), kMaxConcurrentRemovalCount,
+                                        [&](size_t index) { return remove(names[index]); });
   }
 
   Task<bool> shares_file_system(std::string directory) override {

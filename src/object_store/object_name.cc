@@ -25,4 +25,11 @@ Status validate_object_prefix(std::string_view prefix) {
   return validate_object_name(prefix.substr(0, prefix.size() - 1));
 }
 
+std::vector<std::string> get_object_names(const std::vector<ObjectInfo>& objects) {
+  std::vector<std::string> names;
+  names.reserve(objects.size());
+  for (const ObjectInfo& object : objects) names.push_back(object.name);
+  return names;
+}
+
 }  // namespace pagestore

@@ -14,6 +14,13 @@ struct ObjectInfo {
   uint64_t byte_count = 0;
 };
 
+// The content of an upload: the file at path, or content if path is empty.
+struct UploadSource {
+  Buffer content;
+  std::string path;
+  bool may_link = false;  // As link_file does.
+};
+
 // Durable, immutable objects, for one worker. Names consist of [a-z0-9._-] and '/'. Every call
 // retries transient failures for a bounded time, then returns kUnavailable or kTimeout; a failed
 // write may still take effect, even later. Writes are atomic, and visible once they return.
@@ -24,6 +31,11 @@ class ObjectStore {
   virtual Task<Status> put(std::string name, Buffer content) = 0;
   // Stores the content of a file of the worker's Disk, in bounded memory.
   virtual Task<Status> put_file(std::string name, std::string path) = 0;
+  // The first half of an upload. The object may have gone to a foreign server or an outdated copy,
+  // so nothing may rely on it until confirm_uploads has succeeded for it.
+  virtual Task<Status> put_unconfirmed(std::string name, UploadSource source);
+  // Returns one status for each name. The requests follow the directories, not the names.
+  virtual Task<std::vector<Status>> confirm_uploads(std::vector<std::string> names);
   // Both return kNotFound for a missing object, and kCorruption for one that a working store cannot
   // read. A range past the end is cut short.
   virtual Task<Result<Buffer>> get(std::string name) = 0;
@@ -42,6 +54,8 @@ class ObjectStore {
   }
   // Succeeds if the object does not exist.
   virtual Task<Status> remove(std::string name) = 0;
+  // Like remove for each name, in any order. After a failure, any of the objects can remain.
+  virtual Task<Status> remove_objects(std::vector<std::string> names);
   // Removes the temporary files under prefix, whatever their age. Running uploads there may fail.
   virtual Task<Status> remove_partial_uploads(std::string /*prefix*/) { co_return {}; }
   // Makes the next get_range notice that the object has been removed or replaced by others.
@@ -73,6 +87,8 @@ class ObjectStore {
 // with '.'. A prefix is empty or a valid name followed by '/'.
 Status validate_object_name(std::string_view name);
 Status validate_object_prefix(std::string_view prefix);
+
+[[nodiscard]] std::vector<std::string> get_object_names(const std::vector<ObjectInfo>& objects);
 
 // Returns true if an upload has failed because the store's disk or quota is full.
 [[nodiscard]] bool is_store_full(const Error& error);

@@ -14,6 +14,7 @@
 #include "object_store/request_pacer.h"
 #include "object_store/s3_credential_cache.h"
 #include "object_store/verified_connection_pool.h"
+#include "runtime/concurrency.h"
 #include "runtime/retry.h"
 #include "runtime/synchronization.h"
 
@@ -212,6 +213,23 @@ class S3Store final : public ObjectStore {
         request_permits_(runtime, kMaxConcurrentRequestCount) {}
 
   Task<Status> put(std::string name, Buffer content) override {
+    if (content.empty()) return put_unconfirmed(std::move(name), {});
+    return put_and_confirm(std::move(name), {.content = std::move(content)});
+  }
+
+  Task<Status> put_file(std::string name, std::string path) override {
+    return put_and_confirm(std::move(name), {.path = std::move(path)});
+  }
+
+  Task<Status> put_unconfirmed(std::string name, UploadSource source) override {
+    if (!source.path.empty()) {
+      CO_ASSIGN_OR_RETURN(const uint32_t crc,
+                          co_await compute_file_crc(runtime_.get_disk(), source.path));
+      co_return co_await upload(
+          std::move(name), {.body_path = std::move(source.path), .timeout = kLargeRequestTimeout},
+          crc);
+    }
+    const Buffer& content = source.content;
     if (content.empty() && !identity_url_.empty()) {
       CO_RETURN_IF_ERROR(validate_object_name(name));
       CO_RETURN_IF_ERROR(co_await copy_identity(std::move(name)));
@@ -227,10 +245,24 @@ class S3Store final : public ObjectStore {
                               {.body = content, .timeout = get_timeout(content.size())}, crc);
   }
 
-  Task<Status> put_file(std::string name, std::string path) override {
-    CO_ASSIGN_OR_RETURN(const uint32_t crc, co_await compute_file_crc(runtime_.get_disk(), path));
-    co_return co_await upload(std::move(name),
-                              {.body_path = std::move(path), .timeout = kLargeRequestTimeout}, crc);
+  Task<std::vector<Status>> confirm_uploads(std::vector<std::string> names) override {
+    if (identity_url_.empty()) co_return std::vector<Status>(names.size());
+    std::map<std::string, Status> outcomes;
+    std::map<std::string, std::vector<std::string>> directories;
+    for (const std::string& name : names) outcomes.try_emplace(name);
+    for (const auto& [name, status] : outcomes) {
+      directories[name.substr(0, name.rfind('/') + 1)].push_back(name);
+    }
+    std::vector<Task<Status>> confirmations;
+    confirmations.reserve(directories.size());
+    for (const auto& [directory, neighbors] : directories) {
+      confirmations.push_back(confirm_neighbors(neighbors, outcomes));
+    }
+    co_await wait_for_all(runtime_, std::move(confirmations));
+    std::vector<Status> statuses;
+    statuses.reserve(names.size());
+    for (const std::string& name : names) statuses.push_back(outcomes.at(name));
+    co_return statuses;
   }
 
   Task<Result<Buffer>> get(std::string name) override {
@@ -289,6 +321,11 @@ class S3Store final : public ObjectStore {
   Task<Status> remove(std::string name) override {
     CO_RETURN_IF_ERROR(validate_object_name(name));
     co_return co_await remove_key(std::move(name));
+  }
+
+  Task<Status> remove_objects(std::vector<std::string> names) override {
+    co_return co_await run_concurrently(runtime_, names.size(), kMaxConcurrentRequestCount / 2,
+                                        [&](size_t index) { return remove(names[index]); });
   }
 
   void require_identity(const std::string& identity_name) override {
@@ -440,15 +477,55 @@ class S3Store final : public ObjectStore {
     co_return get_header(*copy, kVersionHeader);
   }
 
-  Task<Status> confirm_upload(std::string name) {
-    const std::string receipt_name = make_receipt_name(name, runtime_.get_random());
-    CO_ASSIGN_OR_RETURN(const std::string version_id, co_await copy_identity(receipt_name));
-    const Result<std::vector<ObjectInfo>> objects = co_await list_keys(name);
-    std::ignore = co_await remove_key(receipt_name, version_id);
-    CO_RETURN_IF_ERROR(objects);
-    if (has_object(*objects, name) && has_object(*objects, receipt_name)) co_return Status();
-    co_return make_error(ErrorCode::kUnavailable, "object={} is not listed by a server that has {}",
-                         name, identity_url_);
+  Task<Status> put_and_confirm(std::string name, UploadSource source) {
+    CO_RETURN_IF_ERROR(co_await put_unconfirmed(name, std::move(source)));
+    co_return (co_await confirm_uploads({std::move(name)})).front();
+  }
+
+  Task<> remove_receipt(std::string name, std::string version_id) {
+    std::ignore = co_await remove_key(std::move(name), std::move(version_id));
+  }
+
+  // Returns a listing that starts at or just before the first of the sorted names, with a new
+  // receipt that follows that name. It is truncated only if there are several names.
+  Task<Result<ListingPage>> list_from_first_name(std::span<const std::string> names,
+                                                 std::string receipt_name) {
+    CO_ASSIGN_OR_RETURN(std::string version_id, co_await copy_identity(receipt_name));
+    const std::string& first_name = names.front();
+    const std::string prefix(first_name.begin(),
+                             std::ranges::mismatch(first_name, names.back()).in1);
+    Result<ListingPage> page = co_await (
+        names.size() == 1 ? list_all_pages(first_name, "")
+                          : list_page(prefix, "", first_name.substr(0, first_name.size() - 1)));
+    receipt_removals_.spawn(remove_receipt(std::move(receipt_name), std::move(version_id)));
+    co_return page;
+  }
+
+  // Sets the outcome of each of the sorted names. One receipt confirms all that its page shows.
+  Task<Status> confirm_neighbors(std::span<const std::string> names,
+                                 std::map<std::string, Status>& outcomes) {
+    const std::string receipt_name = make_receipt_name(names.front(), runtime_.get_random());
+    const Result<ListingPage> page = co_await list_from_first_name(names, receipt_name);
+    if (!page) {
+      for (const std::string& name : names) outcomes.at(name) = Failure(page.error());
+      co_return {};
+    }
+    const bool has_receipt = has_object(page->objects, receipt_name);
+    const bool is_truncated = !page->continuation_token.empty();
+    for (; !names.empty(); names = names.subspan(1)) {
+      if (has_receipt && has_object(page->objects, names.front())) continue;
+      if (is_truncated && (!has_receipt || names.front() > page->objects.back().name)) break;
+      outcomes.at(names.front()) =
+          make_error(ErrorCode::kUnavailable, "object={} is not listed by a server that has {}",
+                     names.front(), identity_url_);
+    }
+    // The rest can span any number of pages, which are not listed one after another.
+    std::vector<Task<Status>> halves;
+    for (const auto half : {names.first(names.size() / 2), names.subspan(names.size() / 2)}) {
+      if (!half.empty()) halves.push_back(confirm_neighbors(half, outcomes));
+    }
+    co_await wait_for_all(runtime_, std::move(halves));
+    co_return {};
   }
 
   // Stores a receipt whose name starts with receipt_prefix, and returns a result of list_once that
@@ -533,8 +610,7 @@ class S3Store final : public ObjectStore {
     request.method = "PUT";
     request.headers.emplace_back("Content-Type: application/octet-stream");
     CO_RETURN_IF_ERROR(co_await send_object_request(name, std::move(request)));
-    if (identity_url_.empty()) co_return Status();
-    co_return co_await confirm_upload(std::move(name));
+    co_return {};
   }
 
   Task<Result<HttpResponse>> send_object_request(std::string name, HttpRequest request,
@@ -656,6 +732,7 @@ class S3Store final : public ObjectStore {
   bool is_versioned_ = false;
   TimePoint min_purge_time_;
   VerifiedConnectionPool connections_{*client_, std::bind_front(&S3Store::fetch_identity, this)};
+  TaskGroup receipt_removals_;
 };
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "runtime/concurrency.h"
+
 namespace pagestore {
 
 namespace {
@@ -132,6 +134,19 @@ class SimulatedObjectStore final : public ObjectStore {
       state->objects.erase(name);
       return Status();
     });
+  }
+
+  Task<std::vector<Status>> confirm_uploads(std::vector<std::string> names) override {
+    std::vector<Task<Status>> lookups;
+    lookups.reserve(names.size());
+    for (std::string& name : names) lookups.push_back(check_object_exists(std::move(name)));
+    return wait_for_all(route_.scheduler, std::move(lookups));
+  }
+
+  Task<Status> remove_objects(std::vector<std::string> names) override {
+    constexpr size_t kMaxConcurrentRemovalCount = 16;
+    co_return co_await run_concurrently(route_.scheduler, names.size(), kMaxConcurrentRemovalCount,
+                                        [&](size_t index) { return remove(names[index]); });
   }
 
   Task<bool> shares_file_system(std::string /*directory*/) override {

@@ -14,7 +14,7 @@ from tests.faults.http_proxies import HttpProxy
 from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import WalGenerator
 
@@ -73,7 +73,6 @@ def start_flush(proxy, start_cluster, create_client, monkeypatch):
     return start
 
 
-@open_bug("bug-marker-requests-grow-with-workers")
 def test_upload_takes_at_most_three_requests(proxy, start_flush):
     wait_until(start_flush(), "all shards are flushed", 120)
     ratio = len(proxy.request_times) / proxy.upload_count

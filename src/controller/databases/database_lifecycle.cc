@@ -18,7 +18,6 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kMaxDatabaseNameBytes = 255;
-constexpr size_t kConcurrentRemovalCount = 16;
 constexpr size_t kMaxFormerNameCount = 16;
 constexpr Duration kLeaderWait = 2s;
 
@@ -36,9 +35,7 @@ Task<Result<bool>> delete_objects(const TermContext& context, DatabaseId databas
       return shared_names.contains(object.name) ||
              (keeps_log && object.name.starts_with(prefix + "log/"));
     });
-    CO_RETURN_IF_ERROR(co_await run_concurrently(
-        context.runtime, objects.size(), kConcurrentRemovalCount,
-        [&](size_t index) { return context.object_store.remove(objects[index].name); }));
+    CO_RETURN_IF_ERROR(co_await context.object_store.remove_objects(get_object_names(objects)));
   }
   co_return shared_count > 0;
 }

@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "log/payload_format.h"
 #include "log/traffic_counters.h"
-#include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
@@ -17,7 +16,6 @@ constexpr Format kUnframedIndexFormat{"PSLA", 1};
 constexpr Format kIndexFormat{"PSLA", 6, 2};
 constexpr size_t kFirstReadBytes = 16 * kKiB;
 constexpr size_t kMaxRecentObjectCount = 32;
-constexpr size_t kMaxConcurrentRemovals = 16;
 constexpr size_t kNumberLength = 16;
 
 struct ObjectIndex {
@@ -173,6 +171,14 @@ Archive::ObjectRange Archive::make_range(DatabaseId database_id, uint64_t first_
 
 Task<Status> Archive::write_object(DatabaseId database_id, LogPosition last_position,
                                    std::vector<Buffer> payloads) {
+  CO_ASSIGN_OR_RETURN(std::string name, co_await write_unconfirmed_object(
+                                            database_id, last_position, std::move(payloads)));
+  co_return (co_await store_.confirm_uploads({std::move(name)})).front();
+}
+
+Task<Result<std::string>> Archive::write_unconfirmed_object(DatabaseId database_id,
+                                                            LogPosition last_position,
+                                                            std::vector<Buffer> payloads) {
   const uint64_t first_index = last_position.index + 1 - payloads.size();
   CHECK(last_position.index <= get_directory_end(first_index));
   const std::string name = make_range(database_id, first_index, last_position).name;
@@ -181,11 +187,12 @@ Task<Status> Archive::write_object(DatabaseId database_id, LogPosition last_posi
                                           compression = options_.archive_compression] {
         return assemble_object({{database_id, first_index}}, payloads, compression);
       });
-  const Status status = co_await store_.put(name, content);
+  const Status status = co_await store_.put_unconfirmed(name, {.content = content});
   if (status) archived_bytes.Increment(static_cast<double>(content.size()));
   // Freeing this much memory returns it to the kernel, which takes about a millisecond.
   scheduler_.offload([released = std::move(content)] {}, [] {});
-  co_return status;
+  CO_RETURN_IF_ERROR(status);
+  co_return name;
 }
 
 Task<Result<std::vector<Buffer>>> Archive::read_payloads(DatabaseId database_id,
@@ -333,7 +340,10 @@ Task<Result<std::vector<Archive::ObjectRange>>> Archive::list_unconfirmed(Databa
 std::vector<Archive::ObjectRange> Archive::parse_objects(const std::vector<ObjectInfo>& objects) {
   std::vector<ObjectRange> ranges;
   for (const ObjectInfo& object : objects) {
-    if (auto range = parse_object_name(object.name)) ranges.push_back(std::move(*range));
+    if (auto range = parse_object_name(object.name)) {
+      range->byte_count = object.byte_count;
+      ranges.push_back(std::move(*range));
+    }
   }
   return ranges;
 }
@@ -386,9 +396,10 @@ Task<Status> Archive::read_back_object(DatabaseId database_id, ObjectRange range
 }
 
 Task<Status> Archive::remove_objects(std::vector<ObjectRange> objects) {
-  co_return co_await run_concurrently(
-      scheduler_, objects.size(), kMaxConcurrentRemovals,
-      [&](size_t index) { return store_.remove(objects[index].name); });
+  std::vector<std::string> names;
+  names.reserve(objects.size());
+  for (ObjectRange& object : objects) names.push_back(std::move(object.name));
+  return store_.remove_objects(std::move(names));
 }
 
 }  // namespace pagestore

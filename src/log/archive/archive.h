@@ -26,6 +26,7 @@ class Archive {
     uint64_t first_index = 0;
     uint64_t last_index = 0;
     Lsn last_lsn;
+    uint64_t byte_count = 0;  // Known only from a listing.
   };
 
   Archive(Scheduler& scheduler, ObjectStore& store, const LogOptions& options)
@@ -40,6 +41,10 @@ class Archive {
   // Stores the consecutive entries that end at last_position. A read may return them decompressed.
   Task<Status> write_object(DatabaseId database_id, LogPosition last_position,
                             std::vector<Buffer> payloads);
+  // The same, but the object with the returned name still needs ObjectStore::confirm_uploads.
+  Task<Result<std::string>> write_unconfirmed_object(DatabaseId database_id,
+                                                     LogPosition last_position,
+                                                     std::vector<Buffer> payloads);
 
   // Returns at least one verified payload, and about max_bytes, or kNotFound. Returns kUnavailable
   // if two objects disagree on the entry at first_index.

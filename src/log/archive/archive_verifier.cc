@@ -1,6 +1,6 @@
 #include "log/archive/archive_verifier.h"
 
-#include "log/archive/journal_cleaner.h"
+#include "log/archive/archive_uploader.h"
 #include "log/entry_reader.h"
 #include "metadata/worker_catalog.h"
 #include "runtime/concurrency.h"
@@ -17,6 +17,7 @@ constexpr Duration kReadBackValidity = 15s;
 constexpr Duration kDelegationDuration = 5min;
 // An I/O error can end, and the journal can have the last copy of the entry.
 constexpr Duration kIoErrorTimeout = 1min;
+constexpr size_t kMaxBatchObjectCount = 32;
 
 // Returns the object with `index` that extends furthest, or null.
 const ObjectRange* find_covering_object(std::span<const ObjectRange> objects, uint64_t index) {
@@ -45,7 +46,16 @@ std::shared_ptr<ArchiveVerifier::LogProgress> ArchiveVerifier::get_progress(
 
 Task<Status> ArchiveVerifier::verify_entries(ReplicaPtr replica, uint64_t last_index) {
   const std::shared_ptr<LogProgress> progress = get_progress(replica->get_database_id());
-  co_await request_read_back(*replica, last_index);
+  // In steps, each of which the leader's worker finishes well within the request's timeout.
+  for (uint64_t index = get_verified_index(*replica);
+       index < std::min(last_index, replica->get_commit_index());) {
+    index = replica->find_batch_end(
+        index + 1, std::min(last_index, replica->get_commit_index()),
+        LogEnvironment::kTransferredObjectCount * environment_.options.archive_object_bytes);
+    co_await request_read_back(*replica, index);
+    if (get_verified_index(*replica) < index) break;
+    index = get_verified_index(*replica);
+  }
   while (true) {
     const uint64_t index = std::max(progress->verified_index, get_verified_index(*replica));
     if (index >= last_index) co_return {};
@@ -161,7 +171,7 @@ Task<Result<uint64_t>> ArchiveVerifier::read_back_next_objects(ReplicaPtr replic
   std::vector<ObjectRange> batch;
   std::vector<Task<Status>> reads;
   uint64_t next_index = first_index;
-  while (next_index <= last_index && batch.size() < kMaxConcurrentReads) {
+  while (next_index <= last_index && batch.size() < kMaxBatchObjectCount) {
     const ObjectRange* object = find_covering_object(objects, next_index);
     if (object == nullptr) break;
     reads.push_back(read_back_object(*replica, batch.emplace_back(*object)));
@@ -191,7 +201,8 @@ Task<Result<uint64_t>> ArchiveVerifier::read_back_next_objects(ReplicaPtr replic
 }
 
 Task<Status> ArchiveVerifier::read_back_object(const Replica& replica, ObjectRange range) {
-  const Semaphore::Permit permit = co_await read_permits_.acquire();
+  const ByteSemaphore::Permit permit = co_await read_bytes_.acquire_bytes(
+      range.byte_count != 0 ? range.byte_count : environment_.options.archive_object_bytes);
   // Two logs with the same epoch at an index agree up to there.
   const uint64_t index = std::min(range.last_index, replica.get_commit_index());
   const LogPosition position =

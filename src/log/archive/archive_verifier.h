@@ -64,14 +64,14 @@ class ArchiveVerifier {
                                          Archive::ObjectRange damaged, uint64_t needed_index,
                                          uint64_t archived_index, std::string cause);
 
-  static constexpr size_t kMaxConcurrentReads = 4;
-
   LogEnvironment& environment_;
   absl::btree_map<DatabaseId, std::shared_ptr<LogProgress>> logs_;
   // The workers whose last request has failed are not asked again until these times.
   absl::btree_map<Address, TimePoint> retry_times_;
   TimePoint failure_time_ = TimePoint::min();  // Of the last read-back for this worker.
-  Semaphore read_permits_{environment_.runtime, kMaxConcurrentReads};
+  ByteSemaphore read_bytes_{
+      environment_.runtime,
+      LogEnvironment::kTransferredObjectCount* environment_.options.archive_object_bytes};
 };
 
 }  // namespace pagestore

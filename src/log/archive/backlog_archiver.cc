@@ -1,7 +1,7 @@
 #include "log/archive/backlog_archiver.h"
 
 #include "base/log.h"
-#include "log/archive/journal_cleaner.h"
+#include "log/archive/archive_uploader.h"
 
 namespace pagestore {
 namespace {

@@ -1,7 +1,7 @@
 #include "log/archive/journal_cleaner.h"
 
 #include "base/log.h"
-#include "base/metrics.h"
+#include "log/archive/archive_uploader.h"
 #include "log/entry_reader.h"
 #include "metadata/history_guard.h"
 #include "protocol/stream_messages.h"
@@ -10,13 +10,7 @@
 namespace pagestore {
 namespace {
 
-Counter& uncached_upload_bytes = get_counter(
-    "log_archive_uncached_bytes_total", "Bytes of entries that uploads have read from a journal.");
-
-constexpr size_t kMaxConcurrentUploadsPerLog = 6;
-// Bounds how long one call keeps other callers waiting while the log keeps growing.
-constexpr size_t kMaxAddedUploadCount = 32;
-constexpr Duration kUploadPollInterval = 10ms;
+constexpr Duration kArchivePollInterval = 10ms;
 // Without progress for this long, a replica no longer relies on the leader's archiving.
 constexpr Duration kArchiveStallTimeout = 3s;
 constexpr size_t kMaxConcurrentEvacuations = 32;
@@ -27,13 +21,6 @@ constexpr size_t kInverseCopyFraction = 4;
 constexpr uint64_t kMaxShortTailEntryCount = 64;
 constexpr uint64_t kMaxShortTailBytes = 256 * kKiB;
 
-Task<Status> upload_and_notify(ReplicaPtr replica, uint64_t first_index, uint64_t last_index,
-                               Signal& completion_signal) {
-  Status status = co_await upload_object(std::move(replica), first_index, last_index);
-  completion_signal.notify_all();
-  co_return status;
-}
-
 // A second archiver would read and upload the same entries again, and slow the first one further.
 Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
   LogEnvironment& environment = replica.get_environment();
@@ -41,102 +28,11 @@ Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
          replica.count_bytes(replica.get_archived_index(), replica.get_commit_index()) >=
              environment.options.archive_object_bytes &&
          environment.runtime.get_time() < replica.get_archive_time() + kArchiveStallTimeout) {
-    co_await sleep_for(environment.runtime, kUploadPollInterval);
+    co_await sleep_for(environment.runtime, kArchivePollInterval);
   }
 }
 
 }  // namespace
-
-Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t last_index) {
-  LogEnvironment& environment = replica->get_environment();
-  const Semaphore::Permit permit = co_await environment.upload_permits.acquire();
-  std::vector<Buffer> payloads;
-  LogPosition last_position;
-  while (last_position.index < last_index) {
-    if (last_index > replica->get_commit_index()) {
-      co_return make_error(ErrorCode::kUnavailable, "the replica has left the log");
-    }
-    CO_ASSIGN_OR_RETURN(
-        std::vector<StoredEntry> entries,
-        co_await read_journal_entries(replica, first_index + payloads.size(), last_index));
-    last_position = entries.back().summary.get_position();
-    for (StoredEntry& entry : entries) {
-      const LogPosition& position = entry.summary.get_position();
-      if (replica->has_entry(position) &&
-          replica->get_slot(position.index).cached_payload.expired()) {
-        uncached_upload_bytes.Increment(static_cast<double>(entry.payload.size()));
-      }
-      payloads.push_back(std::move(entry.payload));
-    }
-    if (last_position.index < last_index) co_await yield_to_io(environment.runtime);
-  }
-  co_return co_await environment.archive.write_object(replica->get_database_id(), last_position,
-                                                      std::move(payloads));
-}
-
-bool is_archived_elsewhere(const Replica& replica) {
-  const LogDelegation& delegation = replica.get_delegation();
-  if (delegation.secondary_source.empty()) return false;
-  if (delegation.leader_archives) return !is_route_leader(replica);
-  return delegation.secondary_source != replica.get_environment().context.node.name;
-}
-
-// An upload starts as soon as its entries are committed, while they are still cached.
-Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
-  struct Upload {
-    uint64_t last_index = 0;
-    Future<Status> status;
-  };
-  LogEnvironment& environment = replica->get_environment();
-  const size_t object_bytes = environment.options.archive_object_bytes;
-  const Semaphore::Permit permit = co_await replica->get_archive_mutex().acquire();
-  const uint64_t first_commit_index = replica->get_commit_index();
-  Signal completion_signal(environment.runtime);
-  TaskGroup tasks;
-  std::deque<Upload> uploads;
-  Status status;
-  size_t added_count = 0;
-  const bool was_archived_elsewhere = is_archived_elsewhere(*replica);
-  while (true) {
-    const bool is_replaced = !was_archived_elsewhere && is_archived_elsewhere(*replica);
-    const uint64_t commit_index = replica->get_commit_index();
-    const uint64_t index =
-        std::max(replica->get_archived_index(), uploads.empty() ? 0 : uploads.back().last_index);
-    if (status && !is_replaced && uploads.size() < kMaxConcurrentUploadsPerLog &&
-        index < commit_index && first_commit_index <= commit_index) {
-      const bool is_required =
-          index < first_commit_index &&
-          replica->count_bytes(index, first_commit_index) > max_remaining_bytes;
-      if (is_required || (replica->count_bytes(index, commit_index) >= object_bytes &&
-                          added_count++ < kMaxAddedUploadCount)) {
-        const uint64_t last_index = replica->find_batch_end(
-            index + 1, std::min(commit_index, environment.archive.get_directory_end(index + 1)),
-            object_bytes);
-        uploads.push_back({last_index, start_task(environment.runtime, tasks,
-                                                  upload_and_notify(replica, index + 1, last_index,
-                                                                    completion_signal))});
-        continue;
-      }
-    }
-    if (uploads.empty() && is_replaced) {
-      co_return make_error(ErrorCode::kUnavailable, "another replica now archives database_id={}",
-                           replica->get_database_id());
-    }
-    if (uploads.empty()) co_return status;
-    if (!uploads.front().status.is_ready()) {
-      co_await completion_signal.wait_until(environment.runtime.get_time() + kUploadPollInterval);
-      continue;
-    }
-    if (status) status = co_await uploads.front().status;
-    if (status) replica->advance_archived_index(uploads.front().last_index);
-    uploads.pop_front();
-  }
-}
-
-bool is_route_leader(const Replica& replica) {
-  const DatabaseRoute* route = replica.find_route();
-  return route != nullptr && route->log.is_leader(replica.get_environment().self.location);
-}
 
 Task<> JournalCleaner::run() {
   environment_.tasks.spawn(archive_before_release());
@@ -242,7 +138,7 @@ Task<> JournalCleaner::archive_before_release() {
 Task<> JournalCleaner::prepare_release(std::vector<uint64_t> keys, uint64_t sequence) {
   // The release repeats a failed upload, and reports it.
   std::ignore = co_await run_concurrently(
-      environment_.runtime, keys.size(), LogEnvironment::kMaxConcurrentUploads / 2,
+      environment_.runtime, keys.size(), kMaxConcurrentEvacuations,
       [&](size_t index) { return archive_led_log(DatabaseId{keys[index]}, sequence); });
 }
 

@@ -2,15 +2,15 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "log/archive/journal_cleaner.h"
+#include "log/archive/archive_uploader.h"
 
 namespace pagestore {
 namespace {
 
 constexpr int kSweepsPerDelay = 60;
 constexpr size_t kLogsPerYield = 512;
-// Leaves half of the worker's uploads to busy logs.
-constexpr size_t kMaxUploadCount = LogEnvironment::kMaxConcurrentUploads / 2;
+// Concurrent uploads share their confirmation. LogEnvironment::upload_bytes bounds their memory.
+constexpr size_t kMaxUploadCount = 32;
 
 // Control entries do not count, or each election would cost every idle log an object.
 bool has_unarchived_records(const Replica& replica) {

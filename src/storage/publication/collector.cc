@@ -19,7 +19,7 @@ namespace {
 Counter& collected_count =
     get_counter("storage_collected_objects_total", "Deleted layers and manifests.");
 
-constexpr size_t kConcurrentRemovalCount = 16;
+constexpr size_t kConcurrentManifestCount = 32;
 
 bool can_be_published(const storage::ObjectId& id, const CollectionRoots& roots) {
   for (const auto& [shard_id, pointer] : roots.pointers) {
@@ -30,9 +30,15 @@ bool can_be_published(const storage::ObjectId& id, const CollectionRoots& roots)
   return std::ranges::count(roots.removed_shard_ids, id.shard_id) == 0;
 }
 
-Task<Status> remove_object(ObjectStore& object_store, const std::string& name) {
-  CO_RETURN_IF_ERROR(co_await object_store.remove(name));
-  collected_count.Increment();
+Task<Status> add_referenced_names(Scheduler& scheduler, ObjectStore& object_store,
+                                  const ManifestPointer& pointer,
+                                  absl::flat_hash_set<std::string>& names) {
+  if (!names.insert(pointer.object_name).second) co_return {};
+  CO_ASSIGN_OR_RETURN(const storage::Manifest manifest,
+                      co_await storage::load_manifest(scheduler, object_store, pointer));
+  manifest.visit_files([&](const storage::FileInfo& file) { names.insert(file.name); });
+  names.insert(storage::make_duplicate_pointer(pointer).object_name);
+  for (const auto& range : manifest.quarantine.lost_ranges) names.insert(range.object_name);
   co_return {};
 }
 
@@ -42,14 +48,10 @@ Task<Result<absl::flat_hash_set<std::string>>> load_referenced_names(Scheduler& 
                                                                      ObjectStore& object_store,
                                                                      const CollectionRoots& roots) {
   absl::flat_hash_set<std::string> names;
-  for (const auto& [shard_id, pointer] : roots.pointers) {
-    if (!names.insert(pointer.object_name).second) continue;
-    CO_ASSIGN_OR_RETURN(const storage::Manifest manifest,
-                        co_await storage::load_manifest(scheduler, object_store, pointer));
-    manifest.visit_files([&](const storage::FileInfo& file) { names.insert(file.name); });
-    names.insert(storage::make_duplicate_pointer(pointer).object_name);
-    for (const auto& range : manifest.quarantine.lost_ranges) names.insert(range.object_name);
-  }
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      scheduler, roots.pointers.size(), kConcurrentManifestCount, [&](size_t index) {
+        return add_referenced_names(scheduler, object_store, roots.pointers[index].second, names);
+      }));
   co_return names;
 }
 
@@ -69,9 +71,8 @@ Task<Result<size_t>> collect_objects(
            (roots.is_shared && roots.is_shared(object.name)) ||
            (can_be_published(*id, roots) && !ignores_pending);
   });
-  CO_RETURN_IF_ERROR(co_await run_concurrently(
-      scheduler, objects.size(), kConcurrentRemovalCount,
-      [&](size_t index) { return remove_object(object_store, objects[index].name); }));
+  CO_RETURN_IF_ERROR(co_await object_store.remove_objects(get_object_names(objects)));
+  collected_count.Increment(static_cast<double>(objects.size()));
   co_return objects.size();
 }
 
