@@ -302,13 +302,14 @@ Task<Status> GuardedObjectStore::remove_partial_uploads(std::string prefix) {
   co_return co_await object_store_.remove_partial_uploads(std::move(prefix));
 }
 
-Task<Result<Buffer>> GuardedObjectStore::get(std::string name) {
-  return guard_read(object_store_.get(std::move(name)));
+Task<Result<Buffer>> GuardedObjectStore::get(std::string name, IoClass io_class,
+                                             size_t expected_bytes) {
+  return guard_read(object_store_.get(std::move(name), io_class, expected_bytes));
 }
 
 Task<Result<Buffer>> GuardedObjectStore::get_range(std::string name, uint64_t offset,
-                                                   size_t byte_count) {
-  return guard_read(object_store_.get_range(std::move(name), offset, byte_count));
+                                                   size_t byte_count, IoClass io_class) {
+  return guard_read(object_store_.get_range(std::move(name), offset, byte_count, io_class));
 }
 
 Task<Result<std::shared_ptr<File>>> GuardedObjectStore::open_object(std::string name,

@@ -38,8 +38,10 @@ class GuardedObjectStore final : public ObjectStore {
   Task<Status> remove(std::string name) override;
   Task<Status> remove_objects(std::vector<std::string> names) override;
   Task<Status> remove_partial_uploads(std::string prefix) override;
-  Task<Result<Buffer>> get(std::string name) override;
-  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override;
+  Task<Result<Buffer>> get(std::string name, IoClass io_class = IoClass::kCommit,
+                           size_t expected_bytes = 0) override;
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count,
+                                 IoClass io_class = IoClass::kRead) override;
   Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool is_direct) override;
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override;
   Task<Result<std::vector<ObjectInfo>>> list_unconfirmed(std::string prefix) override;

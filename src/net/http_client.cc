@@ -7,6 +7,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/machine.h"
 #include "base/quote.h"
 #include "net/http_transfer.h"
 #include "net/system_runtime.h"
@@ -19,9 +20,17 @@ namespace {
 // Runs transfers concurrently with one connection cache. It never ends.
 class TransferThread {
  public:
-  static TransferThread& get_instance() {
-    static auto* const instance = new TransferThread();
-    return *instance;
+  // Requests on the shared pool, which include those to etcd, have a thread of their own. A
+  // connection stays on one of the others, each of which starts with its first transfer.
+  static TransferThread& select_thread(const HttpConnection* connection) {
+    static const size_t kConnectionThreadCount =
+        std::clamp<size_t>(get_core_count() / kCoresPerThread, 1, kMaxConnectionThreadCount);
+    static std::array<std::once_flag, kMaxConnectionThreadCount + 1> start_flags;
+    static std::array<TransferThread*, kMaxConnectionThreadCount + 1> threads;
+    const size_t index =
+        connection == nullptr ? 0 : 1 + connection->get_number() % kConnectionThreadCount;
+    std::call_once(start_flags[index], [index] { threads[index] = new TransferThread(); });
+    return *threads[index];
   }
 
   void submit(std::unique_ptr<HttpTransfer> transfer) {
@@ -32,10 +41,13 @@ class TransferThread {
 
  private:
   static constexpr long kMaxCachedConnectionCount = 256;
+  static constexpr size_t kCoresPerThread = 2;
+  static constexpr size_t kMaxConnectionThreadCount = 8;
   static constexpr int kMaxPollMs = 1000;
 
   TransferThread() {
-    curl_global_init(CURL_GLOBAL_DEFAULT);
+    static std::once_flag initialization_flag;
+    std::call_once(initialization_flag, curl_global_init, CURL_GLOBAL_DEFAULT);
     multi_ = curl_multi_init();
     CHECK(multi_ != nullptr);
     curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxCachedConnectionCount);
@@ -88,7 +100,8 @@ class CurlClient final : public HttpClient {
   Future<Result<HttpResponse>> send(HttpRequest request) override {
     const uint64_t transfer_id = ++last_transfer_id_;
     const auto& promise = promises_.try_emplace(transfer_id, runtime_).first->second;
-    TransferThread::get_instance().submit(std::make_unique<HttpTransfer>(
+    TransferThread& thread = TransferThread::select_thread(request.connection.get());
+    thread.submit(std::make_unique<HttpTransfer>(
         std::move(request), [link = link_] { return link->client == nullptr; },
         [link = link_, transfer_id](Result<HttpResponse> response) {
           post_response(link, transfer_id, std::move(response));

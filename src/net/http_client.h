@@ -33,7 +33,9 @@ struct HttpRequest {
   std::vector<std::string> headers;  // Each is "Name: value".
   Buffer body;
   std::string body_path;  // If not empty, the body is streamed from this file instead.
-  Duration timeout = 5s;  // For the whole transfer.
+  uint64_t body_offset = 0;
+  uint64_t body_byte_count = 0;  // Of that file. A shorter one is kIoError.
+  Duration timeout = 5s;         // For the whole transfer.
   size_t max_response_bytes = kGiB;
   std::optional<AwsSigning> signing;
   TlsFiles tls;  // For https, which always verifies the server and its name.
@@ -52,7 +54,7 @@ struct HttpResponse {
   std::map<std::string, std::string> headers;  // By lower-case name.
 };
 
-// Belongs to one event loop, which it never blocks: transfers run on one thread that all clients
+// Belongs to one event loop, which it never blocks: transfers run on a few threads that all clients
 // of the process share, and reuse connections. Uses no proxy and follows no redirect. Must be
 // destroyed before its scheduler; destruction abandons its transfers.
 class HttpClient {

@@ -5,11 +5,12 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
+#include "net/aws_signature.h"
 #include "net/file_handle.h"
 
 namespace pagestore {
@@ -71,7 +72,8 @@ std::map<std::string, std::string> read_headers(CURL* handle) {
 }  // namespace
 
 std::shared_ptr<HttpConnection> create_http_connection() {
-  return std::make_shared<HttpConnection>();
+  static std::atomic<size_t> connection_count;
+  return std::make_shared<HttpConnection>(connection_count++);
 }
 
 CURLSH* HttpConnection::get_cache() {
@@ -170,34 +172,48 @@ void HttpTransfer::set_tls_options() {
 
 void HttpTransfer::set_headers() {
   set_option(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
+  if (request_.signing) {
+    std::ranges::move(make_signature_headers(request_, *request_.signing, std::time(nullptr)),
+                      std::back_inserter(request_.headers));
+  }
   for (const std::string& header : request_.headers) {
     headers_.reset(curl_slist_append(headers_.release(), header.c_str()));
   }
   set_option(CURLOPT_HTTPHEADER, headers_.get());
   if (request_.method == "HEAD") set_option(CURLOPT_NOBODY, 1L);
-  if (const std::optional<AwsSigning>& signing = request_.signing) {
-    set_option(CURLOPT_AWS_SIGV4,
-               fmt::format("aws:amz:{}:{}", signing->region, signing->service).c_str());
-    set_option(CURLOPT_USERNAME, signing->access_key_id.c_str());
-    set_option(CURLOPT_PASSWORD, signing->secret_access_key.c_str());
-  }
 }
 
 Status HttpTransfer::set_body() {
   if (!request_.body_path.empty()) {
     body_file_.reset(std::fopen(request_.body_path.c_str(), "rbe"));
-    struct stat attributes{};
-    if (body_file_ == nullptr || ::fstat(fileno(body_file_.get()), &attributes) != 0) {
-      return make_io_error("open", request_.body_path, errno);
-    }
+    if (body_file_ == nullptr) return make_io_error("open", request_.body_path, errno);
     set_option(CURLOPT_UPLOAD, 1L);
-    set_option(CURLOPT_READDATA, body_file_.get());
-    set_option(CURLOPT_INFILESIZE_LARGE, curl_off_t{attributes.st_size});
+    set_option(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request_.body_byte_count));
+    set_option(CURLOPT_READDATA, this);
+    set_option(CURLOPT_READFUNCTION, read_body_bytes);
+    set_option(CURLOPT_SEEKDATA, &sent_body_bytes_);
+    set_option(
+        CURLOPT_SEEKFUNCTION, +[](void* sent_body_bytes, curl_off_t offset, int /*origin*/) {
+          *static_cast<uint64_t*>(sent_body_bytes) = offset;
+          return int{CURL_SEEKFUNC_OK};
+        });
   } else if (request_.method == "POST" || request_.method == "PUT") {
     set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));
     set_option(CURLOPT_POSTFIELDS, request_.body.empty() ? "" : to_text(request_.body).data());
   }
   return {};
+}
+
+size_t HttpTransfer::read_body_bytes(char* bytes, size_t size, size_t count, HttpTransfer* self) {
+  const HttpRequest& request = self->request_;
+  const size_t max_bytes = std::min(size * count, request.body_byte_count - self->sent_body_bytes_);
+  if (max_bytes == 0) return 0;
+  const ssize_t byte_count = ::pread(fileno(self->body_file_.get()), bytes, max_bytes,
+                                     request.body_offset + self->sent_body_bytes_);
+  self->has_read_error_ = byte_count <= 0;
+  if (self->has_read_error_) return CURL_READFUNC_ABORT;
+  self->sent_body_bytes_ += byte_count;
+  return byte_count;
 }
 
 size_t HttpTransfer::append_response_bytes(char* bytes, size_t size, size_t count,
@@ -215,6 +231,10 @@ void HttpTransfer::finish(CURLcode code) {
     return on_response_(HttpResponse{static_cast<int>(status_code), std::move(response_body_),
                                      is_connection_closing(handle_.get()), send_count_ > 1,
                                      read_headers(handle_.get())});
+  }
+  if (has_read_error_) {
+    return on_response_(make_error(ErrorCode::kIoError, "cannot read path={} at offset={}",
+                                   request_.body_path, request_.body_offset + sent_body_bytes_));
   }
   if (has_refused_connect_) {
     return on_response_(make_error(ErrorCode::kConflict, "{} {}: the connection has been closed",

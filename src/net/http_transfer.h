@@ -11,10 +11,15 @@ namespace pagestore {
 
 class HttpConnection {
  public:
-  // Returns a libcurl connection cache of its own. For the transfer thread only.
+  explicit HttpConnection(size_t number) : number_(number) {}
+
+  // Counts the connections of the process.
+  [[nodiscard]] size_t get_number() const { return number_; }
+  // Returns a libcurl connection cache of its own. For its transfer thread only.
   CURLSH* get_cache();
 
  private:
+  const size_t number_;
   std::unique_ptr<CURLSH, decltype(&curl_share_cleanup)> cache_{nullptr, curl_share_cleanup};
 };
 
@@ -49,12 +54,15 @@ class HttpTransfer {
   void set_tls_options();
   void set_headers();
   Status set_body();
+  static size_t read_body_bytes(char* bytes, size_t size, size_t count, HttpTransfer* self);
   static size_t append_response_bytes(char* bytes, size_t size, size_t count, HttpTransfer* self);
 
   HttpRequest request_;
   absl::AnyInvocable<bool()> is_abandoned_;
   ResponseHandler on_response_;
   bool has_refused_connect_ = false;
+  bool has_read_error_ = false;
+  uint64_t sent_body_bytes_ = 0;
   int send_count_ = 0;
   Bytes response_body_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};

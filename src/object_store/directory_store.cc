@@ -182,12 +182,14 @@ class DirectoryStore final : public ObjectStore {
     co_return co_await upload(std::move(name), {.file = std::move(file), .link_target = path});
   }
 
-  Task<Result<Buffer>> get(std::string name) override {
+  Task<Result<Buffer>> get(std::string name, IoClass /*io_class*/,
+                           size_t /*expected_bytes*/) override {
     CO_ASSIGN_OR_RETURN(const FileHandlePtr file, co_await open_for_reading(name));
     co_return co_await read_object(std::move(name), file, 0, kWholeObject);
   }
 
-  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count,
+                                 IoClass /*io_class*/) override {
     const auto entry = open_files_.find(name);
     FileHandlePtr file = entry == open_files_.end() ? nullptr : entry->second;
     if (file == nullptr) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/io_class.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
@@ -37,9 +38,12 @@ class ObjectStore {
   // Returns one status for each name. The requests follow the directories, not the names.
   virtual Task<std::vector<Status>> confirm_uploads(std::vector<std::string> names);
   // Both return kNotFound for a missing object, and kCorruption for one that a working store cannot
-  // read. A range past the end is cut short.
-  virtual Task<Result<Buffer>> get(std::string name) = 0;
-  virtual Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) = 0;
+  // read. A range past the end is cut short. io_class and expected_bytes only schedule the
+  // transfer.
+  virtual Task<Result<Buffer>> get(std::string name, IoClass io_class = IoClass::kCommit,
+                                   size_t expected_bytes = 0) = 0;
+  virtual Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count,
+                                         IoClass io_class = IoClass::kRead) = 0;
   // Returns every object whose name starts with prefix, which ends in '/', sorted by name.
   virtual Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) = 0;
   // Cheaper than list, and needs no write, but a foreign server behind a load balancer can answer

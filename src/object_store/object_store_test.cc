@@ -8,6 +8,8 @@
 
 #include <csignal>
 #include <fstream>
+#include <mutex>
+#include <set>
 
 #include "base/metrics.h"
 #include "http/http_server.h"
@@ -174,6 +176,21 @@ TEST_P(ObjectStoreTest, RemovedObjectIsNotFoundAndRemovalIsIdempotent) {
   EXPECT_THAT(list_names("a/"), testing::IsEmpty());
 }
 
+TEST_P(ObjectStoreTest, UploadsAreConfirmedAndRemovedTogether) {
+  ASSERT_TRUE(run(store_->put("identity", {})));
+  store_->require_identity("identity");
+  const std::vector<std::string> names{"a/1", "a/10", "a/missing", "a/2", "b/1"};
+  for (const std::string& name : names) {
+    if (name != "a/missing") ASSERT_TRUE(run(store_->put_unconfirmed(name, {make_content(10)})));
+  }
+  const std::vector<Status> statuses = run(store_->confirm_uploads(names));
+  for (size_t index = 0; index < names.size(); ++index) {
+    EXPECT_EQ(statuses.at(index).has_value(), names[index] != "a/missing") << names[index];
+  }
+  ASSERT_TRUE(run(store_->remove_objects({names.begin() + 1, names.end()})));
+  EXPECT_THAT(list_names(""), testing::ElementsAre("a/1", "identity"));
+}
+
 TEST_P(ObjectStoreTest, ListReturnsMoreThanOnePageSortedWithSizes) {
   std::vector<std::string> expected_names;
   std::vector<Task<Status>> uploads;
@@ -280,6 +297,54 @@ TEST_P(S3StoreTest, CallFailsAfterRetryDurationAndSurvivesShorterOutage) {
             ErrorCode::kUnavailable);
   system_->start_timer(200ms, [this] { minio_->start(); });
   EXPECT_TRUE(run(store_->get("object")).value() == make_content(10));
+}
+
+TEST_P(S3StoreTest, FileThatGoesInPartsIsStoredWhole) {
+  ASSERT_TRUE(run(store_->put("identity", {})));
+  store_->require_identity("identity");
+  const Buffer content = make_content(70 * kMiB + 3);
+  const Status status = run(store_->put_file("a/large", write_local_file(content)));
+  ASSERT_TRUE(status) << to_string(status.error());
+  EXPECT_TRUE(run(store_->get("a/large")).value() == content);
+  EXPECT_TRUE(run(store_->remove_partial_uploads("a/")));
+}
+
+// MinIO lists only the uploads of one key.
+TEST(InterruptedUploadTest, FailedUploadAndRemovalAbortTheirParts) {
+  std::mutex mutex;
+  std::set<std::string> aborted_ids;
+  const auto handle_request = [&](HttpServerRequest request) -> HttpServerResponse {
+    const std::lock_guard lock(mutex);
+    if (request.method == "DELETE") aborted_ids.insert(request.query["uploadId"]);
+    if (request.method == "POST")
+      return {200, "application/xml", "<R><UploadId>new</UploadId></R>"};
+    if (request.method != "GET") return {};
+    return {200, "application/xml",
+            "<R><Upload><Key>a/1</Key><UploadId>o+ld</UploadId></Upload>"
+            "<Upload><Key>b/1</Key><UploadId>other</UploadId></Upload></R>"};
+  };
+  const auto server = HttpServer::start("127.0.0.1", 0, nullptr, [&](auto request, auto respond) {
+                        respond(handle_request(std::move(request)));
+                      }).value();
+  const auto runtime = SystemRuntime::create().value();
+  const std::string url = fmt::format("http://127.0.0.1:{}/pages", server->get_port());
+  const auto store = open_s3_store(*runtime, {url, {kCredentials}, 1s}).value();
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/sparse";
+  std::ofstream(path) << "start";
+  std::filesystem::resize_file(path, 65 * kMiB);
+  EXPECT_FALSE(
+      runtime->run_task(store->put_file("a/2", path)));  // The server refuses large bodies.
+  EXPECT_TRUE(runtime->run_task(store->remove_partial_uploads("a/")));
+  const auto get_aborted_ids = [&] {
+    const std::lock_guard lock(mutex);
+    return aborted_ids;
+  };
+  Signal signal(*runtime);
+  for (int count = 0; count < 6000 && get_aborted_ids().size() < 2; ++count) {
+    runtime->run_task(signal.wait_until(runtime->get_time() + 10ms));
+  }
+  EXPECT_THAT(get_aborted_ids(), testing::ElementsAre("new", "o+ld"));
 }
 
 TEST_P(S3StoreTest, WrongSecretAndMissingBucketAreNamed) {

@@ -208,7 +208,7 @@ Result<S3CredentialSource> select_source() {
   if (const auto path = get_environment_variable("AWS_SHARED_CREDENTIALS_FILE"); !path.empty()) {
     return std::bind_front(load_profile, path, get_environment_variable("AWS_PROFILE", "default"));
   }
-  ASSIGN_OR_RETURN(std::string url, get_url_variable("AWS_CONTAINER_CREDENTIALS_FULL_URI"));
+  ASSIGN_OR_RETURN(std::string url, get_container_credentials_url());
   if (!url.empty()) return std::bind_front(fetch_container_credentials, url);
   ASSIGN_OR_RETURN(url, get_url_variable("AWS_EC2_METADATA_SERVICE_ENDPOINT"));
   if (url.ends_with('/')) url.pop_back();
@@ -216,7 +216,8 @@ Result<S3CredentialSource> select_source() {
   return make_error(ErrorCode::kInvalidArgument,
                     "S3 needs credentials: AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be "
                     "set, or one of AWS_WEB_IDENTITY_TOKEN_FILE, AWS_SHARED_CREDENTIALS_FILE, "
-                    "AWS_CONTAINER_CREDENTIALS_FULL_URI and AWS_EC2_METADATA_SERVICE_ENDPOINT");
+                    "AWS_CONTAINER_CREDENTIALS_FULL_URI, AWS_CONTAINER_CREDENTIALS_RELATIVE_URI "
+                    "and AWS_EC2_METADATA_SERVICE_ENDPOINT");
 }
 
 }  // namespace
@@ -235,6 +236,20 @@ Result<S3CredentialOptions> read_s3_credential_environment() {
     ASSIGN_OR_RETURN(options.constant_credentials, validate_credentials(keys, "the environment"));
   }
   return options;
+}
+
+Result<std::string> get_container_credentials_url() {
+  constexpr const char* kEcsAgentUrl = "http://169.254.170.2";
+  ASSIGN_OR_RETURN(std::string url, get_url_variable("AWS_CONTAINER_CREDENTIALS_FULL_URI"));
+  const std::string path = get_environment_variable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI");
+  if (!url.empty() || path.empty()) return url;
+  // Any other start could change the host.
+  if (!path.starts_with('/')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI must start with \"/\"");
+  }
+  RETURN_IF_ERROR(check_http_url(kEcsAgentUrl + path));
+  return kEcsAgentUrl + path;
 }
 
 Result<std::string> get_aws_endpoint(const char* variable_name) {

@@ -32,8 +32,12 @@ struct S3CredentialOptions {
 //   AWS_WEB_IDENTITY_TOKEN_FILE         with AWS_ROLE_ARN and AWS_ENDPOINT_URL_STS
 //   AWS_SHARED_CREDENTIALS_FILE         with AWS_PROFILE
 //   AWS_CONTAINER_CREDENTIALS_FULL_URI  with AWS_CONTAINER_AUTHORIZATION_TOKEN or ..._TOKEN_FILE
+//   AWS_CONTAINER_CREDENTIALS_RELATIVE_URI
 //   AWS_EC2_METADATA_SERVICE_ENDPOINT
 Result<S3CredentialOptions> read_s3_credential_environment();
+
+// Returns the URL that one of the two container variables names, or an empty string.
+Result<std::string> get_container_credentials_url();
 
 // Returns the URL in variable_name or else in AWS_ENDPOINT_URL, without a trailing slash.
 Result<std::string> get_aws_endpoint(const char* variable_name);

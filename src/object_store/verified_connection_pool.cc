@@ -3,7 +3,7 @@
 namespace pagestore {
 namespace {
 
-constexpr size_t kMaxIdleConnectionCount = 64;
+constexpr size_t kMaxIdleConnectionCount = 512;
 
 bool is_connection_closed(const Result<HttpResponse>& response) {
   return !response && response.error().code == ErrorCode::kConflict;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "object_store/s3_store.h"
 #include "runtime/concurrency.h"
+#include "simulation/simulated_s3_server.h"
 
 namespace pagestore {
 
@@ -37,8 +39,8 @@ Future<T> call_service(const ServiceRoute& route, const char* service_host, Stat
     route.service_events.start_timer(random.draw_duration(0s, latency),
                                      [reply, action = std::move(action)] { *reply = action(); });
   }
-  const Promise<T> promise(route.scheduler);
-  route.scheduler.start_timer(latency, [promise, reply] { promise.set_value(std::move(*reply)); });
+  const Promise<T> promise(route.runtime);
+  route.runtime.start_timer(latency, [promise, reply] { promise.set_value(std::move(*reply)); });
   return promise.get_future();
 }
 
@@ -100,11 +102,13 @@ class SimulatedObjectStore final : public ObjectStore {
     co_return co_await put(std::move(name), std::move(content));
   }
 
-  Task<Result<Buffer>> get(std::string name) override {
-    return get_range(std::move(name), 0, std::numeric_limits<size_t>::max());
+  Task<Result<Buffer>> get(std::string name, IoClass /*io_class*/,
+                           size_t /*expected_bytes*/) override {
+    return get_range(std::move(name), 0, std::numeric_limits<size_t>::max(), IoClass::kRead);
   }
 
-  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count,
+                                 IoClass /*io_class*/) override {
     CO_RETURN_IF_ERROR(validate_object_name(name));
     co_return co_await call([state = &state_, name, offset, byte_count]() -> Result<Buffer> {
       const auto object = state->objects.find(name);
@@ -137,15 +141,21 @@ class SimulatedObjectStore final : public ObjectStore {
   }
 
   Task<std::vector<Status>> confirm_uploads(std::vector<std::string> names) override {
+    // As the S3 store, which then has nothing to confirm.
+    if (!requires_identity_) co_return std::vector<Status>(names.size());
     std::vector<Task<Status>> lookups;
     lookups.reserve(names.size());
     for (std::string& name : names) lookups.push_back(check_object_exists(std::move(name)));
-    return wait_for_all(route_.scheduler, std::move(lookups));
+    co_return co_await wait_for_all(route_.runtime, std::move(lookups));
+  }
+
+  void require_identity(const std::string& /*identity_name*/) override {
+    requires_identity_ = true;
   }
 
   Task<Status> remove_objects(std::vector<std::string> names) override {
     constexpr size_t kMaxConcurrentRemovalCount = 16;
-    co_return co_await run_concurrently(route_.scheduler, names.size(), kMaxConcurrentRemovalCount,
+    co_return co_await run_concurrently(route_.runtime, names.size(), kMaxConcurrentRemovalCount,
                                         [&](size_t index) { return remove(names[index]); });
   }
 
@@ -154,7 +164,7 @@ class SimulatedObjectStore final : public ObjectStore {
   }
 
   Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool /*is_direct*/) override {
-    CO_ASSIGN_OR_RETURN(Buffer content, co_await get(name));
+    CO_ASSIGN_OR_RETURN(Buffer content, co_await get(name, IoClass::kRead, 0));
     co_return std::make_shared<OpenObject>(state_, std::move(name), std::move(content));
   }
 
@@ -167,6 +177,48 @@ class SimulatedObjectStore final : public ObjectStore {
   ServiceRoute route_;
   ObjectStoreState& state_;
   SimulatedDisk& disk_;
+  bool requires_identity_ = false;
+};
+
+class SimulatedS3Connections final : public HttpClient {
+ public:
+  SimulatedS3Connections(ServiceRoute route, ObjectStoreState& state, SimulatedDisk& disk)
+      : route_(std::move(route)), state_(state), disk_(disk) {}
+
+  Future<Result<HttpResponse>> send(HttpRequest request) override {
+    return start_task(route_.runtime, tasks_, run_transfer(std::move(request)));
+  }
+
+ private:
+  Task<> transfer_bytes(size_t byte_count) {
+    const auto duration = 1.0s * byte_count / state_.s3_model->connection_bytes_per_second;
+    return sleep_for(route_.runtime, duration_cast<Duration>(duration));
+  }
+
+  Task<Result<HttpResponse>> run_transfer(HttpRequest request) {
+    if (!request.body_path.empty()) {
+      CO_ASSIGN_OR_RETURN(request.body, disk_.read_file(request.body_path));
+    }
+    RandomSource& random = route_.service_events.get_loop().get_random_source();
+    const bool is_foreign = random.draw_boolean(state_.s3_model->foreign_probability);
+    if (random.draw_boolean(state_.s3_model->stall_probability)) {
+      co_await sleep_for(route_.runtime, state_.s3_model->stall_duration);
+    }
+    co_await transfer_bytes(request.body.size());
+    const auto execute = [state = &state_, request, is_foreign]() -> Result<HttpResponse> {
+      state->write_or_list_count += is_s3_write_or_listing(request);
+      return execute_s3_request(is_foreign ? state->foreign_objects : state->objects, request);
+    };
+    CO_ASSIGN_OR_RETURN(HttpResponse response,
+                        co_await call_service(route_, kObjectStoreHost, state_, execute));
+    co_await transfer_bytes(response.body.size());
+    co_return response;
+  }
+
+  ServiceRoute route_;
+  ObjectStoreState& state_;
+  SimulatedDisk& disk_;
+  TaskGroup tasks_;
 };
 
 // Applies the limits of etcd.
@@ -253,6 +305,11 @@ class SimulatedMetadataStore final : public MetadataStore {
 std::unique_ptr<ObjectStore> create_simulated_object_store(ServiceRoute route,
                                                            ObjectStoreState& state,
                                                            SimulatedDisk& disk) {
+  if (state.s3_model) {
+    return open_s3_store(route.runtime, {kSimulatedBucketUrl, {{"key", "secret"}}},
+                         std::make_unique<SimulatedS3Connections>(route, state, disk))
+        .value();
+  }
   return std::make_unique<SimulatedObjectStore>(std::move(route), state, disk);
 }
 

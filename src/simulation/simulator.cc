@@ -16,6 +16,11 @@ SimulatedNode::SimulatedNode(Simulator& simulator, std::string name)
       disk_(*this, simulator.loop_) {
   const ServiceRoute route{name_, *this, simulator.service_events_, fabric_};
   object_store_ = create_simulated_object_store(route, simulator.object_store_state_, disk_);
+  if (simulator.object_store_state_.s3_model) {
+    reopen_object_store_ = [this, route, &state = simulator.object_store_state_] {
+      object_store_ = create_simulated_object_store(route, state, disk_);
+    };
+  }
   metadata_store_ = create_simulated_metadata_store(route, simulator.metadata_store_state_);
 }
 
@@ -23,6 +28,7 @@ void SimulatedNode::crash(CrashKind kind, Callback destroy_workers) {
   fabric_.handle_crash(name_, kind == CrashKind::kProcessKill);
   events_.clear();  // Callbacks may own objects whose destructors use the workers.
   if (destroy_workers) destroy_workers();
+  if (reopen_object_store_) reopen_object_store_();
   fabric_.handle_crash(name_, false);
   events_.clear();
   disk_.handle_crash(kind);

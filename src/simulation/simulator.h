@@ -68,6 +68,7 @@ class SimulatedNode final : private Runtime, private Network {
   EventQueue events_;
   SimulatedDisk disk_;
   std::unique_ptr<ObjectStore> object_store_;
+  absl::AnyInvocable<void()> reopen_object_store_;  // The S3 store has state, which a crash ends.
   std::unique_ptr<MetadataStore> metadata_store_;
   Duration clock_offset_{};
 };

@@ -19,11 +19,17 @@ CREDENTIALS = {"AWS_ACCESS_KEY_ID": "test-key", "AWS_SECRET_ACCESS_KEY": "test-s
 class MinioServer:
     """With ca_file it serves https, with node.crt and node.key of directory/certificates."""
 
-    def __init__(self, directory: Path, ca_file: Path | None = None) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        ca_file: Path | None = None,
+        environment: dict[str, str] | None = None,
+    ) -> None:
         if not PROGRAM.exists():
             pytest.skip(f"{PROGRAM} is not installed; see `make test-dependencies`")
         self._directory = directory
         self._ca_file = ca_file
+        self._environment = environment or {}
         if ca_file:
             (directory / "certificates/node.crt").rename(directory / "certificates/public.crt")
             (directory / "certificates/node.key").rename(directory / "certificates/private.key")
@@ -54,7 +60,7 @@ class MinioServer:
         }
         options = [f"--address={self.address}", f"--certs-dir={self._directory}/certificates"]
         command = [str(PROGRAM), "server", "--quiet", *options, str(self._directory / "data")]
-        return subprocess.Popen(command, env=environment)
+        return subprocess.Popen(command, env=environment | self._environment)
 
     def wait_until_ready(self) -> None:
         def is_ready() -> bool:

@@ -52,9 +52,12 @@ class FullObjectStore final : public ObjectStore {
   Task<Status> put_file(std::string name, std::string path) override {
     return store_.put_file(name, path);
   }
-  Task<Result<Buffer>> get(std::string name) override { return store_.get(name); }
-  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
-    return store_.get_range(name, offset, byte_count);
+  Task<Result<Buffer>> get(std::string name, IoClass io_class, size_t expected_bytes) override {
+    return store_.get(name, io_class, expected_bytes);
+  }
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count,
+                                 IoClass io_class) override {
+    return store_.get_range(name, offset, byte_count, io_class);
   }
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
     return store_.list(prefix);
@@ -69,6 +72,7 @@ class RecoverySafetyTest : public SmallClusterFixture {
  protected:
   RecoverySafetyTest() {
     start_cluster();
+    wait_for_registrations();
     database = simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
     writer = simulator.run_task(database->open_writer()).value();
     CHECK(simulator.run_task(writer->append(ImportEnd{wal_writer.get_cursor()})));

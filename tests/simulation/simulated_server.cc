@@ -14,11 +14,12 @@ SimulatedServer::SimulatedServer(Simulator& simulator, const std::string& name, 
                                  uint32_t worker_count, const ServerOptions& options)
     : node_(simulator.add_node(name)),
       options_(options),
-      registration_{.name = name,
-                    .role = role,
-                    .zone = options.zone.empty() ? name : options.zone,
-                    .data_directory = kDataDirectory,
-                    .object_store = &node_.get_object_store()} {
+      registration_{
+          .name = name,
+          .role = role,
+          .zone = options.zone.empty() ? name : options.zone,
+          .data_directory = kDataDirectory,
+      } {
   for (uint32_t index = 0; index < worker_count; ++index) {
     registration_.worker_addresses.push_back(fmt::format("{}:{}", name, index + 1));
   }
@@ -26,6 +27,7 @@ SimulatedServer::SimulatedServer(Simulator& simulator, const std::string& name, 
 }
 
 void SimulatedServer::start() {
+  registration_.object_store = &node_.get_object_store();  // A crash can replace it.
   if (!is_destroyed_ && !std::exchange(is_running_, true)) startup_task_.spawn(run_startup());
 }
 

@@ -316,7 +316,7 @@ Task<Result<std::vector<Buffer>>> Archive::read_object(OpenObjectPtr object, uin
   CO_ASSIGN_OR_RETURN(
       const Buffer bytes,
       co_await store_.get_range(object->range.name, object->payload_offset + start_offset,
-                                index.get_start_offset(end) - start_offset));
+                                index.get_start_offset(end) - start_offset, IoClass::kRecovery));
   co_return co_await run_offloaded(scheduler_, [object, bytes, begin, end] {
     return object->split_payloads(bytes, begin, end);
   });
@@ -385,7 +385,8 @@ Status Archive::check_content(DatabaseId database_id, ObjectRange range, const B
 Task<Status> Archive::read_back_object(DatabaseId database_id, ObjectRange range,
                                        LogPosition committed_position) {
   store_.close_object(range.name);
-  CO_ASSIGN_OR_RETURN(Buffer content, co_await store_.get(range.name));
+  CO_ASSIGN_OR_RETURN(Buffer content,
+                      co_await store_.get(range.name, IoClass::kFlush, range.byte_count));
   read_back_archive_bytes.Increment(static_cast<double>(content.size()));
   co_return co_await run_offloaded(
       scheduler_, [database_id, committed_position, range = std::move(range),
