@@ -47,8 +47,11 @@ void ReadCanceller::cancel_excess_reads() {
   }
   const size_t excess_count = entries.size() - max_running_count_;
   const size_t middle_index = max_running_count_ / 2;
-  is_stalled_ =
-      last_check_time_ >= entries[middle_index - 1]->context.first_check_time + kStallDuration;
+  if (last_check_time_ >= entries[middle_index - 1]->context.first_check_time + kStallDuration) {
+    // Stalled reads time out together, and their successors need kStallDuration to show the same.
+    stall_end_time_ = last_check_time_ + 2 * kStallDuration;
+  }
+  is_stalled_ = last_check_time_ < stall_end_time_;
   // After stalled reads, the newest are the likeliest to need only the local disk.
   const auto excess_entries =
       std::span(entries).subspan(is_stalled_ ? middle_index : max_running_count_, excess_count);

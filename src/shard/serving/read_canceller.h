@@ -62,6 +62,7 @@ class ReadCanceller {
   Scheduler& scheduler_;
   const size_t max_running_count_;
   size_t running_count_ = 0;
+  TimePoint stall_end_time_ = TimePoint::min();
   bool is_stalled_ = false;  // During a cancellation.
   Reads reads_;
   TimePoint last_check_time_;

@@ -9,12 +9,6 @@
 namespace pagestore::storage {
 namespace {
 
-constexpr size_t kMaxPendingStoreCount = 256;
-constexpr int kFetchAttemptCount = 2;
-constexpr Duration kFetchStallDuration = 500ms;
-// A request takes long to fail. If the store serves no fetch for this long during the first one of
-// a file, the dependency probe starts, on which a failback depends.
-constexpr Duration kFirstFetchProbeDelay = 1s;
 // The only copy of a file is given up after this many failed reads of one extent in a row.
 constexpr int kSoleCopyReadCount = 4;
 // An object store can report an unreadable source as its own outage.
@@ -34,12 +28,6 @@ Counter& point_reads = get_read_operation_counter("point");
 Counter& batch_reads = get_read_operation_counter("batch");
 Counter& scan_reads = get_read_operation_counter("scan");
 Counter& upload_check_bytes = get_read_bytes_counter("upload_check");
-
-// Like get_slice, but cut short at the end of bytes.
-Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count) {
-  if (offset >= bytes.size()) return {};
-  return bytes.get_slice(offset, std::min(byte_count, bytes.size() - offset));
-}
 
 // Of the directory in which releases up to 0.4.0 cache the newest versions of pages.
 constexpr const char* kObsoleteDirectorySuffix = "-newest";
@@ -323,120 +311,6 @@ bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
                                        {"offset", extent.offset},
                                        {"byte_count", extent.end - extent.offset}});
   return true;
-}
-
-// Concurrent reads of one chunk share a request. One FSM read can ask for thousands of neighboring
-// heap pages, and a request for each of them overloads the object store.
-std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Extent extent,
-                                                           ReadPattern pattern, bool asks_peer) {
-  for (const std::shared_ptr<RangeFetch>& fetch : file.fetches_) {
-    if (fetch->is_from_peer && !asks_peer) continue;
-    if (fetch->offset <= extent.offset && extent.end <= fetch->end) return fetch;
-  }
-  if (pattern == ReadPattern::kPoint && fetch_count_ >= options_.max_fetch_count) return nullptr;
-  Extent fetched = align_extent(extent, options_.fetch_chunk_bytes);
-  while (pattern == ReadPattern::kScan && fetched.end < file.byte_count_ &&
-         fetched.end - fetched.offset < options_.scan_fetch_bytes &&
-         !has_extent(file, {fetched.end, fetched.end + 1})) {
-    fetched.end += options_.fetch_chunk_bytes;
-  }
-  auto fetch =
-      std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_), asks_peer);
-  file.fetches_.push_back(fetch);
-  file.first_fetch_time_ = std::min(file.first_fetch_time_, runtime_.get_time());
-  if (pattern == ReadPattern::kPoint) {
-    file.unanswered_fetch_time_ = std::min(file.unanswered_fetch_time_, runtime_.get_time());
-  }
-  if (fetch_count_++ == 0) fetch_progress_time_ = runtime_.get_time();
-  tasks_.spawn(run_fetch(get_reference(file), fetch, extent.end, pattern));
-  return fetch;
-}
-
-Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch,
-                            uint64_t required_end, ReadPattern pattern) {
-  Result<Buffer> chunks;
-  if (fetch->is_from_peer) chunks = co_await fetch_from_peer(*file, *fetch, required_end, pattern);
-  if (!fetch->is_from_peer) {
-    chunks =
-        co_await object_store_.get_range(file->name_, fetch->offset, fetch->end - fetch->offset);
-    if (chunks) {
-      metrics_.fetched_bytes.Increment(chunks->size());
-      fetch_progress_time_ = runtime_.get_time();
-    } else {
-      record_io_failure();
-    }
-  }
-  file->has_completed_fetch_ |= chunks.has_value();
-  if (chunks) file->unanswered_fetch_time_ = TimePoint::max();
-  // A scan waits for the disk, which limits the bytes that are on their way to it.
-  if (chunks && pattern == ReadPattern::kScan) {
-    co_await store_fetched_bytes(file, fetch->offset, *chunks);
-  }
-  fetch->chunks = chunks;
-  fetch->finished.notify_all();
-  if (chunks && pattern == ReadPattern::kPoint) {
-    co_await store_fetched_bytes(file, fetch->offset, *chunks);
-  }
-  std::erase(file->fetches_, fetch);
-  --fetch_count_;
-}
-
-Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
-                                             ReadPattern pattern) {
-  const Extent extent = get_extent(blocks);
-  bool asks_peer = peers_ != nullptr && !reads_in_place_ && !file.is_pinned_;
-  for (int attempt = 0; attempt < kFetchAttemptCount;) {
-    const std::shared_ptr<RangeFetch> fetch = find_or_start_fetch(file, extent, pattern, asks_peer);
-    if (!fetch) {
-      // kOverloaded makes a client hold back its cached reads too, which an outage does not
-      // justify.
-      const bool is_stalled = runtime_.get_time() >= fetch_progress_time_ + kFetchStallDuration;
-      co_return make_error(is_stalled ? ErrorCode::kUnavailable : ErrorCode::kOverloaded,
-                           "fetch_count={} ranges are being fetched", fetch_count_);
-    }
-    if (!fetch->chunks && !file.has_completed_fetch_) {
-      const TimePoint start_time = runtime_.get_time();
-      co_await fetch->finished.wait_until(start_time + kFirstFetchProbeDelay);
-      if (!fetch->chunks && fetch_progress_time_ <= start_time) record_io_failure();
-    }
-    while (!fetch->chunks) co_await fetch->finished.wait();
-    if (!*fetch->chunks && fetch->chunks->error().code == ErrorCode::kCorruption) {
-      // The unreadable sector can be in another part of the chunks.
-      CO_ASSIGN_OR_RETURN(Buffer bytes, co_await object_store_.get_range(
-                                            file.name_, extent.offset, extent.end - extent.offset));
-      if (are_blocks_intact(blocks, bytes)) co_return bytes;
-    }
-    CO_ASSIGN_OR_RETURN(const Buffer chunks, Result<Buffer>(*fetch->chunks));
-    const Buffer bytes =
-        get_available_slice(chunks, extent.offset - fetch->offset, extent.end - extent.offset);
-    if (are_blocks_intact(blocks, bytes)) {
-      // A slice would keep the whole chunk in memory while the read waits for its other layers.
-      co_return pattern == ReadPattern::kPoint ? Buffer::copy_from(bytes) : bytes;
-    }
-    std::erase(file.fetches_, fetch);
-    // A damaged copy of a peer says nothing about the stored object.
-    if (!fetch->is_from_peer || is_test_hook_active("defect.storage.trust_peer_copy")) {
-      ++attempt;
-    } else {
-      asks_peer = false;
-    }
-  }
-  metrics_.object_corruptions.Increment();
-  co_return make_error(ErrorCode::kCorruption,
-                       "stored layer block fails its CRC: name={} offset={} byte_count={}",
-                       file.name_, extent.offset, extent.end - extent.offset);
-}
-
-Task<> DiskCache::store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes) {
-  if (reads_in_place_) co_return;
-  // A short reply must not mark the rest of its last chunk as present.
-  const uint64_t end = offset + bytes.size();
-  if (end != file->byte_count_ && end % options_.fetch_chunk_bytes != 0) co_return;
-  if (!make_space(bytes.size())) co_return;
-  if (pending_store_count_ >= kMaxPendingStoreCount) co_return;
-  ++pending_store_count_;
-  const std::shared_ptr<void> counter_guard(nullptr, [this](void*) { --pending_store_count_; });
-  (void)co_await write_local(*file, offset, std::move(bytes));
 }
 
 Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes) {

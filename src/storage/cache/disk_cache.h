@@ -67,6 +67,8 @@ class LayerFile {
   // Returns TimePoint::max() if no fetch has started.
   [[nodiscard]] TimePoint get_first_fetch_time() const { return first_fetch_time_; }
   [[nodiscard]] bool has_completed_fetch() const { return has_completed_fetch_; }
+  // Returns true if the object store, and no peer, has served the last read that missed.
+  [[nodiscard]] bool is_fetched_from_store() const { return is_fetched_from_store_; }
   // Returns the start of a point read's first fetch after the last success, or TimePoint::max().
   [[nodiscard]] TimePoint get_unanswered_fetch_time() const { return unanswered_fetch_time_; }
   // Returns null unless a read of the stored object has failed for good.
@@ -103,6 +105,7 @@ class LayerFile {
   bool is_lost_ = false;
   uint8_t failed_upload_count_ = 0;
   bool has_completed_fetch_ = false;
+  bool is_fetched_from_store_ = false;
   TimePoint first_fetch_time_ = TimePoint::max();
   TimePoint unanswered_fetch_time_ = TimePoint::max();
   std::unique_ptr<FileDamage> damage_;
@@ -124,6 +127,13 @@ class LayerFile {
 };
 
 using LayerFilePtr = std::shared_ptr<LayerFile>;
+
+// Like get_slice, but cut short at the end of bytes.
+[[nodiscard]] inline Buffer get_available_slice(const Buffer& bytes, size_t offset,
+                                                size_t byte_count) {
+  if (offset >= bytes.size()) return {};
+  return bytes.get_slice(offset, std::min(byte_count, bytes.size() - offset));
+}
 
 enum class ReadPattern : uint8_t { kPoint, kScan };
 
@@ -148,6 +158,12 @@ class DiskCache {
   Task<Result<RangeContents>> read_unverified(LayerFile& file, std::vector<BlockExtent> extents);
   // Returns true if the blocks are read in place, or have been stored locally by this process.
   [[nodiscard]] bool has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const;
+
+  // Starts to fetch the absent chunks in [offset, end) from the object store, as far as the
+  // worker's memory for that permits. Returns the bytes of the new requests.
+  uint64_t start_read_ahead(LayerFile& file, uint64_t offset, uint64_t end);
+  // Returns how far a reader should be ahead at most.
+  [[nodiscard]] uint64_t get_read_ahead_distance() const;
 
   // As in StorageEngine; in disk_cache_peers.cc.
   void set_peer_source(PeerSource& peers) { peers_ = &peers; }
@@ -215,6 +231,11 @@ class DiskCache {
     uint64_t offset = 0;
     uint64_t end = 0;
   };
+  // A part of a read. It is in the local file if fetch is null.
+  struct ReadPart {
+    Extent extent;
+    std::shared_ptr<RangeFetch> fetch;
+  };
 
   [[nodiscard]] static Extent get_extent(std::span<const IndexEntry> blocks);
   [[nodiscard]] static Extent align_extent(Extent extent, uint64_t alignment);
@@ -230,11 +251,24 @@ class DiskCache {
   Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
   // For a file that is not uploaded. Marks it as lost if the read keeps failing.
   Task<Result<Buffer>> read_sole_copy(LayerFile& file, Extent extent);
+  // In disk_cache_fetch.cc.
   Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                     ReadPattern pattern);
-  // Returns null if a point read needs another fetch, and max_fetch_count are in progress.
-  std::shared_ptr<RangeFetch> find_or_start_fetch(LayerFile& file, Extent extent,
-                                                  ReadPattern pattern, bool asks_peer);
+  // Starts the fetches that extent lacks. Returns no part if a point read needs another fetch, and
+  // max_fetch_count are in progress.
+  std::vector<ReadPart> plan_read(LayerFile& file, Extent extent, ReadPattern pattern,
+                                  bool asks_peer, bool uses_local_chunks);
+  Task<Result<Buffer>> read_part(LayerFile& file, ReadPart part);
+  Task<Result<Buffer>> read_parts(LayerFile& file, std::span<const ReadPart> parts);
+  // Returns the first chunk in (offset, max_end) that is present or being fetched, or max_end.
+  [[nodiscard]] uint64_t find_gap_end(const LayerFile& file, uint64_t offset,
+                                      uint64_t max_end) const;
+  // Returns the bytes directly before the chunk of offset that are present or being fetched.
+  [[nodiscard]] uint64_t measure_preceding_run(const LayerFile& file, uint64_t offset) const;
+  std::shared_ptr<RangeFetch> start_fetch(LayerFile& file, Extent chunks, uint64_t required_end,
+                                          ReadPattern pattern, bool asks_peer);
+  Task<> run_read_ahead(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch);
+  Task<Result<Buffer>> fetch_from_store(LayerFile& file, const RangeFetch& fetch, IoClass io_class);
   // Fetches at least required_end - fetch.offset bytes.
   Task<Result<Buffer>> fetch_from_peer(const LayerFile& file, RangeFetch& fetch,
                                        uint64_t required_end, ReadPattern pattern);
@@ -279,7 +313,8 @@ class DiskCache {
   uint64_t reduced_capacity_bytes_ = 0;  // Replaces disk_cache_bytes until reduction_end_time_.
   TimePoint reduction_end_time_;
   size_t pending_store_count_ = 0;
-  size_t fetch_count_ = 0;
+  size_t fetch_count_ = 0;  // Without those that read ahead.
+  uint64_t read_ahead_bytes_ = 0;
   TimePoint fetch_progress_time_;  // Since then, fetches have waited and the store has served none.
   bool reads_in_place_ = false;
   bool is_directory_listed_ = false;

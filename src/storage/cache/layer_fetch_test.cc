@@ -55,8 +55,46 @@ TEST_F(LayerFetchTest, ConcurrentColdReadsFetchEachChunkOnce) {
   const auto values =
       cluster.simulator.run_task(wait_for_all(replica.node.get_runtime(), std::move(reads)));
   EXPECT_TRUE(std::ranges::all_of(values, &Result<ValuePtr>::has_value));
-  // A block that spans two chunks needs a request for both.
-  EXPECT_LT(fetched_bytes.get_value(), 4 * get_object_bytes());
+  EXPECT_LE(fetched_bytes.get_value(), get_object_bytes());
+}
+
+// Counts the round trips to the store as its elapsed latencies.
+class ReadAheadTest : public StoreFixture {
+ protected:
+  static constexpr Duration kLatency = 100ms;
+  static constexpr BlockNumber kPageCount = 6000;
+
+  ReadAheadTest() : StoreFixture(make_options()) {
+    write_pages(kPageCount, 1);
+    flush(replica);
+    collect();
+    restart(replica);
+    ServiceFaults& faults = cluster.simulator.get_object_store_state().faults;
+    faults.min_latency = faults.max_latency = kLatency;
+  }
+
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.fetch_chunk_bytes = options.scan_fetch_bytes = options.scan_read_bytes = 4 * kKiB;
+    options.write_buffer_bytes = 16 * kMiB;
+    options.flush_threshold_bytes = options.target_file_bytes = 4 * kMiB;
+    options.index_leaf_entry_count = 64;
+    return options;
+  }
+
+  TestReplica& replica = cluster.add_primary();
+};
+
+TEST_F(ReadAheadTest, CopyFetchesEachByteOnceInFewRoundTrips) {
+  const CounterIncrease fetched_bytes(metrics.fetched_bytes);
+  const TimePoint start_time = cluster.simulator.get_time();
+  ASSERT_TRUE(cluster.simulator.run_task(replica.store->prefetch_layers()));
+  const size_t request_count = get_object_bytes() / cluster.options.scan_fetch_bytes;
+  ASSERT_GT(request_count, 60);
+  EXPECT_LT((cluster.simulator.get_time() - start_time) / kLatency, 4 + request_count / 8);
+  EXPECT_LE(fetched_bytes.get_value(), get_object_bytes());
+  cluster.simulator.get_object_store_state().faults.is_unavailable = true;
+  expect_values(replica, kPageCount);
 }
 
 class FetchLimitTest : public StoreFixture {

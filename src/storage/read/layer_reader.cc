@@ -264,6 +264,30 @@ Task<Result<std::span<const IndexEntry>>> LayerScanner::find_next_blocks() {
   co_return std::exchange(remaining_blocks_, remaining_blocks_.subspan(count)).first(count);
 }
 
+// A peer answers quickly, so only the latency of the object store needs this.
+uint64_t LayerScanner::start_read_ahead(std::span<const IndexEntry> entries) {
+  DiskCache& disk_cache = context_.disk_cache;
+  reads_from_store_ |=
+      get_file().is_fetched_from_store() && !disk_cache.has_blocks(get_file(), entries);
+  if (!reads_from_store_) return 0;
+  const uint64_t offset = entries.front().block.offset;
+  // An end that moved with each read would divide the requests.
+  const uint64_t fetch_bytes = context_.options.scan_fetch_bytes;
+  const uint64_t max_end =
+      (offset + disk_cache.get_read_ahead_distance()) / fetch_bytes * fetch_bytes;
+  const LayerKey& last_key = layer_->info.files[next_file_index_ - 1].last_key;
+  // A leaf follows its blocks.
+  uint64_t end =
+      get_block_extent(remaining_blocks_.empty() ? entries : remaining_blocks_).get_end();
+  for (auto leaves = remaining_leaves_; !leaves.empty() && end < max_end;
+       leaves = leaves.subspan(1)) {
+    const LayerKey& end_key = leaves.size() > 1 ? leaves[1].first_key : last_key;
+    if (!selection_.intersects(leaves[0].first_key, end_key)) break;
+    end = get_block_extent(leaves.first(1)).get_end();
+  }
+  return disk_cache.start_read_ahead(get_file(), offset, std::min(end, max_end));
+}
+
 Task<Result<Buffer>> LayerScanner::read_next_blocks() {
   return read_visible_blocks(context_.runtime, *layer_, [this] { return read_stored_blocks(); });
 }
@@ -272,31 +296,34 @@ Task<Result<Buffer>> LayerScanner::read_stored_blocks() {
   co_await yield_to_io(context_.runtime);
   CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
   if (entries.empty()) co_return Buffer();
+  start_read_ahead(entries);
   co_return co_await context_.disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan);
 }
 
 Task<Status> LayerScanner::prefetch_blocks() {
   DiskCache& disk_cache = context_.disk_cache;
   const double max_bytes = context_.options.disk_cache_bytes * kMaxPrefetchedDiskShare;
-  const Duration fetch_interval =
-      Duration(1s) * context_.options.scan_fetch_bytes / context_.options.prefetch_bytes_per_second;
   IndexBlockPtr previous_leaf;
   while (true) {
     // The read of an index leaf can also fetch the blocks after it.
     const TimePoint start_time = context_.runtime.get_time();
     CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
     if (entries.empty()) co_return {};
-    Duration min_duration{};
-    if (!disk_cache.has_blocks(get_file(), entries) && disk_cache.get_used_bytes() < max_bytes) {
+    const bool has_space = disk_cache.get_used_bytes() < max_bytes;
+    uint64_t fetched_bytes = has_space ? start_read_ahead(entries) : 0;
+    if (!disk_cache.has_blocks(get_file(), entries) && has_space) {
       CO_RETURN_IF_ERROR(co_await disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan));
-      min_duration = fetch_interval;
-    } else if (std::exchange(previous_leaf, leaf_) == leaf_) {
+      fetched_bytes = std::max<uint64_t>(fetched_bytes, context_.options.scan_fetch_bytes);
+    } else if (std::exchange(previous_leaf, leaf_) == leaf_ && fetched_bytes == 0) {
       continue;
     }
     const Duration duration = context_.runtime.get_time() - start_time;
+    const Duration min_duration =
+        Duration(1s) * fetched_bytes / context_.options.prefetch_bytes_per_second;
+    // The store's duration is latency, and its scheduler gives reads their priority.
+    const Duration pause = reads_from_store_ ? 0s : kPrefetchPauseFactor * duration;
     co_await sleep_for(context_.runtime,
-                       std::max(min_duration - duration,
-                                std::min(kPrefetchPauseFactor * duration, kMaxPrefetchPause)));
+                       std::max(min_duration - duration, std::min(pause, kMaxPrefetchPause)));
     co_await yield_to_io(context_.runtime);
   }
 }

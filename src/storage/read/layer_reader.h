@@ -109,6 +109,8 @@ class LayerScanner {
   Task<Result<Buffer>> read_stored_blocks();
   // Returns the entries of the next adjacent blocks, which belong to get_file().
   Task<Result<std::span<const IndexEntry>>> find_next_blocks();
+  // Requests the selected blocks from entries on. Returns the bytes of the new requests.
+  uint64_t start_read_ahead(std::span<const IndexEntry> entries);
   // Returns false if no leaf remains.
   Task<Result<bool>> load_next_leaf();
   [[nodiscard]] LayerFile& get_file() const { return *layer_->files[next_file_index_ - 1]; }
@@ -119,6 +121,7 @@ class LayerScanner {
   size_t read_bytes_ = context_.options.scan_read_bytes;
   size_t next_file_index_ = 0;
   std::shared_ptr<const IndexEntries> root_entries_;
+  bool reads_from_store_ = false;
   std::span<const IndexEntry> remaining_leaves_;
   IndexBlockPtr leaf_;
   std::shared_ptr<const IndexEntries> leaf_entries_;

@@ -5,6 +5,9 @@
 namespace pagestore::storage {
 namespace {
 
+// Of one file. JobBudgets::read_back_permits bounds the files.
+constexpr size_t kConcurrentReadBackStepCount = 4;
+
 struct RangeCheck {
   uint32_t crc = 0;
   bool has_equal_copy = true;
@@ -34,6 +37,15 @@ Status check_file_version(ByteSpan file_start) {
   return check_format_version(kLayerFileFormat, reader.read_fixed<uint32_t>());
 }
 
+Task<Result<Buffer>> read_step(StorageContext& context, const FileInfo& info, uint64_t offset,
+                               size_t step_bytes, ScrubPacer& pacer, FileCheck check) {
+  const size_t byte_count = std::min<uint64_t>(step_bytes, info.byte_count - offset);
+  co_await pacer.wait_for_budget(byte_count);
+  co_return co_await context.object_store.get_range(
+      info.name, offset, byte_count,
+      check == FileCheck::kScrub ? IoClass::kBackground : IoClass::kRecovery);
+}
+
 }  // namespace
 
 Task<Status> verify_stored_file(StorageContext& context, LayerFile& file, FileInfo info,
@@ -43,17 +55,26 @@ Task<Status> verify_stored_file(StorageContext& context, LayerFile& file, FileIn
   const size_t step_bytes =
       is_scrub ? std::max<size_t>(1, ScrubPacer::kStepBytes / chunk_bytes) * chunk_bytes
                : context.options.scan_fetch_bytes;
+  std::optional<Semaphore::Permit> permit;
+  if (!is_scrub) permit.emplace(co_await context.jobs.read_back_permits.acquire());
   context.object_store.close_object(info.name);
   uint32_t crc = 0;
   Status version_status;
   std::vector<uint64_t> unequal_offsets;
+  const size_t max_step_count = is_scrub ? 1 : kConcurrentReadBackStepCount;
+  std::deque<Future<Result<Buffer>>> steps;
+  uint64_t requested_end = 0;
+  TaskGroup tasks;
   for (uint64_t offset = 0; offset < info.byte_count; offset += step_bytes) {
     const size_t byte_count = std::min<uint64_t>(step_bytes, info.byte_count - offset);
-    std::optional<Semaphore::Permit> permit;
-    if (!is_scrub) permit.emplace(co_await context.jobs.read_back_permits.acquire());
-    co_await pacer.wait_for_budget(byte_count);
-    CO_ASSIGN_OR_RETURN(Buffer stored,
-                        co_await context.object_store.get_range(info.name, offset, byte_count));
+    for (; steps.size() < max_step_count && requested_end < info.byte_count;
+         requested_end += step_bytes) {
+      steps.push_back(
+          start_task(context.runtime, tasks,
+                     read_step(context, info, requested_end, step_bytes, pacer, check)));
+    }
+    CO_ASSIGN_OR_RETURN(Buffer stored, co_await steps.front());
+    steps.pop_front();
     if (offset == 0) version_status = check_file_version(stored);
     std::vector<CachedChunk> chunks;
     if (is_scrub) chunks = co_await context.disk_cache.read_cached_chunks(file, offset, byte_count);
