@@ -21,6 +21,15 @@ void overwrite_uncommitted_entries(LogScenario& log, size_t entry_count) {
   log.simulator.get_network().heal();
 }
 
+// Returns the second segment or, once the cleaner has recycled that, a live one.
+std::string select_segment_path(const SimulatedDisk& disk) {
+  std::vector<std::string> paths = disk.get_file_paths();
+  std::erase_if(paths, [](auto& path) { return !path.starts_with("data/journal/segment-"); });
+  std::ranges::sort(paths);
+  const auto second = std::ranges::find(paths, "data/journal/segment-00000002");
+  return second != paths.end() ? *second : paths[paths.size() / 2];
+}
+
 TEST(PackedIndexFaultTest, EntriesSurviveTruncationsRepairsAndRestartsDuringAStoreOutage) {
   // With the larger limit, the cleaner copies the unarchived entries forward.
   for (const size_t max_copied_tail_bytes : {2 * kKiB, kMiB}) {
@@ -40,7 +49,8 @@ TEST(PackedIndexFaultTest, EntriesSurviveTruncationsRepairsAndRestartsDuringASto
       LogServer& server = log.servers[round % 3];
       server.crash();
       if (round >= 3) {
-        server.node.get_disk().flip_bit("data/journal/segment-00000002", 4096 * round + 400);
+        SimulatedDisk& disk = server.node.get_disk();
+        disk.flip_bit(select_segment_path(disk), 4096 * round + 400);
       }
       server.start();
       log.appoint(0);

@@ -1,5 +1,7 @@
 #include "log/archive/journal_cleaner.h"
 
+#include <absl/container/btree_set.h>
+
 #include "base/log.h"
 #include "log/archive/archive_uploader.h"
 #include "log/entry_reader.h"
@@ -13,8 +15,9 @@ namespace {
 constexpr Duration kArchivePollInterval = 10ms;
 // Without progress for this long, a replica no longer relies on the leader's archiving.
 constexpr Duration kArchiveStallTimeout = 3s;
-constexpr size_t kMaxConcurrentEvacuations = 32;
-constexpr uint64_t kMaxReadBackSegmentCount = 16;
+constexpr size_t kMaxConcurrentLogCount = 128;
+// The segments that are due together wait for the object store together, up to this many.
+constexpr uint64_t kMaxBatchSegmentCount = 64;
 // The journal grows until copies are at most about this fraction of what it writes.
 constexpr size_t kInverseCopyFraction = 4;
 // Above the TailLimits of a closed shard.
@@ -30,6 +33,22 @@ Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
          environment.runtime.get_time() < replica.get_archive_time() + kArchiveStallTimeout) {
     co_await sleep_for(environment.runtime, kArchivePollInterval);
   }
+}
+
+// Returns the distinct keys of the segments from first_sequence to last_sequence.
+std::vector<uint64_t> list_keys(const Journal& journal, uint64_t first_sequence,
+                                uint64_t last_sequence) {
+  absl::btree_set<uint64_t> keys;
+  for (uint64_t sequence = first_sequence; sequence <= last_sequence;
+       sequence = journal.find_next_sequence(sequence)) {
+    for (const uint64_t key : journal.list_segment_keys(sequence)) keys.insert(key);
+  }
+  return {keys.begin(), keys.end()};
+}
+
+bool is_in_later_segment(const Replica& replica, uint64_t index, uint64_t sequence) {
+  const EntrySlot slot = replica.get_slot(index);
+  return !slot.location.empty() && slot.location.front().segment_sequence > sequence;
 }
 
 }  // namespace
@@ -105,7 +124,7 @@ uint64_t JournalCleaner::count_overdue_segments() const {
   const uint64_t segment_bytes = environment_.options.segment_bytes;
   const uint64_t live_bytes = environment_.journal.get_live_bytes();
   const uint64_t kept_bytes = std::min(live_bytes, compute_target_bytes() + segment_bytes);
-  return std::min((live_bytes - kept_bytes) / segment_bytes, kMaxReadBackSegmentCount);
+  return std::min((live_bytes - kept_bytes) / segment_bytes, kMaxBatchSegmentCount);
 }
 
 size_t JournalCleaner::compute_tail_limit_bytes() const {
@@ -124,21 +143,26 @@ size_t JournalCleaner::compute_tail_limit_bytes() const {
 Task<> JournalCleaner::archive_before_release() {
   Journal& journal = environment_.journal;
   const LogOptions& options = environment_.options;
+  const auto is_due = [&](uint64_t sequence) {
+    return sequence <= journal.get_last_sequence() &&
+           (journal.get_last_sequence() + 1 - sequence) * options.segment_bytes >
+               std::max<uint64_t>(compute_target_bytes() - options.retained_journal_bytes / 4,
+                                  options.segment_bytes);
+  };
   for (uint64_t sequence = journal.get_last_sequence();;
        sequence = journal.find_next_sequence(sequence)) {
-    while ((journal.get_last_sequence() + 1 - sequence) * options.segment_bytes <=
-           std::max<uint64_t>(compute_target_bytes() - options.retained_journal_bytes / 4,
-                              options.segment_bytes)) {
-      co_await journal.wait_for_growth();
-    }
-    co_await prepare_release(journal.list_segment_keys(sequence), sequence);
+    while (!is_due(sequence)) co_await journal.wait_for_growth();
+    const uint64_t first_sequence = sequence;
+    while (sequence + 1 < first_sequence + kMaxBatchSegmentCount && is_due(sequence + 1))
+      ++sequence;
+    co_await prepare_release(list_keys(journal, first_sequence, sequence), sequence);
   }
 }
 
 Task<> JournalCleaner::prepare_release(std::vector<uint64_t> keys, uint64_t sequence) {
   // The release repeats a failed upload, and reports it.
   std::ignore = co_await run_concurrently(
-      environment_.runtime, keys.size(), kMaxConcurrentEvacuations,
+      environment_.runtime, keys.size(), kMaxConcurrentLogCount,
       [&](size_t index) { return archive_led_log(DatabaseId{keys[index]}, sequence); });
 }
 
@@ -171,13 +195,22 @@ Task<Status> JournalCleaner::relocate_entries(DatabaseId database_id, uint64_t s
   co_return status;
 }
 
+Task<Status> JournalCleaner::relocate_logs(std::vector<uint64_t> keys, uint64_t sequence) {
+  co_return co_await run_concurrently(
+      environment_.runtime, keys.size(), kMaxConcurrentLogCount,
+      [&](size_t index) { return relocate_entries(DatabaseId{keys[index]}, sequence); });
+}
+
 Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
   Journal& journal = environment_.journal;
-  const auto evacuate_key = [&](size_t index) {
-    return relocate_entries(DatabaseId{segment.keys[index]}, segment.sequence);
-  };
-  CO_RETURN_IF_ERROR(co_await run_concurrently(environment_.runtime, segment.keys.size(),
-                                               kMaxConcurrentEvacuations, evacuate_key));
+  // The release of the overdue segments then needs no request. It repeats what fails here.
+  if (const uint64_t overdue_count = count_overdue_segments();
+      overdue_count > 0 && segment.sequence > batch_end_sequence_ && !journal.lacks_space()) {
+    batch_end_sequence_ = segment.sequence + overdue_count;
+    std::ignore = co_await relocate_logs(list_keys(journal, segment.sequence, batch_end_sequence_),
+                                         batch_end_sequence_);
+  }
+  CO_RETURN_IF_ERROR(co_await relocate_logs(segment.keys, segment.sequence));
   report_trimmed_logs(segment.keys);
   co_await journal.wait_until_durable(journal.get_last_ticket());
   journal.release_oldest_segment();
@@ -234,11 +267,7 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
     if (can_keep_tail(*replica, published_index)) trim_index = published_index;
   }
   if (trim_index > verifier_.get_verified_index(*replica)) {
-    // Includes the segments whose release is overdue, so that their objects are read concurrently.
-    const uint64_t due_index =
-        std::min(replica->find_last_index_in_segment(sequence + count_overdue_segments()),
-                 replica->get_archived_index());
-    CO_RETURN_IF_ERROR(co_await verifier_.verify_entries(replica, std::max(trim_index, due_index)));
+    CO_RETURN_IF_ERROR(co_await verifier_.verify_entries(replica, trim_index));
     if (HistoryGuard* guard = environment_.context.history_guard) {
       guard->get_object_store().request_own_marker();
     }
@@ -257,6 +286,8 @@ Task<Status> JournalCleaner::copy_entries(ReplicaPtr replica, uint64_t sequence)
   for (uint64_t index = 0;;) {
     index = std::max(index, replica->get_base_index());
     const uint64_t last_index = std::min(last_pinned_index, replica->get_last_index());
+    // The earlier entries of a tail have usually been copied for the previous segments.
+    while (index < last_index && is_in_later_segment(*replica, index + 1, sequence)) ++index;
     if (index >= last_index) co_return {};
     CO_ASSIGN_OR_RETURN(
         const std::vector<StoredEntry> entries,
@@ -265,7 +296,11 @@ Task<Status> JournalCleaner::copy_entries(ReplicaPtr replica, uint64_t sequence)
             replica->find_batch_end(index + 1, last_index, environment_.options.max_frame_bytes)));
     const size_t unsynced_bytes = journal.get_unsynced_bytes();
     for (const StoredEntry& entry : entries) {
-      replica->rewrite_entry(entry.summary.get_position(), entry.payload);
+      const LogPosition& position = entry.summary.get_position();
+      if (replica->has_entry(position) &&
+          !is_in_later_segment(*replica, position.index, sequence)) {
+        replica->rewrite_entry(position, entry.payload);
+      }
     }
     copied_bytes_ += journal.get_unsynced_bytes() - unsynced_bytes;
     index += entries.size();

@@ -35,6 +35,7 @@ class JournalCleaner {
   Task<> archive_before_release();
   Task<Status> archive_led_log(DatabaseId database_id, uint64_t sequence);
   Task<Status> clean_segment(Journal::ClosedSegment segment);
+  Task<Status> relocate_logs(std::vector<uint64_t> keys, uint64_t sequence);
   Task<Status> relocate_entries(DatabaseId database_id, uint64_t sequence);
   [[nodiscard]] bool can_keep_tail(const Replica& replica, uint64_t published_index) const;
   // Only the leaders know which shards have to flush.
@@ -45,6 +46,7 @@ class JournalCleaner {
   LogEnvironment& environment_;
   ArchiveVerifier& verifier_;
   ReplicaFinder find_replica_;
+  uint64_t batch_end_sequence_ = 0;  // Of the last segments that were relocated together.
   // Bytes that cleaning has written, in total and at each of the last releases.
   uint64_t copied_bytes_ = 0;
   std::deque<uint64_t> copied_bytes_history_;
