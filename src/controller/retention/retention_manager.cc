@@ -112,12 +112,24 @@ Lsn get_release_lsn(const DatabaseRecord& database, const postgres::WalCursor& c
   return lsn - lsn.value % cursor.segment_size;
 }
 
+// signal tells of a new first entry.
+Task<DatabaseId> take_due_database(Scheduler& scheduler,
+                                   absl::btree_set<std::pair<TimePoint, DatabaseId>>& schedule,
+                                   Signal& signal) {
+  while (schedule.empty() || schedule.begin()->first > scheduler.get_time()) {
+    co_await signal.wait_until(schedule.empty() ? scheduler.get_time() + 1h
+                                                : schedule.begin()->first);
+  }
+  co_return schedule.extract(schedule.begin()).value().second;
+}
+
 }  // namespace
 
 RetentionManager::RetentionManager(const TermContext& context, BackupWriter& backups,
                                    BranchFamilies& families, SharedObjects& shared_objects)
     : context_(context), backups_(backups), families_(families), shared_objects_(shared_objects) {
   tasks_.spawn(dispatch_rounds());
+  tasks_.spawn(dispatch_takeover_rounds());
 }
 
 Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request) {
@@ -228,8 +240,11 @@ void RetentionManager::on_database_change(const DatabaseRecord* previous,
     }
   } else if (current.log.is_created) {
     // The previous controller may have missed the last changes.
-    const Duration delay = kTakeoverRoundSpacing * static_cast<int64_t>(states_.size());
-    schedule_round(current.id, context_.runtime.get_time() + get_round_interval(current) + delay);
+    const Duration delay = kTakeoverRoundSpacing * static_cast<int64_t>(unvisited_ids_.size());
+    unvisited_ids_.insert(current.id);
+    takeover_schedule_.emplace(context_.runtime.get_time() + get_round_interval(current) + delay,
+                               current.id);
+    takeover_signal_.notify_all();
   }
 }
 
@@ -252,17 +267,27 @@ void RetentionManager::schedule_round(DatabaseId database_id, TimePoint due_time
 Task<> RetentionManager::dispatch_rounds() {
   while (true) {
     Semaphore::Permit permit = co_await permits_.acquire();
-    while (schedule_.empty() || schedule_.begin()->first > context_.runtime.get_time()) {
-      co_await signal_.wait_until(schedule_.empty() ? context_.runtime.get_time() + 1h
-                                                    : schedule_.begin()->first);
-    }
-    const DatabaseId database_id = schedule_.extract(schedule_.begin()).value().second;
+    const DatabaseId database_id = co_await take_due_database(context_.runtime, schedule_, signal_);
+    tasks_.spawn(run_round(database_id, std::move(permit)));
+  }
+}
+
+// Such a round costs as much as that of a busy database, and there can be a hundred times as many.
+// So they have their own permits, and delay no other round.
+Task<> RetentionManager::dispatch_takeover_rounds() {
+  while (true) {
+    Semaphore::Permit permit = co_await takeover_permits_.acquire();
+    const DatabaseId database_id =
+        co_await take_due_database(context_.runtime, takeover_schedule_, takeover_signal_);
+    if (!unvisited_ids_.contains(database_id)) continue;
+    schedule_.erase({states_[database_id].due_time, database_id});
     tasks_.spawn(run_round(database_id, std::move(permit)));
   }
 }
 
 Task<> RetentionManager::run_round(DatabaseId database_id, Semaphore::Permit /*permit*/) {
   DatabaseState& state = states_.at(database_id);
+  unvisited_ids_.erase(database_id);
   state.due_time = TimePoint::max();
   state.is_running = true;
   state.requested_delay = Duration::max();

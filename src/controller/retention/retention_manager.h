@@ -56,6 +56,7 @@ class RetentionManager {
   void schedule_round(DatabaseId database_id, TimePoint due_time);
   void schedule_next_round(DatabaseId database_id, DatabaseState& state, bool has_failed);
   Task<> dispatch_rounds();
+  Task<> dispatch_takeover_rounds();
   Task<> run_round(DatabaseId database_id, Semaphore::Permit permit);
   Task<Status> maintain_database(DatabaseId database_id, DatabaseState& state);
   void remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state,
@@ -74,7 +75,13 @@ class RetentionManager {
   std::map<DatabaseId, DatabaseState> states_;
   absl::btree_set<std::pair<TimePoint, DatabaseId>> schedule_;
   Signal signal_{context_.runtime};
-  Semaphore permits_{context_.runtime, 16};
+  // On S3 a round takes about 2 s, and 300 busy databases need 10 rounds a second.
+  Semaphore permits_{context_.runtime, 32};
+  // The databases that have had no round since the takeover, and when each gets one at the latest.
+  absl::btree_set<DatabaseId> unvisited_ids_;
+  absl::btree_set<std::pair<TimePoint, DatabaseId>> takeover_schedule_;
+  Signal takeover_signal_{context_.runtime};
+  Semaphore takeover_permits_{context_.runtime, 16};
   TaskGroup tasks_;
 };
 
