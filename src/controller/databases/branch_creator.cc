@@ -55,6 +55,10 @@ Task<> BranchCreator::run_attempt(CreateBranchRequest request, Outcome outcome) 
   if (const auto entry = default_lsns_.extract(request.request_token)) {
     default_lsn = entry.mapped().lsn;
   }
+  // One flush of the parent then covers all requests that wait for the family's lock.
+  if (!request.lsn && !default_lsn && running_attempts_.size() > 1) {
+    default_lsn = co_await find_default_lsn(context_, request.parent_id);
+  }
   const bool has_earlier_lsn = default_lsn.has_value();
   Status status = co_await plan_and_install(request, default_lsn);
   if (!status && has_earlier_lsn && status.error().code == ErrorCode::kLsnTooOld) {

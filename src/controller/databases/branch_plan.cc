@@ -115,6 +115,12 @@ Task<Status> load_branch_manifest(const TermContext& context, const DatabaseReco
 
 }  // namespace
 
+Task<std::optional<Lsn>> find_default_lsn(const TermContext& context, DatabaseId parent_id) {
+  const auto log = co_await prepare_log(context, {parent_id});
+  if (!log || !log->point) co_return std::nullopt;
+  co_return log->point->cursor.end_lsn;
+}
+
 Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies& families,
                                      CreateBranchRequest request, std::optional<Lsn>& default_lsn) {
   const DatabaseId parent_id = request.parent_id;

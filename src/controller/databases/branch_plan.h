@@ -13,6 +13,9 @@ struct BranchPlan {
   std::vector<storage::Manifest> manifests;
 };
 
+// Returns the branch point of a request without an LSN, if the parent's log answers. Needs no lock.
+Task<std::optional<Lsn>> find_default_lsn(const TermContext& context, DatabaseId parent_id);
+
 // The caller holds the lock of the parent's family until the plan is installed, and afterwards
 // removes the parent's retention limit.
 // default_lsn replaces an absent request.lsn. If both are absent, it is set to the end of the
