@@ -321,6 +321,7 @@ TEST_F(FailoverTest, RepeatedBriefStallsOfLeadersCauseOneElection) {
 
 TEST_F(FailoverTest, PlannedStopWaitsUntilRestartedSecondariesHaveCaughtUp) {
   options.controller.warm_replica_reads_per_second = 1;
+  options.shard.storage.max_unflushed_log_bytes = 64 * kMiB;  // The restart takes a second of log.
   start_load();
   const ShardPlacement placement = *fetch_route().find_placement(kFirstShardId);
   SimulatedServer& secondary = get_server(placement.replicas.at(1).node_name);
@@ -341,8 +342,12 @@ TEST_F(FailoverTest, PlannedStopWaitsUntilRestartedSecondariesHaveCaughtUp) {
   };
   ASSERT_FALSE(is_caught_up());
   const ChangeServerRequest request{placement.replicas[0].node_name, ServerAction::kHandOver};
+  const TimePoint start_time = simulator.get_time();
   ASSERT_TRUE(simulator.run_task(client->call_controller(request, 10s)));
   EXPECT_TRUE(is_caught_up());
+  // It has waited for the secondary, and not for its own limit.
+  EXPECT_GT(simulator.get_time() - start_time, 2s);
+  EXPECT_LT(simulator.get_time() - start_time, 6s);
 }
 
 TEST_F(FailoverTest, SecondaryDeclinesSharedReadThatIsFarAheadOfIt) {

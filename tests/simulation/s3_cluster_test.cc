@@ -1,0 +1,179 @@
+// A cluster on the simulator's S3 server. Sizes and rates of log are 1/256 of the defaults, so the
+// requests of each second are those of the full size.
+#include <gtest/gtest.h>
+
+#include "base/metrics.h"
+#include "postgres/wal_test_support.h"
+#include "tests/simulation/small_cluster_fixture.h"
+
+namespace pagestore::simulation {
+namespace {
+
+constexpr size_t kScaleDivisor = 256;
+constexpr size_t kRowBytes = 1000;  // Of WAL.
+
+class S3ClusterTest : public SmallClusterFixture {
+ protected:
+  struct Source {
+    std::shared_ptr<Database> database;
+    std::unique_ptr<Writer> writer;
+    postgres::WalWriter wal{postgres::make_initial_cursor()};
+    BlockNumber row_count = 0;
+  };
+
+  S3ClusterTest() { store.model_s3(); }
+
+  void scale_log_options() {
+    LogOptions& log = options.log;
+    for (size_t* size : {&log.segment_bytes, &log.retained_journal_bytes, &log.archive_object_bytes,
+                         &log.max_copied_tail_bytes, &log.min_copied_tail_bytes}) {
+      *size /= kScaleDivisor;
+    }
+    log.max_frame_bytes = log.segment_bytes / 2;
+    log.archive_compression = Compression::kNone;
+    store.s3_model->connection_bytes_per_second /= kScaleDivisor;
+  }
+
+  Source& create_source(const CreateDatabaseRequest& request) {
+    Source& source = sources.emplace_back();
+    source.database = simulator.run_task(client->create_database(request)).value();
+    source.writer = simulator.run_task(source.database->open_writer()).value();
+    EXPECT_TRUE(simulator.run_task(source.writer->append(ImportEnd{source.wal.get_cursor()})));
+    return source;
+  }
+
+  // Appends row_count rows at each interval, until the test ends.
+  Task<> append_rows(Source& source, int row_count, Duration interval) {
+    for (TimePoint time = runtime.get_time();; time += interval) {
+      co_await sleep_for(runtime, std::max(time - runtime.get_time(), Duration()));
+      const Lsn start_lsn = source.wal.get_cursor().end_lsn;
+      for (int index = 0; index < row_count; ++index) {
+        append_record(source.wal,
+                      postgres::test_support::make_insert(source.row_count++ % 64, 1,
+                                                          std::string(kRowBytes - 50, 'r')));
+      }
+      EXPECT_TRUE(co_await source.writer->append(WalChunk{start_lsn, source.wal.take_chunk()}));
+    }
+  }
+
+  // A disk also has the segments that wait for the store, and the spare ones.
+  void expect_bounded_journal(Duration duration) {
+    simulator.run_for(duration);
+    for (SimulatedServer& server : servers) {
+      if (server.get_role() != NodeRole::kLogServer) continue;
+      EXPECT_LT(server.get_node().get_disk().get_used_bytes(),
+                2 * options.log.retained_journal_bytes);
+    }
+  }
+
+  ObjectStoreState& store = simulator.get_object_store_state();
+  std::list<Source> sources;
+  TaskGroup tasks;
+};
+
+TEST_F(S3ClusterTest, JournalStopsGrowingUnderOneLogOf400MegabytesASecond) {
+  scale_log_options();
+  start_cluster();
+  Source& source = create_source({.name = "busy", .shard_count = 1});
+  tasks.spawn(append_rows(source, 16, 10ms));
+  expect_bounded_journal(30s);  // Seven times its target size.
+  EXPECT_GT(source.row_count, 30 * 1550);
+}
+
+TEST_F(S3ClusterTest, GigabyteOfLogTakesFewBilledRequests) {
+  scale_log_options();
+  start_cluster();
+  Source& source = create_source({.name = "busy", .shard_count = 1});
+  tasks.spawn(append_rows(source, 5, 10ms));  // 128 MB/s.
+  simulator.run_for(15s);
+  const uint64_t first_count = store.write_or_list_count;
+  const BlockNumber first_row_count = source.row_count;
+  simulator.run_for(15s);
+  const double gigabytes = 1e-9 * kScaleDivisor * kRowBytes * (source.row_count - first_row_count);
+  const double count_per_gigabyte = (store.write_or_list_count - first_count) / gigabytes;
+  fmt::print("write_or_list_count_per_gigabyte={:.0f}\n", count_per_gigabyte);
+  EXPECT_LT(count_per_gigabyte, 180);
+}
+
+TEST_F(S3ClusterTest, JournalStopsGrowingUnderManyLogs) {
+  scale_log_options();
+  start_cluster();
+  for (int index = 0; index < 50; ++index) {
+    create_source({.name = fmt::format("d{}", index), .shard_count = 1});
+  }
+  for (Source& source : sources) tasks.spawn(append_rows(source, 1, 128ms));  // 100 MB/s in all.
+  expect_bounded_journal(60s);  // Four times its target size, without the padding.
+}
+
+TEST_F(S3ClusterTest, SlowTailsAreCopiedOnceInEachPassOfTheJournal) {
+  scale_log_options();
+  options.log.max_copied_tail_bytes = kMiB;
+  options.log.retained_journal_bytes = kMiB;
+  start_cluster();
+  const Counter& written_bytes = get_counter("log_journal_written_bytes_total", "");
+  tasks.spawn(append_rows(create_source({.name = "busy", .shard_count = 1}), 16, 100ms));
+  simulator.run_for(10s);
+  const auto measure_written_bytes = [&] {
+    const double first_bytes = written_bytes.Value();
+    simulator.run_for(20s);
+    return written_bytes.Value() - first_bytes;
+  };
+  const double busy_bytes = measure_written_bytes();
+  tasks.spawn(append_rows(create_source({.name = "slow", .shard_count = 1}), 1, 400ms));
+  simulator.run_for(10s);
+  const double ratio = measure_written_bytes() / busy_bytes;
+  fmt::print("written_ratio={:.2f}\n", ratio);
+  EXPECT_LT(ratio, 1.5);
+}
+
+TEST_F(S3ClusterTest, ConcurrentBranchesShareTheFlushesOfTheirParent) {
+  start_cluster();
+  Source& source = create_source({.name = "parent", .shard_count = 1});
+  const DatabaseId parent_id = source.database->get_route().database_id;
+  tasks.spawn(append_rows(source, 1, 50ms));
+  simulator.run_for(2s);
+  std::vector<Task<Result<std::unique_ptr<Database>>>> creations;
+  while (creations.size() < 20) {
+    creations.push_back(client->create_branch(
+        {.name = fmt::format("b{}", creations.size()), .parent_id = parent_id}));
+  }
+  const TimePoint start_time = simulator.get_time();
+  for (const auto& branch : simulator.run_task(wait_for_all(runtime, std::move(creations)))) {
+    ASSERT_TRUE(branch) << to_string(branch.error());
+  }
+  fmt::print("duration_ms={}\n", (simulator.get_time() - start_time) / 1ms);
+  const auto is_parent_manifest = [&](const auto& object) {
+    return object.first.starts_with(fmt::format("databases/{}/", parent_id)) &&
+           object.first.ends_with(".manifest");
+  };
+  EXPECT_LE(std::ranges::count_if(store.objects, is_parent_manifest), 3);
+}
+
+TEST_F(S3ClusterTest, IdleDatabasesDoNotDelayRetentionAfterATakeover) {
+  options.controller.collection_interval = 1s;
+  start_cluster();
+  std::vector<Task<Result<std::unique_ptr<Database>>>> creations;
+  while (creations.size() < 600) {
+    creations.push_back(client->create_database(
+        {.name = fmt::format("idle{}", creations.size()), .shard_count = 1}));
+  }
+  simulator.run_task(wait_for_all(runtime, std::move(creations)));
+  Source& source = create_source({.name = "busy", .shard_count = 1, .retention_seconds = 0});
+  tasks.spawn(append_rows(source, 1, 100ms));
+  const std::string key = make_database_key(source.database->get_route().database_id);
+  const auto get_retention_lsn = [&] {
+    return decode_record<DatabaseRecord>(simulator.get_metadata_store_state().entries.at(key))
+        ->record.retention.lsn;
+  };
+  servers.front().crash(CrashKind::kProcessKill);
+  servers.front().start();
+  simulator.run_for(5s);
+  const Lsn lsn = source.wal.get_cursor().end_lsn;
+  const TimePoint start_time = simulator.get_time();
+  ASSERT_TRUE(simulator.run_until([&] { return get_retention_lsn() >= lsn; }));
+  fmt::print("duration_ms={}\n", (simulator.get_time() - start_time) / 1ms);
+  EXPECT_LT(simulator.get_time() - start_time, 20s);
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
