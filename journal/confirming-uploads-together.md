@@ -78,7 +78,7 @@ Of the remaining $0.0019, about two thirds are publications: a layer, a manifest
 - **A tail is copied once in each pass.** The cleaner copied it from its start for each segment. Replay keys entries by index, so their order in the journal does not matter.
 
 **A wrong first version.** Followers asked the leader to read a whole batch back. At 300 ms for each request that exceeded their timeout of 5 s, and each then read the objects itself: four GETs for each object.
-`SlowObjectStoreReceivesEachEntryOnce` found it. They now ask for 8 objects at a time.
+`SlowObjectStoreReceivesEachEntryOnce` found it. Asking for 8 objects at a time did not cure it: the leader took its mutex again for each object that it had already read, behind its own next batch. It now passes them all at once.
 
 ## What is left
 

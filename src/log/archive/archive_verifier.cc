@@ -130,12 +130,17 @@ Task<Result<uint64_t>> ArchiveVerifier::read_back_entries(ReplicaPtr replica,
     std::vector<ReadBack>& read_backs = progress->recent_read_backs;
     const TimePoint min_time = environment_.runtime.get_time() - kReadBackValidity;
     std::erase_if(read_backs, [&](const ReadBack& read_back) { return read_back.time < min_time; });
-    const auto recent = std::ranges::find_if(read_backs, [&](const ReadBack& read_back) {
+    // All under one permit: another caller can hold the mutex for a round trip each time.
+    const auto has_next_index = [&](const ReadBack& read_back) {
       return read_back.first_index <= next_index && next_index <= read_back.last_index;
-    });
-    if (recent != read_backs.end()) {
+    };
+    for (auto recent = std::ranges::find_if(read_backs, has_next_index);
+         recent != read_backs.end() && next_index <= last_index;
+         recent = std::ranges::find_if(read_backs, has_next_index)) {
       next_index = recent->last_index + 1;
-    } else if (next_index <= replica->get_base_index() && !request.lacks_object_store) {
+    }
+    if (next_index > last_index) co_return next_index - 1;
+    if (next_index <= replica->get_base_index() && !request.lacks_object_store) {
       co_return next_index - 1;
     } else if (last_index > replica->get_commit_index()) {
       co_return make_error(ErrorCode::kUnavailable, "last_index={} is above commit_index={}",
