@@ -119,13 +119,12 @@ Task<Status> RelationCatalog::load_reset_relations() {
   for (const ForkId& fork_id : unloaded_forks_) {
     if (fork_id.fork == Fork::kInit) relations.push_back(fork_id.relation);
   }
-  const auto load = [this](RelationId relation) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await load_batch(relation, relation));
-    co_return {};
-  };
-  co_return co_await run_concurrently(cache_.get_context().scheduler, relations.size(),
-                                      kConcurrentSizeReadCount,
-                                      [&](size_t index) { return load(relations[index]); });
+  bool has_loaded = false;
+  co_return co_await run_concurrently(
+      cache_.get_context().scheduler, relations.size(), kConcurrentSizeReadCount,
+      [&](size_t index) {
+        return store_result(load_batch(relations[index], relations[index]), has_loaded);
+      });
 }
 
 Task<Result<std::set<DirectoryId>>> RelationCatalog::list_stored_directories(

@@ -102,7 +102,7 @@ def test_oversized_batches_and_names_get_an_error(capped):
     controller = capped.connect("controller", capped.create_token("cluster-admin"))
     for byte_count, cause in [(256, "between 1 and 255"), (300_000, "request is too large")]:
         with pytest.raises(wire.RemoteError, match=cause):
-            controller.call(CREATE_DATABASE, wire.encode(1, b"x" * byte_count, 1, 8, 60, 0, 0))
+            controller.call(CREATE_DATABASE, wire.encode(1, b"x" * byte_count, 1, 8, 60, 0, 0, 0))
 
 
 def test_malformed_payloads_and_frames_harm_no_node(capped):
