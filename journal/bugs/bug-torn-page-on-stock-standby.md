@@ -9,6 +9,8 @@
 **Fix.** The default is `on`. The images also give the shards evidence against replay bugs, and end a page's quarantine at its next change after a checkpoint, if the compute still has
 the page. Before, only a rewrite of the relation did.
 
+The default has since become [off until a base backup or a client needs images](../compute-page-images.md).
+
 **Tests.** `test_standby_recovers_a_torn_page` in `tests/compute/test_page_repairs.py`; the first test in `tests/compute/test_replay_evidence.py`.
 
 **Cost.** The WAL volume of stock PostgreSQL: one image for each page that changes after a checkpoint. Its effect on throughput was not measured.

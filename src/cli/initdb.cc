@@ -12,6 +12,7 @@
 #include "cli/validation_report.h"
 #include "client/wal_content.h"
 #include "client/writer.h"
+#include "compute/startup/saved_files.h"
 #include "node/child_process.h"
 #include "wal_source/segment_reader.h"
 
@@ -195,6 +196,11 @@ Result<std::filesystem::path> InitdbSource::create_base_backup() {
 
 Task<Status> InitdbSource::append_backup_wal(Runtime& runtime, Database& database) const {
   CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
+  // No copy of this cluster exists, so its first compute needs no full-page images.
+  const ComputeFiles files{
+      .version = 1,
+      .files = {{std::string(compute::kNoStockClientsPath), std::to_string(writer->get_epoch())}}};
+  CO_RETURN_IF_ERROR(co_await database.save_compute_files(writer->get_epoch(), files));
   const postgres::WalCursor cursor = writer->get_initial_cursor();
   CO_ASSIGN_OR_RETURN(
       auto reader, wal_source::SegmentReader::open(*directory_ / "initdb/backup/pg_wal", cursor,

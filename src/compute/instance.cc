@@ -83,7 +83,8 @@ Task<Status> Instance::start_and_supervise(std::vector<std::string> command) {
   CO_ASSIGN_OR_RETURN(const auto log_end, co_await run_until_stop(role_->attach_to_log()));
   if (!log_end) co_return {};
   CO_RETURN_IF_ERROR(co_await mount_directory(std::move(files), log_end->major_version));
-  CO_ASSIGN_OR_RETURN(const auto settings, co_await role_->prepare_server());
+  CO_ASSIGN_OR_RETURN(auto settings, co_await role_->prepare_server());
+  std::ranges::copy(directory_->get_overrides(), std::back_inserter(settings));
   for (const std::string& setting : settings) command.insert(command.end(), {"-c", setting});
   CO_RETURN_IF_ERROR(co_await check_archive_mode(context_, command));
   update_size_limit_settings();
@@ -143,7 +144,8 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
                                 {"writer_epoch", history_.writer_epoch},
                                 {"pid", process_->get_server_id()}});
     }
-    if (is_ready_ && update_size_limit_settings()) process_->send_signal(SIGHUP);
+    if (is_ready_ && (update_size_limit_settings() || directory_->take_reload_request()))
+      process_->send_signal(SIGHUP);
     get_metrics().is_ready.Set(accepts_connections_ && !is_stopping ? 1 : 0);
     if (is_ready_ && !std::exchange(history_.has_served, true)) {
       context_.host.report_ready(start_lsn, context_.options.http_port);
@@ -165,7 +167,7 @@ Task<> Instance::update_server_status() {
 
 bool Instance::update_size_limit_settings() {
   const bool is_exceeded = role_->exceeds_size_limit();
-  if (!directory_->get_size_limit_settings().set_exceeded(is_exceeded)) return false;
+  if (!directory_->get_size_limit_setting().set_on(is_exceeded)) return false;
   if (is_exceeded) {
     log_warning("size_limit_exceeded",
                 {{"effect",

@@ -32,6 +32,10 @@ struct Metrics {
                                        "Pages read from the store for cache misses and read-ahead");
   Counter& compared_pages =
       get_counter("compute_compared_pages_total", "Written pages compared with the store");
+  Counter& verified_pages = get_counter("compute_verified_pages_total",
+                                        "Written pages checked for replay bugs of the store");
+  Counter& replay_mismatches = get_counter("compute_replay_mismatches_total",
+                                           "Written pages that the store has replayed wrongly");
   Counter& evicted_pages = get_counter("compute_evicted_pages_total",
                                        "Written pages dropped because the store reproduces them");
   Counter& failed_reads = get_counter("compute_failed_store_reads_total",

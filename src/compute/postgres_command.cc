@@ -8,11 +8,9 @@
 namespace pagestore::compute {
 namespace {
 
-// Stock standbys need full-page images after a torn write, and the shards verify their replay with
-// them. A backend that finds the WAL buffers full writes them with one request for each page, so
-// the WAL writer must come first.
-constexpr std::array kDefaultSettings{"full_page_writes=on", "wal_buffers=16MB",
-                                      "wal_writer_delay=10ms"};
+// A backend that finds the WAL buffers full writes them with one request for each page, so the WAL
+// writer must come first.
+constexpr std::array kDefaultSettings{"wal_buffers=16MB", "wal_writer_delay=10ms"};
 // The source's own file, as config_file, can have these from its archive or a past recovery. In
 // postgresql.auto.conf, an empty recovery target would conflict with a target among the options.
 constexpr std::array kReplicaDefaultSettings{
@@ -54,6 +52,8 @@ std::vector<std::string> make_postgres_command(const std::string& program,
                                                const ComputeOptions& options) {
   std::vector<std::string> command{program, "-D", options.mount_point};
   for (const char* setting : kDefaultSettings) command.insert(command.end(), {"-c", setting});
+  // Such a file lacks the directive through which PageImagePolicy sets it.
+  if (has_config_file_option(options)) command.insert(command.end(), {"-c", "full_page_writes=on"});
   if (options.is_read_only) {
     for (const char* setting : kReplicaDefaultSettings)
       command.insert(command.end(), {"-c", setting});
@@ -64,12 +64,16 @@ std::vector<std::string> make_postgres_command(const std::string& program,
   return command;
 }
 
-bool has_config_file_option(const ComputeOptions& options) {
-  return std::ranges::any_of(options.postgres_options, [](std::string option) {
+bool has_setting_option(const ComputeOptions& options, std::string_view name) {
+  return std::ranges::any_of(options.postgres_options, [name](std::string option) {
     absl::AsciiStrToLower(&option);
     std::ranges::replace(option, '-', '_');
-    return option.find("config_file=") != std::string::npos;
+    return option.find(fmt::format("{}=", name)) != std::string::npos;
   });
+}
+
+bool has_fixed_page_images(const ComputeOptions& options) {
+  return has_config_file_option(options) || has_setting_option(options, "full_page_writes");
 }
 
 Result<ChildProcess> start_setting_query(std::vector<std::string> command,

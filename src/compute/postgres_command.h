@@ -15,8 +15,7 @@ Result<std::string> find_postgres_program(const std::optional<std::string>& bin_
 // Returns kInvalidArgument unless program is a server of major_version.
 Status check_program_version(const std::string& program, uint16_t major_version);
 
-// postgresql.conf includes this file first. Base backups omit the files of its directory.
-constexpr std::string_view kDefaultSettingsPath = "pg_stat_tmp/pagestore_defaults.conf";
+// Returns the defaults that any setting of the user overrides.
 [[nodiscard]] std::string format_default_settings(uint16_t major_version);
 
 // postgres_options override the defaults of a compute, but not the settings that durability
@@ -24,8 +23,13 @@ constexpr std::string_view kDefaultSettingsPath = "pg_stat_tmp/pagestore_default
 [[nodiscard]] std::vector<std::string> make_postgres_command(const std::string& program,
                                                              const ComputeOptions& options);
 
-// Returns true if postgres_options name the setting config_file, in any spelling.
-[[nodiscard]] bool has_config_file_option(const ComputeOptions& options);
+// Returns true if postgres_options name the setting, in any spelling.
+[[nodiscard]] bool has_setting_option(const ComputeOptions& options, std::string_view name);
+[[nodiscard]] inline bool has_config_file_option(const ComputeOptions& options) {
+  return has_setting_option(options, "config_file");
+}
+// Returns true if the command line sets full_page_writes, so that no file can change it.
+[[nodiscard]] bool has_fixed_page_images(const ComputeOptions& options);
 
 // Runs command as owner, without the token.
 Result<ChildProcess> start_postgres_process(std::vector<std::string> command,

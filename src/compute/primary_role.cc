@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "compute/mismatch_report.h"
+#include "compute/postgres_command.h"
 #include "compute/role.h"
 #include "compute/startup/listener_check.h"
 #include "compute/startup/move_in.h"
@@ -52,6 +53,7 @@ class PrimaryRole final : public Role {
       if (has_saved_stop_)
         postgres::append_marked_checkpoint(startup_wal_, checkpoint, backup_start_lsn_);
     }
+    CO_RETURN_IF_ERROR(co_await saved_files_->adopt_stock_clients(switches_timeline));
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
     fencing_time_ = context_.runtime.get_time();
@@ -95,8 +97,12 @@ class PrimaryRole final : public Role {
                         co_await context_.host.restore_state(writer, appended_lsn_, point));
     CO_ASSIGN_OR_RETURN(const postgres::ControlFile control,
                         postgres::parse_control_file(state.control_file));
+    // PostgreSQL logs no change of full_page_writes at its start. A replica's backups rely on this.
+    postgres::Checkpoint checkpoint = control.checkpoint;
+    if (!has_fixed_page_images(context_.options))
+      checkpoint.has_full_page_writes = saved_files_->may_have_stock_clients() ? 1 : 0;
     Bytes main_data;
-    append_fixed(main_data, control.checkpoint);
+    append_fixed(main_data, checkpoint);
     startup_wal_.append_record({.resource_manager = postgres::kXlogId,
                                 .info = postgres::kXlogShutdownCheckpoint,
                                 .main_data = main_data});
@@ -130,8 +136,7 @@ class PrimaryRole final : public Role {
   }
 
   Task<Status> report_mismatches(MountedDirectory& directory) override {
-    return append_mismatched_pages(context_, directory.get_cache_context(), directory.get_tree(),
-                                   *writer_);
+    return append_mismatched_pages(context_, directory.get_cache(), directory.get_tree(), *writer_);
   }
 
   Task<Status> save_stop(MountedDirectory* directory) override {

@@ -2,6 +2,7 @@
 
 #include "postgres/redo/resource_manager.h"
 #include "postgres/transaction_record.h"
+#include "postgres/wal_format.h"
 
 namespace pagestore::compute {
 
@@ -9,6 +10,10 @@ void TransactionTracker::add_record(const postgres::WalRecord& record) {
   if (record.transaction_id != 0 &&
       first_lsns_.try_emplace(record.transaction_id, record.start_lsn).second) {
     sorted_first_lsns_.insert(record.start_lsn);
+  }
+  if (record.resource_manager == postgres::kXlogId &&
+      record.info == postgres::kXlogOnlineCheckpoint) {
+    ++checkpoint_count_;
   }
   if (record.resource_manager != postgres::kTransactionId ||
       !postgres::is_transaction_end(record.info))

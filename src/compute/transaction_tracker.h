@@ -20,12 +20,14 @@ class TransactionTracker {
   [[nodiscard]] Lsn get_oldest_lsn() const {
     return sorted_first_lsns_.empty() ? kMaxLsn : *sorted_first_lsns_.begin();
   }
+  [[nodiscard]] uint64_t get_checkpoint_count() const { return checkpoint_count_; }
 
  private:
   void remove_transaction(uint32_t transaction_id);
 
   absl::flat_hash_map<uint32_t, Lsn> first_lsns_;
   absl::btree_set<Lsn> sorted_first_lsns_;
+  uint64_t checkpoint_count_ = 0;
 };
 
 }  // namespace pagestore::compute

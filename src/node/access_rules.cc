@@ -151,7 +151,8 @@ AccessRules create_rules() {
             RelayedProgress>(rules, {kNode});
   add_rules<ListStalledPrimariesRequest, GetFileCacheStatesRequest>(rules, {kNode});
   add_rules<ReadLeaseRequest, ReadFindingRequest, CheckEvidenceRequest>(rules, {kNode});
-  add_rules<AppendFindingRequest>(rules, {kAdmin});
+  // A writer can also cause a finding, by appending an image that contradicts a page.
+  add_rules<AppendFindingRequest>(rules, {kAdmin, kWrite});
   add_rules<ListSkippedDatabasesRequest, ListQuarantineFindingsRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});

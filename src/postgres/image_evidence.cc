@@ -32,18 +32,6 @@ bool is_prune_record(const BlockChange& change) {
   return get_compaction(change) == heap::Compaction::kTuples;
 }
 
-// Returns kHeapId or kBtreeId, or nullopt for every other page.
-std::optional<uint8_t> find_page_manager(const Page& page) {
-  if (is_page_new(page)) return std::nullopt;
-  const size_t special_offset = load<uint16_t>(&page[kPageSpecialOffset]);
-  if (special_offset == kPageSize) return kHeapId;
-  if (special_offset == kBtreeSpecialOffset &&
-      load<uint16_t>(&page[kPageSize - 2]) <= kMaxBtreeCycleId) {
-    return kBtreeId;
-  }
-  return std::nullopt;
-}
-
 // Returns an empty span unless the item is a tuple.
 ByteSpan find_tuple(PageView& page, size_t number) {
   if (page.get_line_pointer(number).state != ItemState::kNormal) return {};
@@ -106,6 +94,26 @@ Failure make_image_error(std::string_view cause, const BlockChange& change, cons
 }
 
 }  // namespace
+
+std::optional<uint8_t> find_page_manager(const Page& page) {
+  if (is_page_new(page)) return std::nullopt;
+  const size_t special_offset = load<uint16_t>(&page[kPageSpecialOffset]);
+  if (special_offset == kPageSize) return kHeapId;
+  if (special_offset == kBtreeSpecialOffset &&
+      load<uint16_t>(&page[kPageSize - 2]) <= kMaxBtreeCycleId) {
+    return kBtreeId;
+  }
+  return std::nullopt;
+}
+
+bool contradicts_primary_page(const PageKey& key, Page page, Page primary_page) {
+  const std::optional<uint8_t> manager = find_page_manager(primary_page);
+  // Redo rebuilds a metapage, also the fields that its record lacks and the primary leaves alone.
+  if (!manager || (*manager == kBtreeId && key.block == 0)) return false;
+  mask_primary_page(*manager, key, page);
+  mask_primary_page(*manager, key, primary_page);
+  return page != primary_page;
+}
 
 Failure make_mismatch_error(std::string_view cause, const PageKey& key, const Page& page) {
   if (key.fork != Fork::kMain || find_page_manager(page) != kHeapId) {

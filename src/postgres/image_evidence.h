@@ -18,6 +18,13 @@ namespace pagestore::postgres {
 [[nodiscard]] Failure make_mismatch_error(std::string_view cause, const PageKey& key,
                                           const Page& page);
 
+// Returns kHeapId or kBtreeId, or nullopt for every other page.
+[[nodiscard]] std::optional<uint8_t> find_page_manager(const Page& page);
+
+// Returns true if primary_page is a heap or B-tree page, and page fails the comparison that
+// check_hint_image would make with an image of it.
+[[nodiscard]] bool contradicts_primary_page(const PageKey& key, Page page, Page primary_page);
+
 // Returns true if both are heap pages, and their free space differs.
 [[nodiscard]] bool has_different_free_space(const Page& page, const Page& expected_page);
 

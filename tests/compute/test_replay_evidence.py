@@ -5,10 +5,13 @@ import json
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import open_bug, wait_for_promise
 
 pytestmark = pytest.mark.expects_events(
-    "corruption_found", "image_failed", "mismatched_page_replaced"
+    "corruption_found",
+    "corruption_repaired",
+    "image_failed",
+    "mismatched_page_replaced",
+    "replay_mismatch_found",
 )
 
 
@@ -28,7 +31,7 @@ def test_next_change_after_a_checkpoint_exposes_wrong_pages_and_replaces_them(
     cluster, create_database, start_compute
 ):
     create_database()
-    compute = start_compute(autovacuum="off")
+    compute = start_compute(autovacuum="off", full_page_writes="on")
     compute.run_sql(
         "CREATE TABLE account (note text) WITH (fillfactor = 10)",
         "INSERT INTO account SELECT repeat('x', 450) FROM generate_series(1, 1500)",
@@ -76,10 +79,39 @@ def test_clean_stop_reports_and_replaces_the_pages_that_the_compute_has_found_di
     assert start_compute().run_sql("SELECT DISTINCT note FROM account") == [("x" * 1000,)]
 
 
-@open_bug("bug-compute-reports-no-replay-mismatch")
 def test_page_that_the_compute_has_found_different_is_quarantined(
     cluster, create_database, start_compute
 ):
     create_database()
     write_pages_that_replay_gets_wrong(cluster, start_compute(cache_mib=1, autovacuum="off"))
-    wait_for_promise(lambda: list_findings(cluster), "a wrong page is quarantined", 10)
+    wait_until(lambda: list_findings(cluster), "a wrong page is quarantined")
+
+
+@pytest.mark.parametrize("exit_name", ["next_change", "clean_stop"])
+def test_wrong_page_is_found_without_memory_pressure_and_leaves_its_quarantine(
+    cluster, create_database, start_compute, exit_name
+):
+    create_database()
+    compute = start_compute(autovacuum="off")
+    compute.run_sql("CREATE TABLE account (note text)")
+    compute.stop()  # The hook must affect no written page of a catalog.
+    compute = start_compute(autovacuum="off")
+    insert = "INSERT INTO account SELECT repeat('x', 1000) FROM generate_series(1, {})"
+    compute.run_sql(insert.format(1), "SELECT FROM account FOR UPDATE")
+    cluster.activate_hook("defect.replay.write_wrong_byte")
+    compute.run_sql(insert.format(2000), "CHECKPOINT")
+    wait_until(
+        lambda: "evidence=written_page" in str(list_findings(cluster)), "a page is quarantined"
+    )
+    assert compute.read_metric("evicted_pages_total") == 0
+    if exit_name == "clean_stop":
+        compute.stop()
+    else:
+        explain = "EXPLAIN (ANALYZE, WAL, FORMAT JSON) SELECT FROM account FOR UPDATE"
+        wait_until(
+            lambda: compute.run_sql("CHECKPOINT", explain)[0][0][0]["Plan"]["WAL FPI"] >= 2000 / 7,
+            "each page has an image",
+        )
+        compute.kill()
+    cluster.deactivate_hook("defect.replay.write_wrong_byte")
+    assert start_compute().run_sql("SELECT DISTINCT note FROM account") == [("x" * 1000,)]

@@ -39,7 +39,7 @@ class Recording:
         control_data = postgres.run_program("pg_controldata", self.backup_directory)[0]
         return bool(re.search(r"wal_log_hints setting: +on|checksum version: +1", control_data))
 
-    def measure_detection(self) -> Any:
+    def measure_detection(self, *extra_options: str) -> Any:
         """Checks all evidence in the WAL, which the cluster's verifier does only at its own rate.
 
         Asserts that none contradicts a correct replay, and returns the tool's report.
@@ -47,6 +47,7 @@ class Recording:
         options = [
             f"--base-backup={self.backup_directory}",
             f"--wal-directory={self.wal_directory}",
+            *extra_options,
         ]
         report = json.loads(
             subprocess.check_output([BUILD_DIRECTORY / "measure_detection", *options])

@@ -21,10 +21,10 @@ CONFIGURATIONS = {
 }
 
 
-def measure_detection(server, recording):
+def measure_detection(server, recording, *options):
     server.mark_lsn()
     server.stop()
-    report = recording.measure_detection()
+    report = recording.measure_detection(*options)
     print(json.dumps(report))
     return report
 
@@ -55,16 +55,42 @@ def test_concurrent_sessions_raise_no_false_alarm(start_server, name, seed):
     assert count_detections(measure_detection(server, recording), source) > 0
 
 
-@pytest.mark.parametrize("name", CONFIGURATIONS)
-def test_pgbench_evidence_detects_planted_defects(start_server, name):
-    settings, initdb_options, source = CONFIGURATIONS[name]
-    server = start_server(settings, initdb_options)
+def record_pgbench(server):
     server.run_pgbench("--initialize", "--scale=1")
     recording = Recording.start(server)
     for _ in range(5):
         server.run_pgbench("--client=4", "--transactions=500", "--no-vacuum")
         server.run_sql("CHECKPOINT")
+    return recording
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS)
+def test_pgbench_evidence_detects_planted_defects(start_server, name):
+    settings, initdb_options, source = CONFIGURATIONS[name]
+    server = start_server(settings, initdb_options)
+    recording = record_pgbench(server)
     assert count_detections(measure_detection(server, recording), source) > 100
+
+
+def record_sql_workloads(server):
+    recording = Recording.start(server)
+    run_workloads(server)
+    return recording
+
+
+@pytest.mark.parametrize("record", [record_pgbench, record_sql_workloads])
+@pytest.mark.parametrize("initdb_options", [(), CHECKSUMS], ids=["defaults", "checksums"])
+def test_compute_without_images_detects_nine_tenths_of_what_images_detect(
+    start_server, record, initdb_options
+):
+    def measure_rates(full_page_writes, *options):
+        server = start_server({"full_page_writes": full_page_writes}, initdb_options)
+        defects = measure_detection(server, record(server), *options)["defects"]
+        return {name: row["detected_count"] / row["planted_count"] for name, row in defects.items()}
+
+    rates_with_images, rates = measure_rates("on"), measure_rates("off", "--compute")
+    for name, rate in rates.items():
+        assert rate >= 0.9 * rates_with_images.get(name, 0), name
 
 
 def test_hints_without_images_do_not_make_the_previous_lsn_evidence(start_server):

@@ -42,7 +42,7 @@ DATABASE_REQUESTS = {
     310: ("shard-server", {"read", "write", "admin"}),
     311: ("shard-server", {"admin"}),
     330: ("shard-server", {"admin"}),
-    333: ("log-server", {"admin"}),
+    333: ("log-server", {"write", "admin"}),
     347: ("shard-server", {"read", "write", "admin"}),
     420: ("log-server", {"read"}),
     421: ("log-server", {"write"}),

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
 
 #include "postgres/image_evidence.h"
 #include "postgres/page_mask.h"
+#include "postgres/record_reader.h"
 #include "postgres/redo/consistency_mask.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/state/state_keys.h"
@@ -16,6 +18,7 @@ using storage::Evidence;
 
 constexpr size_t kMaxFalseAlarmCount = 20;
 constexpr const char* kRedoSource = "redo";
+constexpr const char* kComputeSource = "written_page";
 constexpr const char* kDropVmClearHook = "defect.router.drop_vm_clears";
 
 template <typename Work>
@@ -52,9 +55,26 @@ void add_failing_sources(std::span<const Evidence> candidates, const Piece& piec
   }
 }
 
+std::deque<Lsn> list_checkpoint_lsns(const postgres::WalCursor& cursor, ByteSpan chunk) {
+  postgres::RecordReader reader(postgres::WalDecoder::CrcCheck::kVerify);
+  reader.start_stream(cursor);
+  reader.set_input(chunk);
+  std::deque<Lsn> lsns;
+  while (reader.read_record() == postgres::RecordReader::Outcome::kRecord) {
+    const postgres::WalRecord& record = reader.get_record().record;
+    if (record.resource_manager == postgres::kXlogId &&
+        (record.info == postgres::kXlogOnlineCheckpoint ||
+         record.info == postgres::kXlogShutdownCheckpoint)) {
+      lsns.push_back(record.end_lsn);
+    }
+  }
+  return lsns;
+}
+
 }  // namespace
 
-DetectionMeter::DetectionMeter(uint32_t plant_interval) : plant_interval_(plant_interval) {
+DetectionMeter::DetectionMeter(uint32_t plant_interval, bool has_compute)
+    : plant_interval_(plant_interval), has_compute_(has_compute) {
   router_.set_targets(std::array{HashRange{0, UINT32_MAX}});
 }
 
@@ -63,12 +83,16 @@ Status DetectionMeter::import_page(const PageKey& key, ByteSpan page, Lsn lsn) {
 }
 
 Status DetectionMeter::add_chunk(const postgres::WalCursor& cursor, WalChunk chunk) {
+  auto checkpoint_lsns = list_checkpoint_lsns(cursor, has_compute_ ? chunk.bytes : Buffer());
   RETURN_IF_ERROR(router_.add_entry(
       {.start_cursor = cursor, .body = AppendEntry{.content = std::move(chunk)}}));
   const Buffer pieces = router_.take_batches().front().pieces;
   for (PieceReader reader(pieces); !reader.is_at_end();) {
     Piece piece;
     RETURN_IF_ERROR(reader.read(piece));
+    for (; !checkpoint_lsns.empty() && checkpoint_lsns.front() < piece.lsn;
+         checkpoint_lsns.pop_front())
+      compare_written_pages();
     if (is_barrier(piece.kind)) {
       ASSIGN_OR_RETURN(const storage::Barrier barrier, storage::parse_barrier(piece));
       add_barrier(barrier);
@@ -77,7 +101,23 @@ Status DetectionMeter::add_chunk(const postgres::WalCursor& cursor, WalChunk chu
       RETURN_IF_ERROR(add_piece(piece));
     }
   }
+  if (!checkpoint_lsns.empty()) compare_written_pages();
   return {};
+}
+
+void DetectionMeter::compare_written_pages() {
+  for (auto& [key, state] : keys_) {
+    if (key.fork != Fork::kMain || !state.value.page) continue;
+    for (Mutant& mutant : state.mutants) {
+      if (mutant.value.page &&
+          postgres::contradicts_primary_page(key, *mutant.value.page, *state.value.page)) {
+        mutant.sources.emplace_back(kComputeSource);
+        mutant.is_finished = true;  // As by the image that would end its quarantine.
+        count_mutant(mutant);
+      }
+    }
+    std::erase_if(state.mutants, [](const Mutant& mutant) { return mutant.is_finished; });
+  }
 }
 
 void DetectionMeter::add_barrier(const storage::Barrier& barrier) {

@@ -33,7 +33,9 @@ struct DetectionReport {
 class DetectionMeter {
  public:
   // Plants each defect in one delta of plant_interval, unless the page has such a copy already.
-  explicit DetectionMeter(uint32_t plant_interval);
+  // With has_compute, each checkpoint also compares the changed pages, as compute::PageVerifier
+  // does.
+  explicit DetectionMeter(uint32_t plant_interval, bool has_compute = false);
 
   Status import_page(const PageKey& key, ByteSpan page, Lsn lsn);
   Status add_chunk(const postgres::WalCursor& cursor, WalChunk chunk);
@@ -57,9 +59,11 @@ class DetectionMeter {
   void check_correct_value(std::span<const storage::Evidence> sources, const Piece& piece,
                            const Value& value);
   void plant_defects(const Piece& piece, const Value& previous_value, KeyState& state);
+  void compare_written_pages();
   void count_mutant(const Mutant& mutant);
 
   uint32_t plant_interval_;
+  bool has_compute_;
   Router router_{kDefaultStripeSizePages};
   std::map<PageKey, KeyState> keys_;
   DetectionReport report_;

@@ -17,6 +17,7 @@ struct Arguments {
   std::string wal_directory;
   uint32_t generated_mib = 0;
   uint32_t plant_interval = 7;
+  bool has_compute = false;
 };
 
 Status add_stock_wal(const Arguments& arguments, DetectionMeter& meter) {
@@ -74,12 +75,13 @@ int main(int argc, char** argv) {
   backup->needs(app.add_option("--wal-directory", arguments.wal_directory, "WAL segment files"));
   app.add_option("--plant-interval", arguments.plant_interval, "Pieces for each planted bug")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--compute", arguments.has_compute, "Also compare the pages of each checkpoint");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageErrorStatus;
   }
-  DetectionMeter meter(arguments.plant_interval);
+  DetectionMeter meter(arguments.plant_interval, arguments.has_compute);
   const pagestore::Status status =
       *backup ? add_stock_wal(arguments, meter) : add_generated_wal(arguments, meter);
   if (!status) {

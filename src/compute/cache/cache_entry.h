@@ -38,6 +38,9 @@ struct CacheEntry
   bool was_read = false;
   // That read does not set was_read, or a scan would evict the pages ahead of it first.
   bool awaits_first_read = false;
+  // The last write had both halves. Otherwise one can be from a later version in the store.
+  bool is_whole = false;
+  bool awaits_verification = false;
   uint8_t comparison_count = 0;  // Since the last write; saturates.
   TimePoint queue_time;
   PageSource source;  // Set by RelationFile::set_source.

@@ -29,6 +29,19 @@ BlockNumber PageCache::get_read_ahead_limit() const {
   return std::min(slot_count_ / 4, kMaxReadAheadCount);
 }
 
+void PageCache::start_verification(PageVerifier::Handlers handlers) {
+  verifier_.emplace(context_, evictor_, std::max(slot_count_, kMaxReserveCount),
+                    std::move(handlers));
+  evictor_.on_unexplained_difference = [this](CacheEntry& entry) {
+    if (verifier_) verifier_->add_page(entry, /*is_suspect=*/true);
+  };
+}
+
+Task<> PageCache::finish_verification() {
+  if (verifier_) co_await verifier_->drain_queue();
+  verifier_.reset();
+}
+
 bool PageCache::try_free_slot() {
   if (blocks_.is_backlogged()) return false;
   while (count_free_slots() == 0) {
@@ -65,6 +78,7 @@ void PageCache::add_page(CacheEntry& entry, Buffer bytes) {
   entry.was_read = false;
   (entry.is_written ? written_entries_ : fetched_entries_)
       .push_entry(entry, context_.scheduler.get_time());
+  if (entry.is_written && verifier_) verifier_->add_page(entry, /*is_suspect=*/false);
   start_evictions();
 }
 

@@ -1,7 +1,7 @@
 // The slots of the cache, and the choice of the pages that leave it.
 #pragma once
 
-#include "compute/cache/page_evictor.h"
+#include "compute/cache/page_verifier.h"
 
 namespace pagestore::compute {
 
@@ -13,6 +13,13 @@ class PageCache {
 
   [[nodiscard]] const CacheContext& get_context() const { return context_; }
   [[nodiscard]] BlockNumber get_read_ahead_limit() const;
+
+  // Only for a primary.
+  void start_verification(PageVerifier::Handlers handlers);
+  Task<> finish_verification();
+  [[nodiscard]] bool is_retained(const PageKey& key) const {
+    return evictor_.get_retained_keys().contains(key);
+  }
 
   // After a success of either, add_page may be called once before the caller suspends.
   [[nodiscard]] bool try_free_slot();
@@ -44,6 +51,7 @@ class PageCache {
   Signal eviction_finished_;
   Semaphore slot_mutex_;
   PageEvictor evictor_{context_, last_written_lsns_};
+  std::optional<PageVerifier> verifier_;
   TaskGroup tasks_;
 };
 

@@ -4,6 +4,7 @@
 #include "compute/cache/page_comparison.h"
 #include "compute/cache/relation_file.h"
 #include "compute/metrics.h"
+#include "postgres/image_evidence.h"
 #include "postgres/page.h"
 #include "postgres/redo/heap_format.h"
 
@@ -125,22 +126,35 @@ Task<bool> PageEvictor::compare_at_page_lsn(const EntrySnapshot& snapshot, Compa
 void PageEvictor::apply_comparison(CacheEntry& entry, const Comparison& comparison) {
   const auto& [written_page, stored_page, lsn, cause] = comparison;
   const PageKey key = entry.file.get_key(entry.block);
+  if (retained_keys_.contains(key)) return retain_page(entry, written_page);
   if (!cause) {
     last_written_lsns_.raise_lsn(key, lsn);
     // The kernel caches halves of pages. One of each version would fail PostgreSQL's checksum.
     if (!context_.invalidate_content || written_page == stored_page) return drop_entry(entry);
   } else if (cause == ResidualCause::kUnexplained) {
     log_debug("unexplained_residual", {{"key", key}, {"lsn", lsn}});
+    if (on_unexplained_difference) on_unexplained_difference(entry);
   }
+  // A report of the page would make a base unreadable.
+  const bool can_be_reported = cause == ResidualCause::kUnexplained && on_unexplained_difference &&
+                               postgres::find_page_manager(load<Page>(written_page.data()));
   if (!cause || !std::holds_alternative<ZeroPage>(entry.source)) {
     entry.file.set_source(
         entry, std::make_shared<Residual>(context_.local_space,
                                           cause.value_or(ResidualCause::kKernelCache), written_page,
-                                          stored_page, lsn));
+                                          can_be_reported ? Buffer() : stored_page, lsn));
   }
   if (entry.comparison_count < kIntervalCount - 1) ++entry.comparison_count;
   if (cause) return schedule_comparison(entry);
   equivalent_entries_.push_entry(entry, context_.scheduler.get_time());
+}
+
+// The entry then is in no queue.
+void PageEvictor::retain_page(CacheEntry& entry, const Buffer& written_page) {
+  retained_keys_.insert(entry.file.get_key(entry.block));
+  entry.file.set_source(entry,
+                        std::make_shared<Residual>(context_.local_space, ResidualCause::kStoreError,
+                                                   written_page, ByteSpan(), Lsn{}));
 }
 
 void PageEvictor::schedule_comparison(CacheEntry& entry) {

@@ -2,6 +2,8 @@
 // compares again at growing intervals.
 #pragma once
 
+#include <set>
+
 #include "compute/cache/cache_context.h"
 #include "compute/last_written_lsns.h"
 
@@ -29,6 +31,12 @@ class PageEvictor {
   Task<> compare_pages(std::span<const EntrySnapshot> batch);
   // For a written entry without a slot in the cache.
   void schedule_comparison(CacheEntry& entry);
+  // Keeps the page of entry whole, now and after any later write, so that its quarantine in the
+  // store does not affect this server.
+  void retain_page(CacheEntry& entry, const Buffer& written_page);
+  [[nodiscard]] const std::set<PageKey>& get_retained_keys() const { return retained_keys_; }
+
+  std::function<void(CacheEntry&)> on_unexplained_difference;  // May be empty.
 
  private:
   static constexpr size_t kIntervalCount = 6;
@@ -58,6 +66,7 @@ class PageEvictor {
   // Entries with ResidualCause::kKernelCache, before and after their invalidation.
   EntryQueue equivalent_entries_;
   EntryQueue invalidated_entries_;
+  std::set<PageKey> retained_keys_;
   TaskGroup tasks_;
 };
 

@@ -61,12 +61,19 @@ CacheEntry* RelationFile::find_entry(BlockNumber block, const PageSource& source
   return entry != entries_.end() && entry->second.source == source ? &entry->second : nullptr;
 }
 
-std::vector<std::pair<PageKey, PageSource>> RelationFile::list_unexplained_pages() const {
+CacheEntry* RelationFile::find_written_entry(BlockNumber block) {
+  const auto entry = entries_.find(block);
+  return entry != entries_.end() && entry->second.is_written ? &entry->second : nullptr;
+}
+
+std::vector<std::pair<PageKey, PageSource>> RelationFile::list_suspect_pages() const {
   std::vector<std::pair<PageKey, PageSource>> pages;
   if (is_unlogged_) return pages;
   for (const auto& [block, entry] : entries_) {
     const auto* residual = std::get_if<ResidualPtr>(&entry.source);
-    if (residual != nullptr && (*residual)->get_cause() == ResidualCause::kUnexplained)
+    if ((residual != nullptr && ((*residual)->get_cause() == ResidualCause::kUnexplained ||
+                                 (*residual)->get_cause() == ResidualCause::kStoreError)) ||
+        (entry.is_written && cache_.is_retained(get_key(block))))
       pages.emplace_back(get_key(block), entry.source);
   }
   return pages;
@@ -96,6 +103,7 @@ CacheEntry& RelationFile::reset_written_entry(BlockNumber block) {
   CacheEntry& entry = entries_.try_emplace(block, *this, block).first->second;
   set_source(entry, ZeroPage{++write_count_});
   entry.is_written = true;
+  entry.is_whole = !is_writing_part_;
   entry.awaits_first_read = false;
   entry.comparison_count = 0;
   return entry;
@@ -125,6 +133,14 @@ Task<Status> RelationFile::write_block(BlockNumber block, Buffer bytes) {
     cache_.add_page(reset_written_entry(block), std::move(bytes));
   }
   co_return {};
+}
+
+// The changes of a file do not overlap.
+Task<Status> RelationFile::write_part(uint64_t offset, ByteSpan bytes) {
+  is_writing_part_ = true;
+  const Status status = co_await MutableContent::write_part(offset, bytes);
+  is_writing_part_ = false;
+  co_return status;
 }
 
 Task<Result<std::vector<Buffer>>> RelationFile::read_blocks(BlockNumber first_block,

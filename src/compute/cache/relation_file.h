@@ -38,10 +38,12 @@ class RelationFile final : public MutableContent,
   [[nodiscard]] Lsn get_truncation_bound() const { return truncation_bound_; }
   // Returns the entry of block if it still has source.
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
-  // Returns the logged pages whose last comparison has had ResidualCause::kUnexplained.
-  [[nodiscard]] std::vector<std::pair<PageKey, PageSource>> list_unexplained_pages() const;
   // Returns the blocks that can differ from the store's, in ascending order.
   [[nodiscard]] std::vector<BlockNumber> list_written_blocks() const;
+  [[nodiscard]] CacheEntry* find_written_entry(BlockNumber block);
+  // Returns the logged pages whose last comparison has had the cause kUnexplained or kStoreError,
+  // and those that have been reported.
+  [[nodiscard]] std::vector<std::pair<PageKey, PageSource>> list_suspect_pages() const;
   // Also removes entry from its queue.
   void set_source(CacheEntry& entry, PageSource source);
   void remove_entry(CacheEntry& entry);
@@ -55,6 +57,7 @@ class RelationFile final : public MutableContent,
   Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber first_block,
                                                 BlockNumber block_count) override;
   Task<Status> write_block(BlockNumber block, Buffer bytes) override;
+  Task<Status> write_part(uint64_t offset, ByteSpan bytes) override;
   void change_block_count(BlockNumber old_count, BlockNumber new_count) override;
 
   CacheEntry& reset_written_entry(BlockNumber block);
@@ -67,6 +70,7 @@ class RelationFile final : public MutableContent,
   const postgres::ForkSegment segment_;
   Lsn truncation_bound_;
   bool is_unlogged_ = false;
+  bool is_writing_part_ = false;
   pid_t creator_id_ = -1;
   bool has_refused_build_ = false;
   size_t not_logged_count_ = 0;  // Of residuals with that cause.

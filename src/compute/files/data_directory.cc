@@ -356,6 +356,8 @@ Task<Reply<fuse::Statistics>> DataDirectory::get_statistics() {
 Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags, pid_t caller_id) {
   Node& node = tree_.get_node(node_id);
   parts_.template_check.record_open(node.path, caller_id);
+  if (const Reply<> reply = co_await parts_.record_open(node, flags, caller_id); !reply)
+    co_return ErrorReply(reply.error());
   // PostgreSQL opens these for writing only to sync them, so each write is refused instead.
   const bool is_synced = is_synced_read_only_path(node.path);
   if ((flags & O_ACCMODE) != O_RDONLY && !is_synced) {

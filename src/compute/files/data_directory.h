@@ -21,6 +21,8 @@ class DataDirectory final : public fuse::FileSystem {
     ServerWal& wal;
     SavedFiles* saved_files;  // Null unless the server is the writer.
     fuse::FileOwner owner;
+    // Precedes each opening of a file, which it can delay or refuse.
+    std::function<Task<Reply<>>(const Node&, int flags, pid_t caller_id)> record_open;
   };
 
   explicit DataDirectory(const Parts& parts)

@@ -58,6 +58,8 @@ class MutableContent : public FileContent {
 
  protected:
   virtual Task<Status> write_block(BlockNumber block, Buffer bytes) = 0;
+  // Reads the rest of the block, and calls write_block.
+  virtual Task<Status> write_part(uint64_t offset, ByteSpan bytes);
   // Added blocks are zeros.
   virtual void change_block_count(BlockNumber old_count, BlockNumber new_count) = 0;
 
@@ -68,7 +70,6 @@ class MutableContent : public FileContent {
 
  private:
   void change_size(uint64_t size);
-  Task<Status> write_part(uint64_t offset, ByteSpan bytes);
   [[nodiscard]] Reply<> report_loss(const Error& error) const;
 
   Semaphore change_mutex_;

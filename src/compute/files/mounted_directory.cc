@@ -7,7 +7,9 @@
 #include "client/retention_lease.h"
 #include "compute/files/path_rules.h"
 #include "compute/metrics.h"
+#include "compute/mismatch_report.h"
 #include "compute/postgres_command.h"
+#include "postgres/state/configuration_line.h"
 #include "postgres/wal_files.h"
 
 namespace pagestore::compute {
@@ -45,22 +47,26 @@ Result<std::vector<StartupFile>> take_startup_files(const fs::path& directory) {
                     error.message());
 }
 
-// Settings of the user override the defaults, but not the size limit. The postgresql.conf of a
-// compute's base backup already has the directives.
+// Settings of the user override only the defaults. The postgresql.conf of a compute's base backup
+// already has the directives, and PageImagePolicy counts the reads of its file.
 void include_generated_settings(std::vector<StartupFile>& files) {
   const auto file = std::ranges::find(files, "postgresql.conf", &StartupFile::path);
   if (file == files.end() || !file->content) return;
-  const auto format_directive = [](std::string_view path) {
-    return fmt::format("include_if_exists '{}'\n", path);
-  };
-  std::string text(to_text(*file->content));
-  if (const std::string directive = format_directive(kDefaultSettingsPath);
-      !text.starts_with(directive))
-    text.insert(0, directive);
-  if (const std::string directive = format_directive(SizeLimitSettings::kPath);
-      !text.ends_with(directive))
-    text += "\n" + directive;
-  file->content = Buffer::copy_from(to_bytes(text));
+  std::string text;
+  for (const auto& line : postgres::parse_configuration_lines(to_text(*file->content))) {
+    if (line.value != kDefaultSettingsPath && line.value != kPageImageSettingPath &&
+        line.value != kSizeLimitSettingPath)
+      text += line.text;
+  }
+  if (!text.ends_with('\n')) text += '\n';
+  file->content = Buffer::copy_from(to_bytes(
+      fmt::format("include_if_exists '{}'\n{}include_if_exists '{}'\ninclude_if_exists '{}'\n",
+                  kDefaultSettingsPath, text, kPageImageSettingPath, kSizeLimitSettingPath)));
+}
+
+bool sets_page_images(std::string_view settings) {
+  return std::ranges::count(postgres::parse_configuration_lines(settings), "full_page_writes",
+                            &postgres::ConfigurationLine::name) != 0;
 }
 
 }  // namespace
@@ -85,7 +91,7 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       catalog_(store_, cache_, tree_, state),
       template_check_(store_, tree_, wal.get_start_cursor().major_version),
       directory_({tree_, catalog_, template_check_, cache_, state_blocks_, wal, saved_files,
-                  context.options.owner}) {
+                  context.options.owner, std::bind_front(&MountedDirectory::record_open, this)}) {
   local_space_.raise_min_base_lsn(start_lsn_);
   const postgres::WalCursor& cursor = wal.get_start_cursor();
   // pg_basebackup and a WAL receiver request this file. It is empty because every segment in pg_wal
@@ -96,6 +102,11 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
     add_local_file("standby.signal");
     return;
   }
+  image_policy_.emplace(context, wal, *saved_files, cache_.get_context().on_loss);
+  tree_.add_file(kPageImageSettingPath, image_policy_->get_setting());
+  cache_.start_verification(
+      {.report_mismatch = std::bind_front(report_mismatch, std::ref(context), start_lsn_),
+       .request_repair = [this] { image_policy_->request_repair(); }});
   for (Lsn lsn = std::min(saved_files->get_first_needed_lsn(),
                           start_lsn_ - start_lsn_.value % cursor.segment_size);
        lsn <= start_lsn_; lsn = lsn + cursor.segment_size) {
@@ -133,7 +144,7 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
       co_await run_offloaded(context_.runtime, std::bind_front(take_startup_files, startup_path)));
   files.push_back({std::string(postgres::kControlFilePath), control_file_});
   include_generated_settings(files);
-  tree_.add_file(SizeLimitSettings::kPath, size_limit_settings_);
+  tree_.add_file(kSizeLimitSettingPath, size_limit_setting_);
   CO_ASSIGN_OR_RETURN(const auto control, postgres::parse_control_file(control_file_));
   files.push_back({std::string(kDefaultSettingsPath),
                    Buffer::copy_from(to_bytes(format_default_settings(control.major_version)))});
@@ -143,11 +154,14 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
   if (has_config_file_option(context_.options))
     text += postgres::format_config_file_overrides(control.parameters, control.major_version);
   if (saved_files_ != nullptr) text = saved_files_->load_settings(text, control.parameters);
+  // An import can have brought the value off, on which no standby's safety may depend.
+  if (sets_page_images(text) && !has_fixed_page_images(context_.options))
+    overrides_.emplace_back("full_page_writes=on");
   settings->content = Buffer::copy_from(to_bytes(text));
   if (saved_files_ != nullptr) {
     for (const auto& [path, content] : saved_files_->get_files()) {
       if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
-          path != kServerRecordPath && path != kSlotOwnerPath)
+          path != kServerRecordPath && path != kSlotOwnerPath && path != kNoStockClientsPath)
         files.push_back({path, Buffer::copy_from(to_bytes(content))});
     }
   }
@@ -189,7 +203,23 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
       context_.runtime,
       {[] { return kMaxLsn; },
        [this](Lsn /*max_lsn*/) { return directory_.get_slot_restart_lsn(); }, request_lease}));
+  if (options.is_read_only) {
+    // This lease tells the primary that a stock client needs images.
+    const auto select_lsn = [this](Lsn max_lsn) {
+      return replica_clients_.take_activity() ? wal_.get_read_lsn() : max_lsn;
+    };
+    tasks_.spawn(hold_retention_lease(
+        context_.runtime,
+        {[] { return kMaxLsn; }, select_lsn,
+         make_lease_requester(context_.client, context_.database, kWalServerLeaseHolder)}));
+  }
   tasks_.spawn(release_free_space());
+  co_return {};
+}
+
+Task<Reply<>> MountedDirectory::record_open(const Node& node, int flags, pid_t caller_id) {
+  if (image_policy_) co_return co_await image_policy_->record_open(node, flags, caller_id);
+  replica_clients_.record_open(node, flags, caller_id);
   co_return {};
 }
 

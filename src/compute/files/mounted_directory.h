@@ -4,7 +4,7 @@
 #include "compute/cache_directory.h"
 #include "compute/files/data_directory.h"
 #include "compute/files/local_file.h"
-#include "compute/size_limit_settings.h"
+#include "compute/images/page_image_policy.h"
 
 namespace pagestore::compute {
 
@@ -21,7 +21,13 @@ class MountedDirectory {
                            std::vector<DeferredFile> deferred_files);
 
   void set_postmaster_id(pid_t process_id) { directory_.set_postmaster_id(process_id); }
-  [[nodiscard]] SizeLimitSettings& get_size_limit_settings() { return *size_limit_settings_; }
+  [[nodiscard]] SwitchedSetting& get_size_limit_setting() { return *size_limit_setting_; }
+  // Returns the settings, as NAME=VALUE, that must override the directory's files.
+  [[nodiscard]] const std::vector<std::string>& get_overrides() const { return overrides_; }
+  [[nodiscard]] bool take_reload_request() {
+    return image_policy_ && image_policy_->take_reload_request();
+  }
+  [[nodiscard]] PageCache& get_cache() { return cache_; }
   [[nodiscard]] FileTree& get_tree() { return tree_; }
   [[nodiscard]] RelationCatalog& get_catalog() { return catalog_; }
   [[nodiscard]] DatabaseStore& get_store() { return store_; }
@@ -42,6 +48,7 @@ class MountedDirectory {
   Task<Status> import_files(std::filesystem::path startup_path);
   // Returns the first block, or an empty buffer for a missing file.
   Task<Buffer> read_file_start(std::string_view path);
+  Task<Reply<>> record_open(const Node& node, int flags, pid_t caller_id);
   Task<> load_deferred_files();
   Lsn select_leased_lsn(Lsn max_lsn);
   void record_expired_history(Lsn retention_lsn);
@@ -63,8 +70,13 @@ class MountedDirectory {
   TemplateCheck template_check_;
   DataDirectory directory_;
   std::vector<std::shared_ptr<LocalFile>> unloaded_files_;
-  const std::shared_ptr<SizeLimitSettings> size_limit_settings_ =
-      std::make_shared<SizeLimitSettings>();
+  // A session can override it to delete data. The kernel's writeback cache rules out the refusal of
+  // single writes; see journal/tenants.md.
+  const std::shared_ptr<SwitchedSetting> size_limit_setting_ =
+      std::make_shared<SwitchedSetting>("", "default_transaction_read_only = on");
+  std::vector<std::string> overrides_;
+  std::optional<PageImagePolicy> image_policy_;  // Of a primary.
+  StockClients replica_clients_{wal_.get_start_cursor().major_version, /*is_replica=*/true};
   std::unique_ptr<fuse::Session> session_;
   TaskGroup tasks_;
 };

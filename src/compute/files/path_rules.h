@@ -7,6 +7,11 @@ namespace pagestore::compute {
 
 constexpr std::string_view kAutomaticSettingsPath = "postgresql.auto.conf";
 constexpr std::string_view kNewSettingsPath = "postgresql.auto.conf.tmp";
+// postgresql.conf includes these. Base backups omit the files of their directory, so a copy of the
+// server has its own settings.
+constexpr std::string_view kDefaultSettingsPath = "pg_stat_tmp/pagestore_defaults.conf";
+constexpr std::string_view kPageImageSettingPath = "pg_stat_tmp/pagestore_page_images.conf";
+constexpr std::string_view kSizeLimitSettingPath = "pg_stat_tmp/pagestore_size_limit.conf";
 constexpr std::string_view kSlotDirectory = "pg_replslot";
 // Has the new locations of the catalog rows that a rewrite has moved, for logical decoding.
 constexpr std::string_view kMappingDirectory = "pg_logical/mappings";

@@ -200,7 +200,8 @@ Task<Status> SavedFiles::save_changes(FileTree& tree) {
                       co_await collect_slot_files(tree, saved_.files, free_bytes));
   std::ranges::move(slot_files, std::back_inserter(next.files));
   std::ranges::copy_if(saved_.files, std::back_inserter(next.files), [](const auto& file) {
-    return file.path == kIncompleteRecordPath || file.path == kServerRecordPath;
+    return file.path == kIncompleteRecordPath || file.path == kServerRecordPath ||
+           file.path == kNoStockClientsPath;
   });
   co_return co_await save_next_version(std::move(next));
 }
@@ -223,6 +224,23 @@ Task<Status> SavedFiles::save_server_record(std::optional<ServerRecord> record) 
 Task<Status> SavedFiles::remove_source_marks() {
   CO_RETURN_IF_ERROR(co_await replace_file(kFollowerMarkPath, std::nullopt));
   co_return co_await replace_file(kSourceMarkPath, std::nullopt);
+}
+
+Task<Status> SavedFiles::adopt_stock_clients(bool starts_timeline) {
+  if (is_test_hook_active("defect.compute.ignore_stock_clients")) co_return {};
+  const ComputeFiles::File mark{std::string(kNoStockClientsPath),
+                                std::to_string(writer_epoch_ - 1)};
+  co_return co_await save_stock_clients(!starts_timeline &&
+                                        std::ranges::count(saved_.files, mark) == 0);
+}
+
+bool SavedFiles::may_have_stock_clients() const {
+  return std::ranges::count(saved_.files, kNoStockClientsPath, &ComputeFiles::File::path) == 0;
+}
+
+Task<Status> SavedFiles::save_stock_clients(bool may_exist) {
+  return replace_file(kNoStockClientsPath,
+                      may_exist ? std::nullopt : std::optional(std::to_string(writer_epoch_)));
 }
 
 Task<Status> SavedFiles::replace_file(std::string_view path, std::optional<std::string> content) {

@@ -11,6 +11,9 @@
 
 namespace pagestore::compute {
 
+// Exists while no stock server can replay the log, and has the last writer that has watched that.
+constexpr std::string_view kNoStockClientsPath = "pagestore_no_stock_clients";
+
 // Returns an empty function unless path is that of a file that a primary saves.
 [[nodiscard]] CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path,
                                                        bool is_replica);
@@ -57,6 +60,12 @@ class SavedFiles {
   // nullopt removes the record.
   Task<Status> save_server_record(std::optional<ServerRecord> record);
   Task<Status> remove_source_marks();
+
+  // No stock server can follow onto a new timeline. Otherwise, any writer that has not saved their
+  // absence, as of an earlier release, can have had such clients. Precedes the first append.
+  Task<Status> adopt_stock_clients(bool starts_timeline);
+  [[nodiscard]] bool may_have_stock_clients() const;
+  Task<Status> save_stock_clients(bool may_exist);
 
  private:
   Task<Status> replace_file(std::string_view path, std::optional<std::string> content);
