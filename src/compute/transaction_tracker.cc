@@ -1,5 +1,6 @@
 #include "compute/transaction_tracker.h"
 
+#include "postgres/control_file.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/transaction_record.h"
 #include "postgres/wal_format.h"
@@ -14,6 +15,9 @@ void TransactionTracker::add_record(const postgres::WalRecord& record) {
   if (record.resource_manager == postgres::kXlogId &&
       record.info == postgres::kXlogOnlineCheckpoint) {
     ++checkpoint_count_;
+    CHECK(record.main_data.size() >= sizeof(postgres::Checkpoint), "lsn={}", record.start_lsn);
+    oldest_active_id_ =
+        load<postgres::Checkpoint>(record.main_data.data()).oldest_active_transaction_id;
   }
   if (record.resource_manager != postgres::kTransactionId ||
       !postgres::is_transaction_end(record.info))

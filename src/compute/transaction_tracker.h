@@ -3,6 +3,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
+
 #include "postgres/wal_record.h"
 
 namespace pagestore::compute {
@@ -21,6 +23,8 @@ class TransactionTracker {
     return sorted_first_lsns_.empty() ? kMaxLsn : *sorted_first_lsns_.begin();
   }
   [[nodiscard]] uint64_t get_checkpoint_count() const { return checkpoint_count_; }
+  // Returns that of the last checkpoint, which has written pg_xact before its record.
+  [[nodiscard]] std::optional<uint32_t> get_oldest_active_id() const { return oldest_active_id_; }
 
  private:
   void remove_transaction(uint32_t transaction_id);
@@ -28,6 +32,7 @@ class TransactionTracker {
   absl::flat_hash_map<uint32_t, Lsn> first_lsns_;
   absl::btree_set<Lsn> sorted_first_lsns_;
   uint64_t checkpoint_count_ = 0;
+  std::optional<uint32_t> oldest_active_id_;
 };
 
 }  // namespace pagestore::compute

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "compute/cache/cache_entry.h"
+#include "compute/cache/commit_hints.h"
 #include "compute/cache/store.h"
 #include "compute/files/file_content.h"
 #include "compute/transaction_tracker.h"
@@ -20,6 +21,7 @@ struct CacheContext {
   // fuse::Session::invalidate_content. Empty if the cluster has no data checksums.
   std::function<Future<std::vector<bool>>(std::vector<fuse::FileRange>)> invalidate_content;
   std::function<Future<bool>(std::string path)> write_back_file;  // That of fuse::Session.
+  CommitHints* hints = nullptr;
   uint16_t major_version = postgres::kOldestMajorVersion;
 };
 

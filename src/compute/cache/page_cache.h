@@ -14,7 +14,8 @@ class PageCache {
   [[nodiscard]] const CacheContext& get_context() const { return context_; }
   [[nodiscard]] BlockNumber get_read_ahead_limit() const;
 
-  // Only for a primary.
+  // These are only for a primary. hints must be set before the first fetch of a relation.
+  void set_hints(CommitHints& hints) { context_.hints = &hints; }
   void start_verification(PageVerifier::Handlers handlers);
   Task<> finish_verification();
   [[nodiscard]] bool is_retained(const PageKey& key) const {
@@ -39,7 +40,7 @@ class PageCache {
   void start_evictions();
   Task<> evict_batch(std::vector<EntrySnapshot> batch);
 
-  const CacheContext context_;
+  CacheContext context_;
   BlockFile& blocks_;
   const size_t slot_count_;
   const size_t reserve_count_;  // Eviction runs while fewer slots are free or about to be.

@@ -129,8 +129,9 @@ void PageEvictor::apply_comparison(CacheEntry& entry, const Comparison& comparis
   if (retained_keys_.contains(key)) return retain_page(entry, written_page);
   if (!cause) {
     last_written_lsns_.raise_lsn(key, lsn);
+    const bool is_exact = entry.file.get_patches().select_patch(key, written_page, stored_page);
     // The kernel caches halves of pages. One of each version would fail PostgreSQL's checksum.
-    if (!context_.invalidate_content || written_page == stored_page) return drop_entry(entry);
+    if (!context_.has_checksums() || is_exact) return drop_entry(entry);
   } else if (cause == ResidualCause::kUnexplained) {
     log_debug("unexplained_residual", {{"key", key}, {"lsn", lsn}});
     if (on_unexplained_difference) on_unexplained_difference(entry);

@@ -27,7 +27,8 @@ RelationFile::RelationFile(PageCache& cache, const postgres::ForkSegment& segmen
                      cache.get_context().on_loss),
       cache_(cache),
       segment_(segment),
-      truncation_bound_(cache.get_context().store.get_truncation_bound()) {}
+      truncation_bound_(cache.get_context().store.get_truncation_bound()),
+      patches_(cache.get_context()) {}
 
 // Redo changes pages of a free space map that PostgreSQL never writes. The kernel caches halves of
 // pages, and could join those of two versions, which fails the data checksum.
@@ -203,8 +204,17 @@ Task<Result<Buffer>> RelationFile::read_entry(BlockNumber block, PageSource sour
   }
   // The slot is damaged, or the store has refused some page of the fetch.
   if (CacheEntry* entry = find_entry(block, source)) remove_entry(*entry);
-  CO_ASSIGN_OR_RETURN(const std::vector<Buffer> pages, co_await cache_.fetch_pages(key, 1));
+  CO_ASSIGN_OR_RETURN(const std::vector<Buffer> pages, co_await fetch_pages({block, block + 1}));
   co_return pages.front();
+}
+
+Task<Result<std::vector<Buffer>>> RelationFile::fetch_pages(BlockRange range) {
+  auto pages = co_await cache_.fetch_pages(get_key(range.first), range.end - range.first);
+  for (BlockNumber block = range.first; pages && block < range.end; ++block) {
+    Buffer& page = (*pages)[block - range.first];
+    page = co_await patches_.patch_page(get_key(block), std::move(page));
+  }
+  co_return pages;
 }
 
 void RelationFile::start_read_ahead(BlockRange read) {
@@ -242,8 +252,7 @@ void RelationFile::start_fetches(BlockRange range) {
 // self keeps the file alive. A write or a truncation during the fetch replaces the entry's source.
 Task<> RelationFile::run_fetch([[maybe_unused]] std::shared_ptr<RelationFile> self,
                                BlockRange range, FetchPtr fetch) {
-  const auto& pages = fetch->pages.emplace(
-      co_await cache_.fetch_pages(get_key(range.first), range.end - range.first));
+  const auto& pages = fetch->pages.emplace(co_await fetch_pages(range));
   fetch->finished.notify_all();
   if (!pages && is_transient(pages.error().code)) {
     co_await sleep_for(cache_.get_context().scheduler, kFailureValidity);

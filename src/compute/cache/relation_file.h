@@ -4,6 +4,7 @@
 #include <map>
 
 #include "compute/cache/cache_entry.h"
+#include "compute/cache/page_patches.h"
 #include "compute/files/file_content.h"
 #include "postgres/data_directory.h"
 
@@ -36,6 +37,7 @@ class RelationFile final : public MutableContent,
   }
   // Before this LSN, the store can have pages that a truncation or a removal has since discarded.
   [[nodiscard]] Lsn get_truncation_bound() const { return truncation_bound_; }
+  [[nodiscard]] PagePatches& get_patches() { return patches_; }
   // Returns the entry of block if it still has source.
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
   // Returns the blocks that can differ from the store's, in ascending order.
@@ -61,6 +63,7 @@ class RelationFile final : public MutableContent,
   void change_block_count(BlockNumber old_count, BlockNumber new_count) override;
 
   CacheEntry& reset_written_entry(BlockNumber block);
+  Task<Result<std::vector<Buffer>>> fetch_pages(BlockRange range);
   void start_fetches(BlockRange range);
   void start_read_ahead(BlockRange read);
   Task<> run_fetch(std::shared_ptr<RelationFile> self, BlockRange range, FetchPtr fetch);
@@ -75,6 +78,7 @@ class RelationFile final : public MutableContent,
   bool has_refused_build_ = false;
   size_t not_logged_count_ = 0;  // Of residuals with that cause.
   uint64_t write_count_ = 0;
+  PagePatches patches_;
   std::map<BlockNumber, CacheEntry> entries_;
 };
 

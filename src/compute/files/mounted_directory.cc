@@ -172,7 +172,22 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
       co_return make_error(ErrorCode::kIoError, "cannot store {} in the cache directory", path);
     }
   }
+  if (saved_files_ != nullptr) enable_hints(control);
   co_return {};
+}
+
+// The end of a transaction that was prepared before the start would change the fetched pages.
+void MountedDirectory::enable_hints(const postgres::ControlFile& control) {
+  const Node* prepared = tree_.find_node("pg_twophase");
+  if (prepared != nullptr && !prepared->children.empty()) return;
+  const auto read_status = [this](uint32_t page_number) {
+    constexpr uint32_t kPagesPerSegment = 32;
+    return read_file_block(fmt::format("pg_xact/{:04X}", page_number / kPagesPerSegment),
+                           page_number % kPagesPerSegment);
+  };
+  cache_.set_hints(hints_.emplace(wal_.get_transactions(),
+                                  static_cast<uint32_t>(control.checkpoint.next_transaction_id),
+                                  read_status));
 }
 
 Task<Status> MountedDirectory::mount_files(fs::path startup_path,
@@ -259,23 +274,23 @@ Task<> MountedDirectory::release_free_space() {
   }
 }
 
-Task<Buffer> MountedDirectory::read_file_start(std::string_view path) {
+Task<Buffer> MountedDirectory::read_file_block(std::string path, BlockNumber block) {
   const Node* node = tree_.find_node(path);
   const std::shared_ptr<FileContent> content = node != nullptr ? node->content : nullptr;
   if (content == nullptr) co_return Buffer();
-  const auto parts = co_await content->read_bytes(0, kPageSize);
+  const auto parts = co_await content->read_bytes(block * kPageSize, kPageSize);
   if (!parts || parts->empty()) co_return Buffer();
   co_return parts->front();
 }
 
 Task<bool> MountedDirectory::is_server_ready() {
-  const Buffer content = co_await read_file_start("postmaster.pid");
+  const Buffer content = co_await read_file_block("postmaster.pid");
   co_return to_text(content).ends_with("\nready   \n");
 }
 
 Task<std::optional<uint16_t>> MountedDirectory::find_server_port() {
   constexpr size_t kPortLineIndex = 3;
-  const Buffer content = co_await read_file_start("postmaster.pid");
+  const Buffer content = co_await read_file_block("postmaster.pid");
   const std::vector<std::string> lines = absl::StrSplit(std::string(to_text(content)), '\n');
   if (lines.size() <= kPortLineIndex) co_return std::nullopt;
   co_return parse_number<uint16_t>(lines[kPortLineIndex]);

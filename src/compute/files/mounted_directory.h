@@ -35,7 +35,9 @@ class MountedDirectory {
   // Returns true if postmaster.pid states that the server accepts connections.
   Task<bool> is_server_ready();
   Task<std::optional<uint16_t>> find_server_port();
-  Task<Buffer> read_control_file() { return read_file_start(postgres::kControlFilePath); }
+  Task<Buffer> read_control_file() {
+    return read_file_block(std::string(postgres::kControlFilePath));
+  }
   // Returns true if no server has got as far as changing pg_control, which precedes any WAL.
   Task<bool> has_initial_control_file();
   // Enforces the quota and updates the gauges. Call it every few milliseconds.
@@ -46,8 +48,9 @@ class MountedDirectory {
                                                 const MutableContent::LossHandler& on_failure);
   std::shared_ptr<LocalFile> add_local_file(const std::string& path);
   Task<Status> import_files(std::filesystem::path startup_path);
-  // Returns the first block, or an empty buffer for a missing file.
-  Task<Buffer> read_file_start(std::string_view path);
+  // Returns an empty buffer for a missing file or block.
+  Task<Buffer> read_file_block(std::string path, BlockNumber block = 0);
+  void enable_hints(const postgres::ControlFile& control);
   Task<Reply<>> record_open(const Node& node, int flags, pid_t caller_id);
   Task<> load_deferred_files();
   Lsn select_leased_lsn(Lsn max_lsn);
@@ -64,6 +67,7 @@ class MountedDirectory {
   ServerWal& wal_;
   SavedFiles* const saved_files_;
   DatabaseStore store_;
+  std::optional<CommitHints> hints_;
   PageCache cache_;
   FileTree tree_;
   RelationCatalog catalog_;
