@@ -57,3 +57,22 @@ def test_cached_temporary_file_beyond_the_quota_fails_only_its_statement(
         wait_until(lambda: compute.read_metric("local_bytes") < 2**23, "the quota is free")
         assert writer.run_sql("select count(*) from generate_series(1, 100000)") == [(100000,)]
     assert compute.read_metric("replacements_total") == 0
+
+
+@pytest.mark.parametrize("initdb_options", [(), ("--data-checksums",)], ids=["plain", "checksums"])
+def test_large_command_keeps_its_command_id_without_a_residual_for_each_page(
+    create_database, start_compute, initdb_options
+):
+    create_database(*initdb_options)
+    compute = start_compute(cache_mib=4, shared_buffers="1MB", autovacuum="off")
+    compute.run_sql("create table archive (body text)")
+    insert = "insert into archive select repeat('x', 1000) from generate_series(1, 14000)"
+    with compute.open_session() as session:
+        session.run_sql("begin", "truncate archive", insert)  # 2,000 pages.
+        session.run_sql("declare earlier cursor for select count(*) from archive", insert)
+        compute.run_sql("checkpoint")
+        compute.drop_kernel_cache()
+        assert compute.read_metric('residuals{cause="command_id"}') < 200
+        assert session.run_sql("fetch earlier") == [(14000,)]
+        counts = session.run_sql("select count(*) from archive group by cmin::text")
+        assert counts == [(14000,), (14000,)]

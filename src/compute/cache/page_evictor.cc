@@ -77,8 +77,9 @@ Task<> PageEvictor::compare_pages(std::span<const EntrySnapshot> batch) {
     if (index % kComparisonsPerStep == 0) co_await yield_to_io(context_.scheduler);
     CacheEntry* entry = batch[index].find_entry();
     if (entry == nullptr || !written_pages[index]) continue;
-    const Comparison comparison = compare_page(
+    Comparison comparison = compare_page(
         *entry, *written_pages[index], stored_pages ? (*stored_pages)[index] : Buffer(), lsn, lsn);
+    try_command_patch(*entry, comparison);
     if (comparison.cause == ResidualCause::kStoreIsNewer &&
         get_page_lsn(comparison.written_page) > kBuildLsn) {
       older_comparisons.push_back(compare_at_page_lsn(batch[index], comparison));
@@ -100,6 +101,29 @@ PageEvictor::Comparison PageEvictor::compare_page(const CacheEntry& entry, Buffe
                             load<Page>(stored_page.data()), lsn, context_.transactions);
   }
   return {std::move(written_page), std::move(stored_page), lsn, cause};
+}
+
+// A run outlasts its transaction, and a residual does not. So a run starts only in a large one.
+void PageEvictor::try_command_patch(CacheEntry& entry, Comparison& comparison) const {
+  constexpr size_t kMinResidualCount = 64;
+  if (comparison.cause != ResidualCause::kCommandId || !entry.is_whole) return;
+  const PageKey key = entry.file.get_key(entry.block);
+  const auto command =
+      CommandPatch::find_in_page(key, comparison.written_page, context_.transactions);
+  const PagePatches& patches = entry.file.get_patches();
+  if (!command || (entry.file.count_residuals(ResidualCause::kCommandId) < kMinResidualCount &&
+                   patches.get_command(key.block - 1) != command &&
+                   patches.get_command(key.block + 1) != command)) {
+    return;
+  }
+  auto page = load<Page>(comparison.stored_page.data());
+  command->apply_to_page(page);
+  if (find_difference(key.fork, load<Page>(comparison.written_page.data()), page, comparison.lsn,
+                      context_.transactions)) {
+    return;
+  }
+  comparison.cause = std::nullopt;
+  comparison.command = *command;
 }
 
 // Any page of shared buffers can have changed since its write, too much for a small residual.
@@ -124,12 +148,13 @@ Task<bool> PageEvictor::compare_at_page_lsn(const EntrySnapshot& snapshot, Compa
 }
 
 void PageEvictor::apply_comparison(CacheEntry& entry, const Comparison& comparison) {
-  const auto& [written_page, stored_page, lsn, cause] = comparison;
+  const auto& [written_page, stored_page, lsn, cause, command] = comparison;
   const PageKey key = entry.file.get_key(entry.block);
   if (retained_keys_.contains(key)) return retain_page(entry, written_page);
   if (!cause) {
     last_written_lsns_.raise_lsn(key, lsn);
-    const bool is_exact = entry.file.get_patches().select_patch(key, written_page, stored_page);
+    const bool is_exact =
+        entry.file.get_patches().select_patch(key, written_page, stored_page, command);
     // The kernel caches halves of pages. One of each version would fail PostgreSQL's checksum.
     if (!context_.has_checksums() || is_exact) return drop_entry(entry);
   } else if (cause == ResidualCause::kUnexplained) {

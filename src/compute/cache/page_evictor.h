@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "compute/cache/cache_context.h"
+#include "compute/cache/page_patches.h"
 #include "compute/last_written_lsns.h"
 
 namespace pagestore::compute {
@@ -46,11 +46,14 @@ class PageEvictor {
     Buffer stored_page;  // Empty if the store has refused the read.
     Lsn lsn;
     std::optional<ResidualCause> cause;
+    CommandPatch command;  // Which stored_page needs if there is no cause.
   };
 
   // stored_page is of lsn. After an eviction, reads of the page are at or above read_lsn.
   [[nodiscard]] Comparison compare_page(const CacheEntry& entry, Buffer written_page,
                                         Buffer stored_page, Lsn lsn, Lsn read_lsn) const;
+  // Removes the cause kCommandId if a CommandPatch explains it, and is likely to cover many pages.
+  void try_command_patch(CacheEntry& entry, Comparison& comparison) const;
   // Applies comparison unless one with the store's page at the written page's own LSN is better.
   // Returns false if the entry has changed.
   Task<bool> compare_at_page_lsn(const EntrySnapshot& snapshot, Comparison comparison);

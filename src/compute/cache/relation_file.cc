@@ -14,11 +14,6 @@ constexpr BlockNumber kMaxFetchSize = 64;
 // The kernel requests fewer blocks unless it has seen sequential reads itself.
 constexpr BlockNumber kMinSequentialReadSize = 4;
 
-bool is_not_logged(const PageSource& source) {
-  const auto* residual = std::get_if<ResidualPtr>(&source);
-  return residual != nullptr && (*residual)->get_cause() == ResidualCause::kNotLogged;
-}
-
 }  // namespace
 
 RelationFile::RelationFile(PageCache& cache, const postgres::ForkSegment& segment,
@@ -40,7 +35,8 @@ bool RelationFile::needs_direct_writes() const {
 bool RelationFile::exceeds_quota() const {
   // A logged relation can have a few empty pages that are in no record.
   constexpr size_t kMinBuildPageCount = 64;
-  return (is_unlogged_ || (not_logged_count_ >= kMinBuildPageCount && !has_refused_build_)) &&
+  return (is_unlogged_ || (count_residuals(ResidualCause::kNotLogged) >= kMinBuildPageCount &&
+                           !has_refused_build_)) &&
          !cache_.get_context().local_space.has_room(0);
 }
 
@@ -90,8 +86,10 @@ std::vector<BlockNumber> RelationFile::list_written_blocks() const {
 
 void RelationFile::set_source(CacheEntry& entry, PageSource source) {
   entry.unlink();
-  if (is_not_logged(entry.source)) --not_logged_count_;
-  if (is_not_logged(source)) ++not_logged_count_;
+  if (const auto* residual = std::get_if<ResidualPtr>(&entry.source))
+    --residual_counts_[static_cast<size_t>((*residual)->get_cause())];
+  if (const auto* residual = std::get_if<ResidualPtr>(&source))
+    ++residual_counts_[static_cast<size_t>((*residual)->get_cause())];
   entry.source = std::move(source);
 }
 

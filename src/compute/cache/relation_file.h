@@ -38,6 +38,9 @@ class RelationFile final : public MutableContent,
   // Before this LSN, the store can have pages that a truncation or a removal has since discarded.
   [[nodiscard]] Lsn get_truncation_bound() const { return truncation_bound_; }
   [[nodiscard]] PagePatches& get_patches() { return patches_; }
+  [[nodiscard]] size_t count_residuals(ResidualCause cause) const {
+    return residual_counts_[static_cast<size_t>(cause)];
+  }
   // Returns the entry of block if it still has source.
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
   // Returns the blocks that can differ from the store's, in ascending order.
@@ -76,7 +79,7 @@ class RelationFile final : public MutableContent,
   bool is_writing_part_ = false;
   pid_t creator_id_ = -1;
   bool has_refused_build_ = false;
-  size_t not_logged_count_ = 0;  // Of residuals with that cause.
+  std::array<uint32_t, kResidualCauseNames.size()> residual_counts_{};  // By cause.
   uint64_t write_count_ = 0;
   PagePatches patches_;
   std::map<BlockNumber, CacheEntry> entries_;
