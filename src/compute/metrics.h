@@ -38,6 +38,8 @@ struct Metrics {
                                            "Written pages that the store has replayed wrongly");
   Counter& evicted_pages = get_counter("compute_evicted_pages_total",
                                        "Written pages dropped because the store reproduces them");
+  Counter& log_reads =
+      get_counter("compute_log_reads_total", "Reads of up to 1 MiB of older WAL from the log");
   Counter& failed_reads = get_counter("compute_failed_store_reads_total",
                                       "Reads from the store that failed after all retries");
   Counter& damaged_blocks = get_counter(

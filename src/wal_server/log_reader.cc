@@ -8,6 +8,7 @@ namespace {
 using postgres::kWalPageSize;
 
 constexpr size_t kRequestBytes = kMiB;
+constexpr size_t kSharedCacheBytes = 32 * kMiB;
 
 // Appends byte_count bytes from offset of source, which zeros continue.
 void append_padded(Bytes& output, ByteSpan source, size_t offset, size_t byte_count) {
@@ -74,10 +75,22 @@ Task<Result<uint64_t>> find_log_index(Database& database, Lsn lsn) {
   co_return low_index;
 }
 
+bool LogReader::select_response(Lsn lsn) {
+  const auto response = std::ranges::find_if(responses_, [lsn](const Response& other) {
+    return other.entries.front().start_cursor.end_lsn <= lsn &&
+           lsn < other.entries.back().position.lsn;
+  });
+  if (response == responses_.end()) return false;
+  responses_.splice(responses_.begin(), responses_, response);
+  return true;
+}
+
 Task<Status> LogReader::fetch_entries(Lsn lsn) {
   uint64_t index = 0;
-  if (!entries_.empty() && entries_.back().position.lsn == lsn) {
-    index = entries_.back().position.index + 1;
+  if (const auto previous = std::ranges::find(
+          responses_, lsn, [](const Response& other) { return other.entries.back().position.lsn; });
+      previous != responses_.end()) {
+    index = previous->entries.back().position.index + 1;
   } else {
     CO_ASSIGN_OR_RETURN(index, co_await find_log_index(database_, lsn));
   }
@@ -94,7 +107,16 @@ Task<Status> LogReader::fetch_entries(Lsn lsn) {
                            *last_timeline_, lsn);
     }
   }
-  entries_ = std::move(entries);
+  // The minimum bounds the number of responses.
+  const size_t charged_bytes = std::max<size_t>(
+      kRequestBytes / 4, entries.back().position.lsn - entries.front().start_cursor.end_lsn);
+  const bool is_shared = response_counter_ != nullptr;
+  size_t kept_bytes = 0;
+  std::erase_if(responses_, [&](const Response& response) {
+    return (kept_bytes += response.charged_bytes) > (is_shared ? kSharedCacheBytes : 0);
+  });
+  if (is_shared) response_counter_->Increment();
+  responses_.push_front({std::move(entries), charged_bytes});
   raw_wal_ = std::nullopt;
   co_return {};
 }
@@ -131,13 +153,14 @@ Task<Result<Bytes>> LogReader::wait_for_wal(Lsn lsn, size_t max_bytes) {
                   std::min(kWalPageSize - offset, std::min(start_cursor_.end_lsn, end_lsn) - next));
   }
   if (!bytes.empty()) co_return bytes;
-  if (entries_.empty() || lsn < entries_.front().start_cursor.end_lsn ||
-      lsn >= entries_.back().position.lsn) {
+  if (!select_response(lsn)) {
     CO_RETURN_IF_ERROR(co_await fetch_entries(lsn));
+    if (!select_response(lsn)) co_return bytes;
   }
+  const std::vector<LogEntry>& entries = responses_.front().entries;
   for (auto entry = std::ranges::upper_bound(
-           entries_, lsn, {}, [](const LogEntry& other) { return other.position.lsn; });
-       entry != entries_.end() && bytes.size() < max_bytes; ++entry) {
+           entries, lsn, {}, [](const LogEntry& other) { return other.position.lsn; });
+       entry != entries.end() && bytes.size() < max_bytes; ++entry) {
     const Lsn next_lsn = lsn + bytes.size();
     if (entry->position.lsn == next_lsn) continue;
     const WalChunk* chunk = entry->find_content<WalChunk>();

@@ -1,6 +1,9 @@
 // Reads raw WAL from the log by LSN.
 #pragma once
 
+#include <list>
+
+#include "base/metrics.h"
 #include "client/database.h"
 #include "postgres/abridged_chunk.h"
 
@@ -14,7 +17,11 @@ Task<Result<uint64_t>> find_log_index(Database& database, Lsn lsn);
 // its range or never had it, and kNotFound within an abridged chunk without raw WAL.
 class LogReader {
  public:
+  // Keeps only the last response of the log.
   LogReader(Scheduler& scheduler, Database& database) : database_(database), mutex_(scheduler, 1) {}
+
+  // Also keeps earlier responses, for callers at several LSNs, and counts the new ones.
+  void enable_sharing(Counter& response_counter) { response_counter_ = &response_counter; }
 
   // The bytes before cursor.end_lsn are then pages without records. PostgreSQL requests whole
   // segments, but uses only the page headers before the start of its recovery.
@@ -34,14 +41,22 @@ class LogReader {
   Task<Result<Bytes>> wait_for_wal(Lsn lsn, size_t max_bytes);
 
  private:
+  struct Response {
+    std::vector<LogEntry> entries;  // Not empty.
+    size_t charged_bytes = 0;
+  };
+
+  // Moves the response that has lsn to the front. Returns false if there is none.
+  bool select_response(Lsn lsn);
   Task<Status> fetch_entries(Lsn lsn);
   Status append_abridged_wal(Bytes& output, const WalChunk& chunk, Lsn lsn, Lsn end_lsn);
 
   Database& database_;
+  Counter* response_counter_ = nullptr;
   Semaphore mutex_;
   postgres::WalCursor start_cursor_;
   std::optional<uint32_t> last_timeline_;
-  std::vector<LogEntry> entries_;                  // Of the last response that had any.
+  std::list<Response> responses_;                  // The most recently used one is first.
   std::optional<postgres::RawWalReader> raw_wal_;  // Of the last abridged chunk that was read.
   Lsn raw_wal_start_lsn_;
 };

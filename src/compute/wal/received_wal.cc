@@ -1,5 +1,6 @@
 #include "compute/wal/received_wal.h"
 
+#include "compute/metrics.h"
 #include "postgres/wal_format.h"
 
 namespace pagestore::compute {
@@ -19,7 +20,9 @@ ReceivedWal::ReceivedWal(Scheduler& scheduler, Database& database,
       min_recovery_lsn_(base_lsn),
       restart_lsn_(base_lsn),
       read_end_lsn_(start_cursor.end_lsn),
-      written_end_lsn_(start_cursor.end_lsn) {}
+      written_end_lsn_(start_cursor.end_lsn) {
+  reader_.enable_sharing(get_metrics().log_reads);
+}
 
 // A WAL receiver starts by writing its first segment again, with the same records.
 Task<Status> ReceivedWal::write_bytes(Lsn lsn, Buffer bytes) {

@@ -28,6 +28,7 @@ WalAppender::WalAppender(Scheduler& scheduler, Database& database, Writer& write
       sent_lsn_(cursor.end_lsn),
       acknowledged_lsn_(cursor.end_lsn),
       waiters_(scheduler) {
+  reader_.enable_sharing(get_metrics().log_reads);
   std::array<uint8_t, kWalPageSize> page{};
   std::ranges::copy(last_page, page.begin());
   keep_pages(cursor.end_lsn - last_page.size(), Buffer::copy_from(page));
