@@ -1,6 +1,6 @@
 # Restarts in a dense fleet fail reads
 
-Found by the benchmark `fleet-restart.toml`. Open: ten causes are fixed. The workload still failed after the first seven.
+Found by the benchmark `fleet-restart.toml`. Open: twelve causes are fixed. The workload still failed after the first seven.
 [dense-restarts.md](../dense-restarts.md) and [unreleased-work.md](../unreleased-work.md#open) have the earlier attempts.
 
 ## How it showed
@@ -81,7 +81,7 @@ Three shard servers had 240 unflushed databases and no spool, with links of 1 MB
 
 So the overlap matters. The replays for which reads wait have no limit. By reading, their subscriptions then time out behind each other's frames, which are discarded and sent again; that was not traced.
 No fix was built. A stop that waits for another server's replay needs a new field in the ping, can wait for 25 s at most, and does not help after crashes. A limit on those replays is the other candidate.
-`RestartTest.ReadsSucceedDuringOverlappingReplaysOfThreeServers` is the expected failure; 92 of its 130 reads fail.
+`RestartTest.ReadsSucceedDuringOverlappingReplaysOfThreeServers` failed 92 of its 130 reads.
 
 A later trace confirmed the repetitions. The first replays queue over 1 s of frames on each log server's link. A connection then looks silent for 200 ms, so its streams move, and each move queues the tail again.
 From 2 s on, subscriptions time out and probes close the connections. The log servers sent 222 MB of frames, and their queues grew to 60 s. The simulator overstates that: a host's connections share one FIFO queue, which also sends the bytes of closed connections.
@@ -99,17 +99,32 @@ From 2 s on, subscriptions time out and probes close the connections. The log se
 None was kept. D undoes the fix for [a stalled source](bug-catch-up-at-stalled-follower.md), under C eight stalled logs stop all background replays, and even the passing runs lost about 500 subscriptions to closed connections.
 A fix has to bound the bytes that a worker has requested, including those of replays with waiting reads.
 
+## Admission of replays, and idle databases
+
+[That bound now exists](../replay-admission.md), and the test above fails no read. A shard server that takes over 2 s to register again also [keeps its idle shards](../repair-order.md), which are 90% of them.
+
+## Why a stop takes 15 s
+
+At 15% of the workload on four busy cores, with the code of release 0.4.0, no call failed and the longest read took 4.1 s. But each shard server's stop flushed for 13 to 17 s, so restarts that are 15 s apart overlapped.
+The spool should have made those flushes needless, and did not: 710 to 749 of about 930 active shards counted as not spooled.
+
+The first guess was that the spool's writes had exceeded their 5 s. In a run at 10%, they took under 2 s and wrote 6 MB, and 578 of about 620 shards were flushed nevertheless. The new process read only 7 MB of its spool.
+By the code, the spool drops the frames of a tail without a file when its memory is half full and the tail has been inactive for 5 s, which fits the preload of the small databases. Every later frame then follows a gap,
+and is useless until that shard flushes. This was not traced, and is not fixed. Writing such a tail instead of dropping it is the candidate.
+
+So the probable chain at full size is: gaps in the spool, a stop that cannot flush 3,100 shards for each worker, a replay of the rest that overlaps with the next stop, and the repetitions above.
+
 ## Open
 
 - After the second or third restart of a log server, over 1% of the commits took 20 to 58 s while the log had most of its rate.
   A client's connection still gets one read in each round, so a writer's backlog may drain too slowly; the further reads of other connections would then make that worse.
 - After a crash, or a stop whose flushes do not finish, a shard server replays the unflushed log of all its databases at once. A slow database flushes once an hour.
-  The replay gives no priority to shards with waiting reads, and can delay a log worker until the controller suspects it.
+  The replays of many workers together can delay a log worker until the controller suspects it.
   The options are a second replica of each active shard before a planned stop, or a bound on the sum of a worker's tails.
 - A shard server's stop does not wait for the replay of the previous one.
 - Each restart of a log server causes an election for every log that it led, of which 90% are idle. At 700 to 1,500 a second, 10,000 take longer than the hand-over.
 - An election without a quorum for 3 s asks for another candidate, also if the voters are only slow. That caused up to 400 appointments a second on the overloaded machine.
-- A shard server whose new process has not registered after 2 s starts to lose its shards, also in a planned restart.
+- A shard server whose new process has not registered after 2 s starts to lose its active shards, also in a planned restart.
 
 ## Cost
 

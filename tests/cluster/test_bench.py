@@ -169,6 +169,22 @@ def test_report_covers_every_read_class_a_split_and_a_fault(start_cluster, write
     assert repetition["databases"][0]["name"] == "busy-run2"
 
 
+def test_throttled_node_runs_again_after_its_event(cluster, write_workload):
+    text = """
+        duration_seconds = 1
+        warmup_seconds = 0
+        floor_seconds = 0
+        timeline = [{ at_seconds = 0, action = "throttle", role = "etcd", duration_seconds = 1 }]
+        [[databases]]
+        name = "steady"
+        log_mb_per_s = 0.1
+    """
+    report = cluster.run_json("bench", "--workload", write_workload(text))
+
+    assert [(event["node"], event["error"]) for event in report["events"]] == [("etcd-1", None)]
+    cluster.run("database", "create", "later", "--shards=1")
+
+
 def test_rates_vary_and_appends_are_skipped_while_commits_stall(cluster, write_workload):
     text = """
         duration_seconds = 3
