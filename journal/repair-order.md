@@ -72,7 +72,8 @@ A real failure of a server that has been slow takes up to 1.5 s to detect.
 The policies saw a nominal load of 0.13 where the loops were 87% busy, and added warm replicas and migrations at the peak. Pings now carry the measured busy time of each loop, and `MoveAdmission` holds those moves above 70%.
 
 - It takes the mean of a server's workers. One saturated worker is the usual reason for a split or a warm replica, and must not prevent it.
-- A move that relieves its source checks only its target.
+- A move that relieves its source checks only its target. The first version held every rebalancing and return while the servers averaged over 70%. A busy cluster could then never use
+  a new or restarted server, because the moves for load see only nominal loads.
 - A warm replica's target is chosen later, so the mean of all shard servers stands for it.
 - Failovers ignore utilization. A report is a second old, so thousands of shards would all choose the few servers below the limit.
 

@@ -236,16 +236,16 @@ TEST_F(FleetTest, WarmReplicaIsAddedOnlyWhileItsSourceAndTheOtherServersAreNotBu
               1e-6);
 }
 
-TEST_F(FleetTest, RebalancingWaitsWhileTheServersAreBusy) {
+TEST_F(FleetTest, RebalancingWaitsForABusyTargetButRelievesBusySources) {
   start_fleet(3, 3);
   create_databases(30);
-  for (MockServer& mock : mocks_) mock.loop_utilization_percent = 80;
+  for (MockServer& mock : mocks_) mock.loop_utilization_percent = 95;
   mocks_.front().get_node().pause();
   simulator_.run_for(1s);
   mocks_.front().get_node().resume();
   simulator_.run_for(3min);
   EXPECT_EQ(read_summary("l0").leader_count, 0);
-  for (MockServer& mock : mocks_) mock.loop_utilization_percent = 60;
+  mocks_.front().loop_utilization_percent = 60;
   simulator_.run_for(5s);
   EXPECT_EQ(read_summary("l0").leader_count, 10);
 }

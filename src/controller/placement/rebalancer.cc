@@ -171,6 +171,7 @@ Task<std::optional<Rebalancer::Move>> Rebalancer::plan_move(Plan& plan) const {
     return std::pair(entry.get_density(), std::string_view(entry.server->record.node.name));
   });
   for (ServerCount& target : plan.counts) {
+    if (!admission_.admits_server(target.server->record.node.name)) continue;
     for (auto source = plan.counts.rbegin(); source != plan.counts.rend(); ++source) {
       if (source->get_density(1 - min_difference) < target.get_density(1) ||
           source->get_density() < (1 + kDensityTolerance) * target.get_density()) {

@@ -2,6 +2,7 @@
 
 #include "controller/health/activity_tracker.h"
 #include "controller/health/load_tracker.h"
+#include "controller/placement/move_admission.h"
 #include "controller/placement/shard_migrator.h"
 
 namespace pagestore {
@@ -14,9 +15,10 @@ class Rebalancer {
   using ServerFilter = absl::AnyInvocable<bool(const std::string&) const>;
 
   // Counts are compared among the servers for which is_available holds.
-  Rebalancer(const TermContext& context, const LoadTracker& loads, const ActivityTracker& activity,
-             ShardMigrator& migrator, ServerFilter is_available)
+  Rebalancer(const TermContext& context, const MoveAdmission& admission, const LoadTracker& loads,
+             const ActivityTracker& activity, ShardMigrator& migrator, ServerFilter is_available)
       : context_(context),
+        admission_(admission),
         loads_(loads),
         activity_(activity),
         migrator_(migrator),
@@ -72,6 +74,7 @@ class Rebalancer {
   Task<Status> run_log_move(MoveKind kind, Move move);
 
   const TermContext& context_;
+  const MoveAdmission& admission_;
   const LoadTracker& loads_;
   const ActivityTracker& activity_;
   ShardMigrator& migrator_;

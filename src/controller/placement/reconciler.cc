@@ -19,7 +19,7 @@ Reconciler::Reconciler(const TermContext& context, const MoveAdmission& admissio
       admission_(admission),
       loads_(loads),
       log_balancer_(log_balancer),
-      rebalancer_(context, loads, activity, migrator,
+      rebalancer_(context, admission, loads, activity, migrator,
                   std::bind_front(&Reconciler::is_available, this)) {
   tasks_.spawn(watch_servers());
   tasks_.spawn(maintain_reserves(placer));
@@ -71,20 +71,17 @@ bool Reconciler::is_available(const std::string& node_name) const {
   const auto entry = servers_.find(node_name);
   return entry != servers_.end() && is_stable(entry->second) &&
          context_.placer.accepts_replicas(node_name) &&
-         !context_.monitor.has_lagging_journal(node_name) && admission_.admits_server(node_name);
+         !context_.monitor.has_lagging_journal(node_name);
 }
 
 // Counts are evened out only after a server's change, so an operator's migrations stay otherwise.
 Task<> Reconciler::restore_balance() {
   while (true) {
     co_await sleep_for(context_.runtime, kPlacementInterval);
-    if (!admission_.admits_role(NodeRole::kShardServer) ||
-        !admission_.admits_role(NodeRole::kLogServer)) {
-      continue;
-    }
     bool is_due = false;
     for (auto& [name, server] : servers_) {
-      is_due |= is_stable(server) && !std::exchange(server.is_rebalanced, true);
+      is_due |= is_stable(server) && admission_.admits_server(name) &&
+                !std::exchange(server.is_rebalanced, true);
     }
     if (is_due) co_await rebalancer_.balance_zones_and_logs();
     co_await return_primaries();
@@ -96,7 +93,9 @@ Task<> Reconciler::restore_balance() {
 Task<> Reconciler::return_primaries() {
   while (true) {
     const std::vector<MigrateShardRequest> requests =
-        plan_primary_returns(context_, loads_, std::bind_front(&Reconciler::is_available, this));
+        plan_primary_returns(context_, loads_, [this](const std::string& target_name) {
+          return is_available(target_name) && admission_.admits_server(target_name);
+        });
     if (requests.empty()) co_return;
     std::vector<Task<Status>> moves;
     moves.reserve(requests.size());

@@ -28,8 +28,7 @@ class Reconciler {
   void sample_servers();
   void restart_delay(const std::string& node_name, bool is_impaired);
   [[nodiscard]] bool is_stable(const ServerState& server) const;
-  // Returns true if the server has accepted replicas, in the same health, for its whole delay, and
-  // is not busy.
+  // Returns true if the server has accepted replicas, in the same health, for its whole delay.
   [[nodiscard]] bool is_available(const std::string& node_name) const;
 
   Task<> watch_servers();
