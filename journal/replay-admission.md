@@ -41,3 +41,9 @@ The last rows look best here, but were not chosen: on loops with round trips of 
 - `IdleShardManager` still opens only 8 databases at a time without a request. That limit also bounds the open replicas and the reads of the spool, so it was not merged into this one.
 - Each worker decides alone. A log server with 100 shard workers can still get 400 replays at once, and only its limit on catch-up memory orders them.
 - If replies take over 200 ms for another reason, a worker replays at most five databases a second.
+
+## A catch-up that stopped slowing its writer
+
+A shift of the simulator's trace made `SlowPublicationTest.ShardThatIngestsLessThanTheWriterSendsSlowsItAndCatchesUp` fail. The admission was the first suspect, but one database never waits for it.
+In two of six traces the shard's lag rose from 2.4 to 5.9 MB within 40 s. A replica stops reporting when its write pressure has not fallen for 10 s, and a catch-up restored its pressure between two reports, so its flushes looked stalled.
+An advance of a first catch-up now counts as a fall of the pressure. In twelve traces the lag then fell steadily, to under 0.2 MB at 160 s.

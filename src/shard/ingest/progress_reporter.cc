@@ -71,13 +71,17 @@ Task<> ProgressReporter::report_frequently() {
   TimePoint relief_time = scheduler_.get_time();
   TimePoint end_time = relief_time;
   double previous_pressure = 0;
+  Lsn previous_lsn;
   for (ReplicaState state = get_reported_state(); state.is_serving; state = get_reported_state()) {
     const TimePoint now = scheduler_.get_time();
     const bool is_saturated = state.backlog_duration >= kSaturationDuration;
     if (is_saturated) end_time = now + StreamProgress::kSaturationLimitDuration + kShortInterval;
     if (state.write_pressure == 0 && now >= end_time) break;
     if (state.write_pressure == 0 || state.write_pressure < previous_pressure) relief_time = now;
+    // A first catch-up advances only without pressure, and can restore that between two reports.
+    if (!state.has_been_live && state.lsn > previous_lsn) relief_time = now;
     previous_pressure = state.write_pressure;
+    previous_lsn = state.lsn;
     if (now - relief_time < kMaxFlushStall) {
       send_report_(
           {.lsn = state.lsn,
