@@ -67,6 +67,8 @@ the disk cache, at which a secondary stops its prefetch, so they are evicted onc
 
 `BoundedWorkTest` then found a read at an old LSN of 173 pieces, above its bound of 160. The probable cause was that small layers under a summary are never merged again, and so
 get no images. Three or more adjacent small layers are now merged plainly before a summary covers them, and the test passes. The tables above precede that rule.
+With it, `counts_zipf` has W 3.3; 2.1, R 7.9; 7.1, 5.2; 5.8 blocks a miss, and 13; 22 at an old LSN. The rule itself adds about 0.15 to W. The rest of the difference
+is in the summaries, whose large merges fall into other periods.
 
 ## What is left
 
