@@ -27,8 +27,10 @@ The option names a directory and not the file, because the same start [reads the
 | A flag in the database's record that the first compute clears | The first compute needs the controller and a backup. A delayed clearing races with a follower's setting, and the backup's flag can disagree with the archive's WAL |
 | A flag that is only ever set, with the log's timeline as the clearing (chosen) | The first compute already starts the database's own timeline, in the append that also fences. So the WAL itself shows whether a compute has taken over, and a later promotion of a standby leaves that timeline again |
 
-`ImportState::source` is set by the creation of an import, or by the first `wal follow` or `wal append` on a branch or a database from `--initdb`. A branch does not inherit it.
-Every route has it, so a compute still starts without a controller. A recovery from the archive gives the database another own timeline, so it drops the flag if the archive ends on the former one.
+`ImportState::source` is set by the creation of an import, or by the first `wal follow` or `wal append` on a recovered database or one from `--initdb`.
+A branch does not inherit it, and needs none: WAL after its branch point that is not on its own timeline has a source. The first version set the flag there too, and so
+`test_follower_of_a_diverged_source_needs_no_controller` failed.
+Every route has it, so a compute still starts without a controller. A recovery from the archive gives the database another own timeline, so it sets the flag only if the former database still awaited its compute at the archive's end.
 
 Until version 9 is active, writers save the marks instead, and a compute treats either like the flag. The code that kept a follower's mark current across writers is gone.
 After the activation, the controller copies a mark into the record, in [its one pass over earlier imports](bug-earlier-imports-keep-secrets.md).
@@ -36,11 +38,11 @@ After the activation, the controller copies a mark into the record, in [its one 
 ## What remains
 
 `pg_control` shows the source as of its reading. A copy that precedes the source's last run passes if the log also lacks that run, and nothing keeps the source from starting after the move.
-A library that appends to a branch or to a database from `--initdb` sets no flag, because such a writer can be a compute itself.
+A library that appends to a recovered database or to one from `--initdb` sets no flag, because such a writer can be a compute itself.
 
 ## Cost
 
-A compute on an import that is still in use needs a branch or `--replace-writer`. The first append of a follower to a branch needs the controller.
+A compute on an import that is still in use needs a branch or `--replace-writer`. The first append of a follower to a database from `--initdb` needs the controller.
 
 ## Tests
 

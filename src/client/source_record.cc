@@ -17,7 +17,10 @@ bool has_source_mark(const ComputeFiles& files, uint64_t active_writer_epoch) {
 
 Task<Status> record_source(Client& client, Database& database, uint64_t writer_epoch,
                            std::string_view mark_path) {
-  if (database.get_route().import_state->source == SourceState::kPresent) co_return {};
+  if (const DatabaseRoute& route = database.get_route();
+      route.import_state->source == SourceState::kPresent || shows_source_in_log(route)) {
+    co_return {};
+  }
   if (is_test_hook_active("defect.source.omit_record")) co_return {};  // As release 0.3.0 does.
   if (client.get_cluster_version() >= 9) {
     const RecordSourceRequest request{database.get_route().database_id};

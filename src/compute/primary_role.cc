@@ -34,8 +34,7 @@ class PrimaryRole final : public Role {
     writer_epoch_ = writer_->get_epoch();
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
-    const MoveIn move_in =
-        get_move_in(context_, files, position, writer_->get_initial_cursor().timeline);
+    const MoveIn move_in = get_move_in(context_, files, position, writer_->get_initial_cursor());
     if (move_in == MoveIn::kPending)
       CO_RETURN_IF_ERROR(co_await check_source_directory(context_, writer_->get_initial_cursor()));
     const bool has_source = move_in != MoveIn::kNone;

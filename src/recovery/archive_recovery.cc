@@ -109,6 +109,17 @@ void place_database(DatabaseRecord& record, const ServerTable& servers) {
   }
 }
 
+// The successor has another branch point and another own timeline, so its log cannot show this. See
+// shows_source_in_log in client/source_record.h.
+bool has_pending_move_in(std::string_view cluster_uuid, const DatabaseRecord& former,
+                         const postgres::WalCursor& log_end) {
+  if (is_own_timeline(cluster_uuid, former.id, log_end.timeline)) return false;
+  const SourceState source = former.import_state->source;
+  const std::optional<BranchRecord>& branch = *former.branch;
+  return source == SourceState::kPresent ||
+         (source == SourceState::kNone && branch && log_end.end_lsn > branch->point.cursor.end_lsn);
+}
+
 class SuccessorPlanner {
  public:
   SuccessorPlanner(Scheduler& scheduler, ObjectStore& object_store, const DatabasePlan& former,
@@ -174,12 +185,9 @@ class SuccessorPlanner {
       copy.tail.pending_backup.reset();
       copy.tail.backup_end_lsn = record.validation->first_readable_lsn;
     }
-    // The successor has another own timeline, which would not show the former one's compute.
-    if (SourceState& source = record.import_state->source;
-        source == SourceState::kPresent &&
-        is_own_timeline(cluster_uuid, former.id, copy.tail.cursor.timeline)) {
-      source = SourceState::kNone;
-    }
+    record.import_state->source = has_pending_move_in(cluster_uuid, former, copy.tail.cursor)
+                                      ? SourceState::kPresent
+                                      : SourceState::kUnrecorded;
     // The copied versions are those of the former database and of its relatives too.
     if (lsn != Lsn{}) {
       branch.ancestors.push_back({former.id, lsn});

@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from tests.faults.recovering import recover_from_archive
+from tests.faults.test_recovery_outcomes import archive_logs
 from tests.oracle.conftest import sources
 from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, insert_note
 from tests.support.cluster import wait_until
@@ -140,7 +142,8 @@ def test_compute_needs_the_current_control_file_of_its_own_source(sources, scrat
         assert compute.run_sql(NOTES_QUERY) == [("later",)]
 
 
-def test_branch_that_has_received_wal_needs_its_source(sources, scratch_directory):
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_branch_that_has_received_wal_needs_its_source(sources, scratch_directory, is_recovered):
     primary = sources.start_primary()
     sources.import_server(primary)
     sources.append_wal(primary.wal_directory, f"--until-lsn={insert_note(primary, 'parent')}")
@@ -149,6 +152,9 @@ def test_branch_that_has_received_wal_needs_its_source(sources, scratch_director
     primary.stop()
     id_option = f"--database-id={sources.cluster.show_database('copy')['id']}"
     sources.cluster.run("wal", "append", "copy", id_option, *primary.get_wal_options())
+    if is_recovered:
+        archive_logs(sources.cluster, DATABASE_NAME, "copy")
+        recover_from_archive(sources.cluster)
     with Compute(sources.cluster, "copy", scratch_directory / "compute") as compute:
         with pytest.raises(RuntimeError, match="follows a source"):
             compute.start()

@@ -89,13 +89,15 @@ Task<Status> check_no_unlogged_data(const ComputeContext& context, fs::path dire
 }  // namespace
 
 MoveIn get_move_in(const ComputeContext& context, const ComputeFiles& files,
-                   const WalPosition& position, uint32_t timeline) {
+                   const WalPosition& position, const postgres::WalCursor& log_end) {
   const DatabaseRoute& route = context.database.get_route();
-  if (is_own_timeline(context.options.cluster_uuid, route.database_id, timeline))
+  if (is_own_timeline(context.options.cluster_uuid, route.database_id, log_end.timeline))
     return MoveIn::kNone;
   const SourceState source = route.import_state->source;
-  if (source == SourceState::kPresent || has_source_mark(files, position.active_writer_epoch))
+  if (source == SourceState::kPresent || has_source_mark(files, position.active_writer_epoch) ||
+      (shows_source_in_log(route) && log_end.end_lsn > route.branch_lsn)) {
     return MoveIn::kPending;
+  }
   // Every compute since release 0.4.0 has saved its server record.
   return source == SourceState::kUnrecorded && files.version == 0 ? MoveIn::kUndecided
                                                                   : MoveIn::kNone;

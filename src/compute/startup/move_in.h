@@ -11,9 +11,9 @@ enum class MoveIn : uint8_t {
   kPending,
 };
 
-// position precedes the opening of the caller's writer, and timeline is that of the log's end.
+// position precedes the opening of the caller's writer.
 [[nodiscard]] MoveIn get_move_in(const ComputeContext& context, const ComputeFiles& files,
-                                 const WalPosition& position, uint32_t timeline);
+                                 const WalPosition& position, const postgres::WalCursor& log_end);
 
 // For MoveIn::kPending. Returns kConflict unless the options accept a loss, or their
 // source_directory shows a server that has shut down at log_end and has no unlogged data.

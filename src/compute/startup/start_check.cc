@@ -79,7 +79,7 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
   // open_first_writer refuses a connected follower.
   if (writers.has_other_writer) co_return true;
   CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
-  if (get_move_in(context, files, position, position.cursor.timeline) != MoveIn::kPending)
+  if (get_move_in(context, files, position, position.cursor) != MoveIn::kPending)
     co_return writers.has_predecessor;
   CO_RETURN_IF_ERROR(co_await check_source_directory(context, position.cursor));
   co_return true;
@@ -136,7 +136,7 @@ Task<Status> check_configuration(const ComputeContext& context,
     CO_ASSIGN_OR_RETURN(values[names[index]], read_setting(queries[index], context.options.owner));
   }
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await context.database.get_wal_position());
-  if (lacks_main_file && get_move_in(context, saved, position, cursor.timeline) == MoveIn::kPending)
+  if (lacks_main_file && get_move_in(context, saved, position, cursor) == MoveIn::kPending)
     CO_RETURN_IF_ERROR(
         check_source_configuration(values["config_file"], context.options.mount_point));
   CO_RETURN_IF_ERROR(check_state_settings(values, saved, prepared_count));
