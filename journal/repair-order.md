@@ -78,3 +78,6 @@ The policies saw a nominal load of 0.13 where the loops were 87% busy, and added
 - Failovers ignore utilization. A report is a second old, so thousands of shards would all choose the few servers below the limit.
 
 The simulator reports a utilization of 0, so only `FleetTest` covers this, with mocks. Its gain on real processes was not measured by itself.
+
+A burst of 2 s can span three samples of 1 s, and then split its shard after it had ended: `PartitionTest.ShortBurstsSplitNothing` failed in 1 of 12 traces of the simulator, and in 4 of 12 with other changes.
+A split for load now measures the shard for 0.1 s more, and waits for 3 s if less than a quarter of the load remains. The test then passed in 36 of 36 traces.

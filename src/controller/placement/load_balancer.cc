@@ -23,6 +23,17 @@ constexpr size_t kMaxMapShardCount = 1024;
 // A shard with a narrower range is oversized by the history of few stripes, which no cut divides.
 constexpr StripeHash kMinOversizedRangeWidth = StripeHash{1} << 22;
 constexpr size_t kMaxExaminedShardCount = 256;
+constexpr Duration kConfirmationDuration = 100ms;
+
+// Both statuses are kConfirmationDuration apart.
+double compute_present_load(const ControllerOptions& options, const ShardStatus& first,
+                            const ShardStatus& last) {
+  const auto compute_rate = [](uint64_t from, uint64_t to) {
+    return (to - std::min(from, to)) * (1s / kConfirmationDuration);
+  };
+  return options.compute_load(compute_rate(first.read_count, last.read_count),
+                              compute_rate(first.ingested_bytes, last.ingested_bytes));
+}
 
 }  // namespace
 
@@ -113,7 +124,16 @@ Task<> LoadBalancer::examine_hot_shard(ShardKey key) {
       // A failed edit is repeated in the next examination.
       std::ignore = co_await hot_stripes_.record_hot_stripe(key, *stripe_hash);
     } else if (!status->hot_stripe_hash && status->median_hash) {
-      split_shard(key, *status->median_hash, /*is_for_load=*/true);
+      // A burst of 2 s can span three samples, the last of which arrives after its end.
+      co_await sleep_for(context_.runtime, kConfirmationDuration);
+      const Result<ShardStatus> later = co_await fetch_status(key);
+      if (later && 4 * compute_present_load(context_.options, *status, *later) >=
+                       loads_.get_shard_load(key).primary_load) {
+        split_shard(key, *status->median_hash, /*is_for_load=*/true);
+      } else {
+        split_cooldowns_.try_emplace(
+            key, context_.runtime.get_time() + context_.options.hot_shard_delay);
+      }
     }
   }
   examined_shards_.erase(key);
