@@ -220,7 +220,10 @@ class S3Store final : public ObjectStore {
       request.timeout = kLargeRequestTimeout;
       const Result<HttpResponse> response = co_await client_.send_request(std::move(request));
       if (response && has_removed_all_objects(*response)) co_return {};
-      if (!response && !is_s3_refusal(response.error())) co_return Failure(response.error());
+      // A full store can refuse every request with a body.
+      if (!response && !is_s3_refusal(response.error()) && !is_store_full(response.error())) {
+        co_return Failure(response.error());
+      }
     }
     co_return co_await run_concurrently(runtime_, names.size(), kMaxConcurrentRemovalCount,
                                         [&](size_t index) { return remove_key(names[index]); });
