@@ -50,6 +50,26 @@ W + R is 9.3, 11.7, 11.6 and 12.9 on average, which misses the aims of 8, 10, 9 
 Reads at old LSNs miss their aim of 12 blocks with skewed updates, probably because a hot page has hundreds of deltas in each plain layer. A limit of 4 flushes meets it, but then every
 flush is a layer of the manifest, and a long run pays for the merges of covered layers instead.
 
+## Times, and a scheduler in place of the merge pacer
+
+Three alternating runs of each variant on an idle 32-core EPYC VM with one shared disk, before the rules on small, imported and evicted layers below. No read failed or was wrong.
+The cache was not timed in these runs. The second variant sends the scans and writes of `DiskCache` through an `IoScheduler` with a minimum window of 2 MiB, counts point reads
+against that window without delaying them, and deletes the pacer of merges.
+
+| | With the pacer | With the scheduler |
+|---|---|---|
+| `larger_than_memory_half`, 35 s directly after the preload: MB/s of the 60 offered | 55; 57; 43 | 46; 48; 44 |
+| Read p99, ms | 126; 47; 118 | 199; 84; 131 |
+| Longest read, ms | 378; 233; 296 | 705; 324; 515 |
+| Blocks a miss | 6.3; 5.8; 7.5 | 7.7; 7.2; 6.9 |
+| W | 2.7; 2.5; 3.0 | 3.1; 2.9; 2.9 |
+| `main.toml`, 16 s: read p99, ms | 1.9; 1.4; 1.5 | 1.3; 1.2; 1.1 |
+| Commit p99, and its concurrent floor, ms | 46, 16; 78, 24; 19, 7 | 20, 9; 8, 4; 20, 9 |
+
+**Neither holds 60 MB/s,** and commits wait for seconds behind the slowed writer. The scheduler does not harm the job in memory, whose differences follow the floor's. On large data it
+is worse in two of three pairs, and has more blocks a miss. Probably merges get only the background class's sixteenth while misses fill the window, which makes misses dearer still.
+So the pacer stays. The next attempt should give a merge that reads have paid for a higher class.
+
 ## Bugs that the storage model found
 
 All three gave wrong pages after a file-copy `CREATE DATABASE`, or could. The wrong guess was that a derived layer cannot affect what the other layers hold.
@@ -72,6 +92,8 @@ is in the summaries, whose large merges fall into other periods.
 
 ## What is left
 
+- The rate above. The shard servers used 7 to 8 cores, and no profile says yet whether their loops or the disk limit it.
+- Each new plain layer is still read once more after its upload.
 - Retention still rewrites the base, from the summaries up to its cutoff. Making a base summary the oldest layer would save that, but it needs duplicates and a read-back.
 - The verifier takes 1.3 ops with images, and FSM entries are not resolved in merges.
 - `LayerSet` is copied for each FSM read and each image of a copied key, and a read at an old LSN visits each later layer. Both take time in proportion to the covered layers.
