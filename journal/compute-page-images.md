@@ -3,6 +3,20 @@
 **Problem.** An update of 47,000 scattered rows wrote 223 MB of WAL with images and 5 MB without. It ran at 0.2 times the speed of stock PostgreSQL with a synchronous standby, and at 1.6 to 2.4 times without them:
 the images saturated the cluster's CPUs. `wal_compression = lz4` gave 0.41. They had been turned on because [a stock standby returned wrong rows](bugs/bug-torn-page-on-stock-standby.md), and as evidence against replay bugs.
 
+## Result
+
+`python3 -m bench.compute_speed`, PostgreSQL 18, on 4 CPUs of a loaded machine, so only the bytes are reliable. The first column is from an earlier hour, and has cached temporary files and the larger ring.
+
+| `--workload statements --scale 10` | With images | Without | Stock with a standby |
+|---|---|---|---|
+| Scattered update: WAL, MB | 100.7 | 1.8 | 100.7 |
+| The same, s | 0.89; 1.02; 0.82 | 0.12; 0.14 | 0.43; 0.59 |
+| `VACUUM` after a restart: WAL, MB | 137.9 | 2.2 | 137.9 |
+| The same, s | 0.93; 2.56; 1.58 | 0.50; 0.60 | 0.41; 0.67 |
+
+The second column also has [hints](compute-page-patches.md), which affect `VACUUM` but not the update, whose table has been vacuumed. Single runs of 3 s with `--workload transactions --scale 15`, in the same order of columns, gave
+1,115, 1,731 and 949 transactions a second for `tpcb-like` with 32 clients, and 449, 275 and 183 with one. That is too noisy for a ratio.
+
 ## Stock servers
 
 Every stock server that replays a compute's WAL descends from a base backup, and PostgreSQL forces images during one. So it suffices that images are on when a backup ends, and stay on while any descendant can still get the next byte.
