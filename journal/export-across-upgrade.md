@@ -1,4 +1,4 @@
-# One export differed across an upgrade, and 556 further runs did not
+# One export differed across an upgrade, and 673 further runs did not
 
 **Not explained, and not reproduced.** It stays among the [suspected bugs](suspected-bugs.md).
 
@@ -32,6 +32,7 @@ with the first export of that LSN from the same recording. The second comparison
 |---|---|---|---|---|
 | 0.4.0 | 512 | 45 | 0 | 0 |
 | The first commits of version 9 | 44 | 10 | 0 | 0 |
+| A later build of version 9 | 117 | 12 | 0 | 0 |
 
 Each run drew its conditions at random. The counts are of the first row:
 

@@ -7,7 +7,7 @@ The rows come from a review of the project's documents at release 0.3.0, by a mo
 
 | What happens | Evidence | Source |
 |---|---|---|
-| `export` gave different files before and after an upgrade from 0.3.0. It did not recur in 556 runs against stock recovery. | seen once | [journal/export-across-upgrade.md](export-across-upgrade.md) |
+| `export` gave different files before and after an upgrade from 0.3.0. It did not recur in 673 runs against stock recovery. | seen once | [journal/export-across-upgrade.md](export-across-upgrade.md) |
 | A long tail whose shard cannot flush has the archive as its only copy, because followers keep no unflushed tail. Damage after its read-back loses acknowledged records that no layer has. | by reading | journal/independent-tests.md (Leads) |
 | `node wait` may return before the controller has noticed a replaced disk. An operator who then replaces the next disk leaves a log with one copy. It did not show in 27 and in 15 replacements. | by reading | journal/independent-tests.md (Leads), journal/independent-test-of-core-2.md, journal/independent-test-of-operations-2.md |
 | Two servers that were stopped across the activation did not detect a rollback, but their log stopped. | seen once | journal/independent-test-of-core-2.md |
