@@ -39,6 +39,8 @@ In the simulator, from `append_admission_test.cc`. The earlier figures follow fr
 
 `CommitTracker` has the commit rule without I/O. It asserts, for each voter, that the durable index is at most the synced index, and that at most the leader's last index.
 
+This change was not timed by itself. The rows "One loop" of [stream-loop.md](stream-loop.md#times) include it.
+
 ## What is left
 
 The presence of writers is still spread over `leader_compute_files.cc` and `leader_marked_writer.cc`. The waiting memory is not yet part of the worker's `MemoryAccount`.

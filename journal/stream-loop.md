@@ -1,0 +1,93 @@
+# A second event loop for routing and streams
+
+**Built, measured and not adopted.** It halves the commit latency of the main job, but raises the splitting shard's read p99 from about 2 ms to 4 to 12, and that is the figure that matters most.
+The code and the tests that this entry names are in the history, in the commits up to e03707b9. [fixed-delegation.md](fixed-delegation.md) is part of them.
+
+## Problem
+
+At 120 MB/s the leader's event loop was 86 to 90% busy, and a commit queued there five times, so it took about 3 ms with or without a disk. The cost was in messages and wake-ups: 12.5 sends of stream frames
+for each append, at 18 us each. At 340 MB/s that loop was blocked for 17% of the time, probably on the thread that routed an entry.
+
+## Options
+
+The figures of the first three are from prototypes, on an idle machine with 32 vCPUs.
+
+| Option | Result |
+|---|---|
+| One thread only writes the frames, which the commit loop still cuts and queues | The commit p50 fell from 3.5 to 1.4 ms, together with two other changes, but the read p99 rose from 1.4 to 6.1 ms. Each frame still passed through the commit loop. Rejected |
+| The commit loop also validates and replicates, to save wake-ups | 2.5 times slower |
+| Followers send all streams | Commit p50 2.21 against 2.85 ms, and read p99 1.7 against 1.0 |
+| A stream loop with a port of its own | Not built. Operators would have to open more ports, and shards of version 8 would need the whole former mechanism beside it |
+| **A stream loop to which a connection moves** | Built. The protocol is unchanged |
+
+## Design
+
+A connection moves with its first subscription: descriptor, TLS session, and unread and unsent frames. The commit loop keeps its `RpcChannel`, and still handles every incoming frame, which the stream loop forwards.
+That costs the rare requests of a shard two more hops. In return the stream loop sees subscriptions, appends and commits in one order, and all races between them are those that one loop already had.
+The alternative, to answer subscriptions on the stream loop, needs a copy of each log's map there, and a second ordering between a subscription and its cancellation.
+
+The events of one callback are posted together. So a subscription's response always precedes its first frame, and a batch of commits costs one wake-up.
+
+Two things had relied on the single loop:
+
+- **A catch-up went live because no commit could come between its last read and its end.** A read now takes a round trip to the commit loop, which a busy log's commits overtake. So the stream loop keeps the last
+  MiB of committed entries while a log has a catch-up.
+- **The commit loop blocked when routing fell behind,** which bounded the memory. It now omits events beyond 64 MiB of backlog, and the subscribers catch up.
+
+`LaggingSubscribersShareOnePass` found a third: subscriptions of one packet can reach the stream loop in separate batches, and the first cursor then read two entries before it saw those behind it. It now looks again before its read.
+
+Only an entry of 512 KiB or more is still routed on the thread pool, and only the stream loop can wait for that.
+
+## Counts
+
+In the simulator (`append_cost_test.cc`): 90 KB every 750 us, eight shards on eight workers, and reads at each acknowledged LSN. The former loop did the work of both columns, apart from the hand-over.
+
+| For each append | Commit loop | Stream loop |
+|---|---|---|
+| Sends | 4.4 | 8.0 |
+| Bytes sent for each byte of log | 2.01 | 0.99 |
+| Wake-ups | 8.6 | 2.3 |
+| Callbacks | 33 | 11 |
+
+With the stream loop stopped, 1,000 appends commit at their full rate, and the shards continue at a follower.
+
+## Times
+
+`main_journal_disk.toml` with `--seed 90417 --duration 16`, three alternating runs on an idle VM with 32 AMD EPYC vCPUs and 0.05 to 0.8 cores of steal. All held 120 MB/s, and no read failed or was wrong.
+Times are in ms. The floors' p99 was 0.39 to 0.54 for reads and 0.8 to 1.3 for commits.
+
+| | Commit p50 | Commit p99 | Read p99 | Splitting shard's p99 | `append_to_read` p99 | Log servers' cores |
+|---|---|---|---|---|---|---|
+| One loop | 4.3; 4.5; 5.1 | 17; 9.3; 24 | 2.7; 1.8; 1.5 | 1.7; 2.4; 1.8 | 18; 10; 24 | 3.8 to 4.7 |
+| A stream loop that routes and writes on the pool, as the one loop did | 2.1; 2.2; 3.3 | 9.9; 8.1; 11 | 4.3; 3.2; 5.7 | 6.1; 5.1; 8.2 | 12; 9.6; 15 | 5.2 to 5.7 |
+| A stream loop that does both itself | 1.9; 2.2; 2.0 | 5.9; 6.7; 5.8 | 2.7; 3.6; 1.9 | 3.8; 6.3; 5.4 | 7.5; 8.3; 6.7 | 5.0 to 5.2 |
+
+The commits of `whole_log.toml` only measured the disk that all its nodes share, with p50s from 2.7 ms to 5 s in no order of the variants.
+
+**My first wrong guess** was that the read p99 would hold once no frame passes through the commit loop. It rose as in the rejected prototype, although the time from an append to its read fell by half or more.
+
+**My second** was the reason. The single loop had written each frame before the acknowledgement, so I took the rise for stalls of the stream that had earlier counted as commit latency. I made the reply to an append wait,
+for at most 8 ms, if the stream loop had not routed its entry. That did not help, and neither did moving the secondaries' streams to a follower. A second series of three alternating runs, with 0.05 to 0.7 cores of steal:
+
+| | Commit p50 | Commit p99 | Read p99 | Splitting shard's p99 | The same before the split | `append_to_read` p99 |
+|---|---|---|---|---|---|---|
+| One loop | 4.5; 4.4; 4.4 | 14; 11; 11 | 2.1; 1.3; 1.2 | 2.2; 1.8; 1.4 | 1.7; 1.4; 1.3 | 15; 12; 11 |
+| The third variant above, with the fixed delegation | 2.2; 1.8; 1.9 | 7.9; 5.1; 6.7 | 6.1; 2.8; 5.2 | 8.0; 4.8; 8.1 | 4.5; 1.8; 2.7 | 12; 6.8; 9.9 |
+| The same, and the reply waits | 2.0; 2.2; 2.2 | 8.0; 8.3; 8.8 | 5.0; 6.1; 5.4 | 11; 12; 7.2 | 2.3; 4.7; 4.9 | 12; 12; 12 |
+
+| The same runs | p99 of the generator's own send delay | p99 of the concurrent floor of reads | Log servers' cores | Steal, cores |
+|---|---|---|---|---|
+| One loop | 0.52; 0.36; 0.34 | 2.2; 1.7; 1.8 | 4.4; 3.8; 3.8 | 0.17; 0.10; 0.05 |
+| With the fixed delegation | 1.8; 0.75; 1.3 | 2.8; 2.1; 3.0 | 6.1; 6.2; 6.1 | 0.68; 0.06; 0.16 |
+| And the reply waits | 1.6; 2.2; 2.1 | 3.0; 3.0; 3.1 | 5.9; 6.0; 6.1 | 0.19; 0.44; 0.36 |
+
+## What is left
+
+**The cause is not known.** The generator's own delay rose two to six times, and the floor by half, although neither uses the stream loop. The read p99 follows that delay from run to run.
+So I suspect the CPUs of the one machine: each stream loop polls and [reserves a CPU](thread-placement.md), which a shard worker or a generator thread then lacks. That is untested. The next trials:
+
+1. A stream loop that neither polls nor reserves a CPU.
+2. The trace of the slowest reads, which separates the wait for the LSN from the wait for a CPU.
+3. Separate machines, where log servers, shard servers and the generator share no CPU.
+
+The stream loop sends once to each worker of a shard server, and not once to each server. Catch-ups still read and verify their entries on the commit loop.
