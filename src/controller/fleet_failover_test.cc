@@ -1,6 +1,8 @@
 // The order and the amount of the controller's repairs in a fleet of mocks, most of whose databases
 // are idle. The active databases are the newest, idle ones do background work, healthy servers
 // pause briefly, and etcd is slow. See journal/repair-order.md.
+#include <ranges>
+
 #include "base/metrics.h"
 #include "controller/testing/fleet_fixture.h"
 
@@ -238,6 +240,61 @@ TEST_F(FleetFailoverTest, IdleDatabasesAreRepairedAt200PerSecondAfterAMinute) {
   simulator_.run_for(10s);
   ASSERT_TRUE(is_controller_active("c2"));
   EXPECT_EQ(count_repairs(), repair_count);
+}
+
+// The repairs of idle databases are deferred for the paused shard servers, and all log servers are
+// up.
+class DeferredShardTest : public FleetFailoverTest {
+ protected:
+  DeferredShardTest() {
+    start_load(2000, 100, 20ms);
+    for (MockServer& mock : mocks_ | std::views::drop(kLogServerCount) | std::views::take(10)) {
+      pause_server(mock);
+    }
+    simulator_.run_for(5s);
+    EXPECT_GT(get_gauge("controller_deferred_repairs", "").Value(), 1000);
+  }
+};
+
+TEST_F(DeferredShardTest, LostLogDiskIsReplaced) {
+  const auto count_members = [&](const std::string& disk_uuid) {
+    return std::ranges::count_if(routes_, [&](const DatabaseRoute& route) {
+      return std::ranges::count(route.log.members, disk_uuid, &LogMember::disk_uuid) != 0;
+    });
+  };
+  const LogMember member = routes_[1].log.members.front();
+  EXPECT_GT(count_members(member.disk_uuid), 100);
+  std::next(mocks_.begin(), std::stoi(member.location.node_name.substr(1)))->restart("/empty");
+  simulator_.run_for(5s);
+  EXPECT_EQ(count_members(member.disk_uuid), 0);
+}
+
+TEST_F(DeferredShardTest, RestartedLeaderIsReplaced) {
+  const auto count_logs = [&, incarnation = read_summary("l0").incarnation] {
+    return std::ranges::count_if(routes_, [&](const DatabaseRoute& route) {
+      return route.log.leader_name == "l0" && route.log.leader_incarnation == incarnation;
+    });
+  };
+  EXPECT_GT(count_logs(), 30);
+  mocks_.front().restart("/data");
+  simulator_.run_for(5s);
+  EXPECT_EQ(count_logs(), 0);
+}
+
+TEST_F(DeferredShardTest, StoppingLogServerHandsOverAllLogs) {
+  EXPECT_SUCCESS(call_controller(ChangeServerRequest{"l0", ServerAction::kHandOver}));
+  EXPECT_EQ(read_summary("l0").leader_count, 0);
+}
+
+TEST_F(DeferredShardTest, DrainReplacesAllMembersOfLogServer) {
+  EXPECT_SUCCESS(call_controller(ChangeServerRequest{"l0", ServerAction::kDrain}));
+  simulator_.run_for(5s);
+  const auto has_member = [](const DatabaseRoute& route) {
+    return std::ranges::any_of(route.log.members, [](const LogMember& member) {
+      return member.location.node_name == "l0";
+    });
+  };
+  EXPECT_EQ(std::ranges::count_if(routes_, has_member), 0);
 }
 
 TEST_F(FleetFailoverTest, BriefSuspicionOfShardServerCausesNoExamination) {

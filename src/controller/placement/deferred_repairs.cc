@@ -1,6 +1,7 @@
 #include "controller/placement/deferred_repairs.h"
 
 #include "base/metrics.h"
+#include "controller/placement/placement_repair.h"
 
 namespace pagestore {
 namespace {
@@ -16,6 +17,22 @@ bool is_changing(const DatabaseRecord& database) {
          database.merge || std::ranges::any_of(database.shards, [](const ShardRecord& shard) {
            return shard.replicas.size() > 1 || shard.is_changing_workers();
          });
+}
+
+bool needs_member_replacement(const TermContext& context, const LogRecord& log) {
+  return std::ranges::any_of(log.members, [&](const LogMemberRecord& member) {
+    const std::string& name = member.worker.node_name;
+    return is_disk_lost(context.catalog, member) ||
+           context.monitor.get_health(name) == ServerHealth::kLost ||
+           context.catalog.find_server(name)->record.is_draining;
+  });
+}
+
+// Returns false if the process that was appointed has ended, is stopping or does not answer.
+bool has_running_leader(const TermContext& context, const LogRecord& log) {
+  const CatalogServer* server = context.catalog.find_server(log.leader_name);
+  return server != nullptr && server->record.node.incarnation == log.leader_incarnation &&
+         context.monitor.get_health(log.leader_name) <= ServerHealth::kUnknown;
 }
 
 }  // namespace
@@ -57,7 +74,10 @@ bool DeferredRepairs::try_defer(const DatabaseRecord& database) {
   if (affected_count_ <= context_.options.max_prompt_repair_count || is_changing(database)) {
     return false;
   }
+  // The return of a server would not repair these faults, and each reduces the log's redundancy.
+  if (needs_member_replacement(context_, database.log)) return false;
   auto server = servers_.find(database.log.leader_name);
+  if (server == servers_.end() && !has_running_leader(context_, database.log)) return false;
   for (const ShardRecord& shard : database.shards) {
     if (server == servers_.end()) server = servers_.find(shard.replicas.front().node_name);
   }

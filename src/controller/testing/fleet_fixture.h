@@ -12,9 +12,16 @@ namespace pagestore {
 // A server with one worker, which records its routes and answers the controller.
 class MockServer {
  public:
-  MockServer(SimulatedNode& node, NodeRole role, std::string zone) : node_(node) {
-    tasks_.spawn(
-        start({node.get_name(), role, std::move(zone), "/data", {node.get_name() + ":1"}}));
+  MockServer(SimulatedNode& node, NodeRole role, std::string zone)
+      : node_(node),
+        registration_{node.get_name(), role, std::move(zone), "/data", {node.get_name() + ":1"}} {
+    tasks_.spawn(start());
+  }
+
+  // Registers a new incarnation. Another data_directory than "/data" is an empty disk.
+  void restart(std::string data_directory) {
+    registration_.data_directory = std::move(data_directory);
+    tasks_.spawn(register_incarnation());
   }
 
   [[nodiscard]] SimulatedNode& get_node() { return node_; }
@@ -36,12 +43,15 @@ class MockServer {
     co_return response;
   }
 
-  Task<> start(NodeRegistration registration) {
-    const NodeIdentity identity =
-        *co_await register_node(node_.get_runtime(), node_.get_metadata_store(), registration);
-    CHECK(endpoint_->listen(registration.worker_addresses.front()));
-    endpoint_->handle_request<PingRequest>(tasks_, [this, identity](const PingRequest& request,
-                                                                    const auto&) {
+  Task<> register_incarnation() {
+    identity_ =
+        *co_await register_node(node_.get_runtime(), node_.get_metadata_store(), registration_);
+  }
+
+  Task<> start() {
+    co_await register_incarnation();
+    CHECK(endpoint_->listen(registration_.worker_addresses.front()));
+    endpoint_->handle_request<PingRequest>(tasks_, [this](const PingRequest& request, const auto&) {
       const TimePoint now = node_.get_runtime().get_time();
       if (now >= sample_time_ + 1s) {
         sample_time_ = now;
@@ -49,8 +59,8 @@ class MockServer {
         shards_ = list_shards();
       }
       return reply_with(PingRequest::Response{
-          .node_name = identity.name,
-          .incarnation = identity.incarnation,
+          .node_name = identity_.name,
+          .incarnation = identity_.incarnation,
           .logs = list_logs(),
           .shards = *request.known_sample_number == sample_number_ ? std::vector<ShardActivity>()
                                                                    : shards_,
@@ -75,6 +85,8 @@ class MockServer {
   }
 
   SimulatedNode& node_;
+  NodeRegistration registration_;
+  NodeIdentity identity_;
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(node_.get_runtime());
   std::map<DatabaseId, uint64_t> revisions_;
   TimePoint sample_time_;
