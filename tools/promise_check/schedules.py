@@ -1465,6 +1465,15 @@ PROFILES["upgrade"] = DEFAULT_PROFILE | {
     "families": LIGHT_FAMILIES,
     "databases": [make_database("alpha", log_mb_per_s=1.5, branch_seconds=30)],
 }
+# From 4 MB/s, a log delegates streams and uploads to a follower, which can be of the other release.
+PROFILES["busy_upgrade"] = PROFILES["upgrade"] | {
+    "uses_s3": True,
+    "checks_planted_events": True,
+    "faults": PROFILES["upgrade"]["faults"] + STORE_FAULTS,
+    "databases": [
+        make_database(name, log_mb_per_s=8, read_interval_factor=0.2) for name in ("alpha", "beta")
+    ],
+}
 PROFILES["etcd_tls"] = PROFILES["etcd_authentication"] | {
     "has_etcd_tls": True,
     "fault_seconds": [0, 1, 3, 6],
