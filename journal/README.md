@@ -30,6 +30,8 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [What the allocator's extent hooks gain](extent-hooks.md)
 - [The commit tail of the main job, and three suspected regressions](commit-tail.md)
 - [Figures of earlier code](earlier-figures.md)
+- [Benchmarks that show the cost of S3, of links and of each stage of a commit](benchmark-tools.md)
+- [The main job and the fleet at full size, on separate machines: the starting point](separate-machines.md)
 
 ## The log
 
@@ -49,6 +51,9 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [When a command fences the current writer](writer-fencing.md)
 - [A source is deleted only after its replacement has been read back](read-back.md)
 - [The read-back of the archive slowed commits on a shared disk](read-back-on-one-disk.md)
+- [One owner for the admission of appends](append-admission.md)
+- [A follower relieves a busy log by a fixed rule](fixed-delegation.md)
+- [A second event loop for routing and streams](stream-loop.md)
 
 ## Shards, splits and merges
 
@@ -81,6 +86,13 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Long runs on data larger than memory](long-run-collapse.md)
 - [Failed reads on data larger than memory](larger-than-memory-overload.md)
 - [The pace of the cache's builds](build-pacing.md)
+- [Index leaves in memory](packed-index-leaves.md)
+- [Summary layers in place of the newest-version cache](summary-layers.md)
+
+## The object store
+
+- [Confirming uploads together](confirming-uploads-together.md)
+- [Transfers to and from an object store with latency](transfers.md)
 
 ## Overload
 
@@ -89,6 +101,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Fairness between databases](fairness.md)
 - [Slow databases](slow-databases.md)
 - [Deadlines, probes and a retry budget in the clients](client-deadlines.md)
+- [One scheduler for a device, an object store or a link](io-scheduler.md)
 
 ## Failover and placement
 
@@ -101,6 +114,8 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Ingest while etcd or the object store is down](outages.md)
 - [Batching the calls to etcd](etcd-batching.md)
 - [Restarts of shard servers under load](rolling-restarts.md)
+- [Repairing the databases that are in use first](repair-order.md)
+- [Bounding the replays of a shard worker](replay-admission.md)
 
 ## Integrity and recovery
 
@@ -115,6 +130,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Proving that nodes share one object store](store-identity.md)
 - [Erasing a deleted database from the disks of the nodes](erasure.md)
 - [How the 35 known losses and wrong answers ended](ended-losses.md)
+- [One export differed across an upgrade, and 673 further runs did not](export-across-upgrade.md)
 
 ## PostgreSQL: WAL, redo, import and restore
 
@@ -145,6 +161,11 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [ALTER SYSTEM and replication slots](compute-saved-files.md)
 - [Cold scans and bulk loads of a compute](compute-speed.md)
 - [Independent test of the compute](compute-independent-test.md)
+- [Full-page images only while something needs them](compute-page-images.md)
+- [Hint bits and command IDs without a residual](compute-page-patches.md)
+- [Temporary files in the kernel's cache, and VACUUM's ring](compute-temporary-files.md)
+- [Readers of older WAL share a cache](compute-wal-readers.md)
+- [Unlogged relations across a clean stop](unlogged-relations.md)
 
 ## Operation, clients and upgrades
 
@@ -159,6 +180,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Temporary S3 credentials, versioned buckets and etcd users](cloud-access.md)
 - [Usage and limits of tenants](tenants.md)
 - [The layout of the manual](manual-layout.md)
+- [Version 9, and the clusters of earlier releases](version-9.md)
 
 ## Testing
 
@@ -190,3 +212,5 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Bugs of 0.2.0 in the records of unreleased work](unreleased-work.md)
 - [Gaps between the brief, the manual and the product](gaps-and-contradictions.md)
 - [Sanitizers in CI, and a program without planted defects](sanitizers.md)
+- [Independent test of the compute, the follower and the mount](independent-test-of-connectors.md)
+- [Independent test of deferred repairs and of append admission](independent-test-of-deferred-repairs.md)

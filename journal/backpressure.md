@@ -59,3 +59,8 @@ other changes, among them catch-up on the thread pool and those of [leader-threa
 The remaining catch-up is probably due to the reserve of 8 MiB, which is less than the 24 MiB that may
 already be on their way when the buffer fills. With four servers of 512 MiB and two workers each,
 catch-up fell from 2.1 GB to none, but the writer was never throttled in that run.
+
+## Open: the report of a slow new primary can expire
+
+A new primary reports its progress only every 256 KiB. If that takes longer than a report applies, the leader accepts its lag anew, and its reads wait a second longer.
+`FailoverTest.NewPrimaryThatIsSlowerThanLogPacesWriterBeforeReadsTimeOut` shows it in 3 of 8 shifted traces. Commit 91f16e1b reports each step, and failed in none of 12, but was tested only together with the [stream loop](stream-loop.md).

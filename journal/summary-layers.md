@@ -68,7 +68,7 @@ against that window without delaying them, and deletes the pacer of merges.
 
 **Neither holds 60 MB/s,** and commits wait for seconds behind the slowed writer. The scheduler does not harm the job in memory, whose differences follow the floor's. On large data it
 is worse in two of three pairs, and has more blocks a miss. Probably merges get only the background class's sixteenth while misses fill the window, which makes misses dearer still.
-So the pacer stays. The next attempt should give a merge that reads have paid for a higher class.
+So the pacer stays; commit e6fda0dc has the variant. The next attempt should give a merge that reads have paid for a higher class.
 
 ## Bugs that the storage model found
 

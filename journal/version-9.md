@@ -22,6 +22,8 @@ An operator who starts one new node beside running nodes of 0.3.0 would exclude 
 - The active controller of every release renews its term in etcd four times a second. So the node reads the term, waits 2 s, and excludes the earlier programs on the condition that the term is unchanged.
   It refuses to start otherwise. This costs 2 s once. A cluster whose controllers alone are stopped passes the check.
 
+`has_predecessor`, by which a compute waits for one without a server record, stays: computes of 0.4.0 read that field.
+
 ## A wrong guess
 
 The first version read the version record twice more at every start. That changes nothing in production, but 17 scripted simulations failed: they expect database ID 1, and a creation that

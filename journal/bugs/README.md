@@ -682,6 +682,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A decommissioned controller kept the status page degraded](bug-stopped-controller-cannot-be-removed.md)
 - [A primary that cannot flush falls behind if no other server can take over](bug-unflushable-primary-falls-behind.md)
 - [A warm replica ignored its primary's hot pages for a second](bug-warm-replica-pauses-after-empty-round.md)
+- [A shard server that was down delayed the repair of idle databases' logs](bug-deferred-repair-leaves-log-degraded.md)
 
 ## Reads and layers
 
