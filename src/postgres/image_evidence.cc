@@ -110,6 +110,7 @@ bool contradicts_primary_page(const PageKey& key, Page page, Page primary_page) 
   const std::optional<uint8_t> manager = find_page_manager(primary_page);
   // Redo rebuilds a metapage, also the fields that its record lacks and the primary leaves alone.
   if (!manager || (*manager == kBtreeId && key.block == 0)) return false;
+  if (*manager == kHeapId) align_tuple_storage(page, primary_page);
   mask_primary_page(*manager, key, page);
   mask_primary_page(*manager, key, primary_page);
   return page != primary_page;

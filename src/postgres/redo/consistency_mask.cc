@@ -163,6 +163,14 @@ void mask_primary_page(uint8_t resource_manager, const PageKey& key, Page& page)
   }
 }
 
+void align_tuple_storage(Page& page, Page& primary_page) {
+  if (PageView(page).get_upper() > PageView(primary_page).get_upper() &&
+      has_unreferenced_storage(PageView(primary_page))) {
+    PageView(primary_page).repair_fragmentation();
+    PageView(page).repair_fragmentation();
+  }
+}
+
 Status compare_with_image(const BlockChange& change, uint8_t resource_manager, const Page& page) {
   const auto make_failure = [&](std::string_view cause, ErrorReason reason = ErrorReason::kNone) {
     return make_error(
@@ -176,13 +184,7 @@ Status compare_with_image(const BlockChange& change, uint8_t resource_manager, c
   }
   Page actual = page;
   const bool is_heap = resource_manager == kHeapId || resource_manager == kHeap2Id;
-  // pg_surgery removes a tuple without freeing its storage. Redo of the first insertion into the
-  // emptied page initializes it, so the tuples have other offsets until the next prune.
-  if (is_heap && PageView(actual).get_upper() > PageView(expected).get_upper() &&
-      has_unreferenced_storage(PageView(expected))) {
-    PageView(expected).repair_fragmentation();
-    PageView(actual).repair_fragmentation();
-  }
+  if (is_heap) align_tuple_storage(actual, expected);
   const auto count_free_bytes = [](PageView view) { return view.get_upper() - view.get_lower(); };
   const bool has_wrong_free_space =
       is_heap && count_free_bytes(PageView(actual)) != count_free_bytes(PageView(expected));

@@ -16,6 +16,11 @@ constexpr std::string_view kWrongFreeSpaceText = "has_wrong_free_space=true";
 // page content.
 void mask_primary_page(uint8_t resource_manager, const PageKey& key, Page& page);
 
+// pg_surgery removes a tuple without freeing its storage. Redo of the first insertion into the
+// emptied page initializes it, so the tuples have other offsets until the next prune. Compacts both
+// heap pages in that case. Call it before mask_primary_page.
+void align_tuple_storage(Page& page, Page& primary_page);
+
 // Returns true if change has a wal_consistency_checking image.
 [[nodiscard]] inline bool has_verification_image(const BlockChange& change) {
   return !change.block.image.bytes.empty() && !change.block.image.is_applied;
