@@ -107,7 +107,11 @@ def test_wrong_page_is_found_without_memory_pressure_and_leaves_its_quarantine(
     if exit_name == "clean_stop":
         compute.stop()
     else:
-        explain = "EXPLAIN (ANALYZE, WAL, FORMAT JSON) SELECT FROM account FOR UPDATE"
+        # One row of each page, because the hook would also damage a record after the page's image.
+        explain = (
+            "EXPLAIN (ANALYZE, WAL, FORMAT JSON) "
+            "SELECT FROM account WHERE (ctid::text::point)[1] = 1 FOR UPDATE"
+        )
         wait_until(
             lambda: compute.run_sql("CHECKPOINT", explain)[0][0][0]["Plan"]["WAL FPI"] >= 2000 / 7,
             "each page has an image",
