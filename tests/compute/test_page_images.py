@@ -1,5 +1,6 @@
 """A compute logs full-page images only while something needs them."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -8,6 +9,7 @@ from tests.compute.test_large_records import receive_wal
 from tests.compute.test_released_log import emit_messages
 from tests.compute.test_replica import wait_for_replay
 from tests.compute.test_wal_serve import format_conninfo, password_path, start_wal_server
+from tests.support import postgres
 from tests.support.cluster import wait_until
 
 __all__ = ["password_path", "start_wal_server"]
@@ -72,6 +74,17 @@ def test_copy_of_the_files_waits_until_images_are_enabled(compute):
         assert session.run_sql(statement)[0][0][0]["Plan"]["WAL FPI"] > 0
 
 
+def test_copy_of_the_files_does_not_disable_images_on_a_stock_server(compute, scratch_directory):
+    """A tool can copy the settings before any file that enables images."""
+    copy_directory = scratch_directory / "copy"
+    shutil.copytree(compute.mount_point / "pg_stat_tmp", copy_directory / "pg_stat_tmp")
+    shutil.copy(compute.mount_point / "postgresql.conf", copy_directory)
+    postgres.grant_to_server_user(copy_directory)
+    assert compute.run_sql("show full_page_writes") == [("off",)]
+    output, _ = postgres.run_program("postgres", "-C", "full_page_writes", "-D", copy_directory)
+    assert output == "on\n"
+
+
 @pytest.mark.parametrize("source", ["compute", "wal serve"])
 def test_archive_enables_images(compute, start_wal_server, scratch_directory, source):
     conninfo = compute.conninfo if source == "compute" else format_conninfo(start_wal_server())
@@ -90,6 +103,18 @@ def test_backup_of_a_replica_names_the_setting_and_enables_it(compute, start_com
     compute.run_sql("checkpoint")
     wait_for_replay(compute, replica)
     replica.run_client("pg_basebackup", *BACKUP_OPTIONS)
+
+
+def test_reset_of_the_stored_setting_keeps_images_for_backups_of_replicas(compute, start_compute):
+    """The primary learns of such a backup only at a later poll, so the test needs none."""
+    compute.run_sql("alter system set full_page_writes = on", "select pg_reload_conf()")
+    wait_for_setting(compute, "on")
+    compute.run_sql("alter system reset full_page_writes", "alter system set work_mem = '7MB'")
+    compute.run_sql("select pg_reload_conf()")
+    wait_until(lambda: compute.run_sql("show work_mem") == [("7MB",)], "the reload has ended")
+    assert compute.run_sql("show full_page_writes") == [("on",)]
+    compute.kill()
+    assert logs_images(start_compute())
 
 
 def test_unknown_writer_can_have_had_clients(cluster, compute, start_compute):

@@ -303,8 +303,13 @@ Task<Reply<std::vector<fuse::DirectoryEntry>>> DataDirectory::list_directory(Nod
   }
   std::vector<fuse::DirectoryEntry> entries;
   entries.reserve(directory.children.size());
-  for (const auto& [name, node] : directory.children)
-    entries.push_back({name, node->id, node->mode});
+  for (const auto& [name, node] : directory.children) {
+    // A stock server would apply a copy of these, such as full_page_writes = off.
+    if (node->path != kDefaultSettingsPath && node->path != kPageImageSettingPath &&
+        node->path != kSizeLimitSettingPath) {
+      entries.push_back({name, node->id, node->mode});
+    }
+  }
   // A copy of the directory then has its unlogged files marked from their first write. A comparison
   // could replace their pages with the outdated ones that the store copies.
   std::ranges::partition(

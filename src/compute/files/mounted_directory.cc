@@ -64,11 +64,6 @@ void include_generated_settings(std::vector<StartupFile>& files) {
                   kDefaultSettingsPath, text, kPageImageSettingPath, kSizeLimitSettingPath)));
 }
 
-bool sets_page_images(std::string_view settings) {
-  return std::ranges::count(postgres::parse_configuration_lines(settings), "full_page_writes",
-                            &postgres::ConfigurationLine::name) != 0;
-}
-
 }  // namespace
 
 MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFiles& files,

@@ -5,6 +5,7 @@
 #include "compute/files/path_rules.h"
 #include "compute/images/process_title.h"
 #include "compute/postgres_command.h"
+#include "postgres/state/configuration_line.h"
 #include "wal_server/log_reader.h"
 
 namespace pagestore::compute {
@@ -17,6 +18,11 @@ constexpr Duration kMaxPollInterval = kRetentionLeaseDuration / 2;
 constexpr Duration kMaxPollDistance = kRetentionLeaseDuration * 3 / 4;
 
 }  // namespace
+
+bool sets_page_images(std::string_view settings) {
+  return std::ranges::count(postgres::parse_configuration_lines(settings), "full_page_writes",
+                            &postgres::ConfigurationLine::name) != 0;
+}
 
 // A client can have connected to `wal serve` while no compute was running.
 PageImagePolicy::PageImagePolicy(const ComputeContext& context, const ServerWal& wal,
@@ -76,6 +82,13 @@ Task<Status> PageImagePolicy::record_client() {
   co_return co_await save_need();
 }
 
+// ALTER SYSTEM permits a base backup of a replica, and can be reset before a poll sees its lease.
+bool PageImagePolicy::has_stored_setting() const {
+  return std::ranges::any_of(saved_files_.get_files(), [](const ComputeFiles::File& file) {
+    return file.path == kAutomaticSettingsPath && sets_page_images(file.content);
+  });
+}
+
 Task<Reply<>> PageImagePolicy::record_open(const Node& node, int flags, pid_t caller_id) {
   if (missing_reload_count_ > 0 && node.path == kPageImageSettingPath &&
       read_process_kind(caller_id) == ProcessKind::kCheckpointer) {
@@ -83,7 +96,8 @@ Task<Reply<>> PageImagePolicy::record_open(const Node& node, int flags, pid_t ca
     reloaded_.notify_all();
   }
   const StockClients::Activity activity = clients_.record_open(node, flags, caller_id);
-  if (activity == StockClients::Activity::kNone) co_return {};
+  const bool loads_stored_setting = node.path == kPageImageSettingPath && has_stored_setting();
+  if (activity == StockClients::Activity::kNone && !loads_stored_setting) co_return {};
   if (!co_await record_client()) co_return ErrorReply(std::errc::io_error);
   // PostgreSQL forces images until the end of a backup, so the WAL has no range without them.
   if (activity == StockClients::Activity::kBackup) co_return co_await wait_for_images();
@@ -130,7 +144,8 @@ Task<> PageImagePolicy::watch_clients() {
   for (Duration interval = kFirstPollInterval;;
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await sleep_for(scheduler, interval);
-    if (clients_.take_activity() && !co_await record_client()) co_return;
+    const bool has_client = clients_.take_activity() || has_stored_setting();
+    if (has_client && !co_await record_client()) co_return;
     // An idle server that has no clients sends no request.
     const bool is_idle = std::exchange(polled_lsn, wal_.get_read_lsn()) == wal_.get_read_lsn();
     if (is_idle && !client_lsn_ && interval == kMaxPollInterval) continue;

@@ -10,6 +10,9 @@
 
 namespace pagestore::compute {
 
+// Returns true if the configuration text settings has any value of full_page_writes.
+[[nodiscard]] bool sets_page_images(std::string_view settings);
+
 class PageImagePolicy {
  public:
   // on_failure must outlive the object.
@@ -25,6 +28,7 @@ class PageImagePolicy {
   [[nodiscard]] bool take_reload_request();
 
  private:
+  [[nodiscard]] bool has_stored_setting() const;
   void update_setting();
   Task<Status> save_need();
   Task<Status> record_client();
