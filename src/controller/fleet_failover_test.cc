@@ -1,6 +1,8 @@
 // The order and the amount of the controller's repairs in a fleet of mocks, most of whose databases
 // are idle. The active databases are the newest, idle ones do background work, healthy servers
 // pause briefly, and etcd is slow. See journal/repair-order.md.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "base/metrics.h"
@@ -295,6 +297,21 @@ TEST_F(DeferredShardTest, DrainReplacesAllMembersOfLogServer) {
     });
   };
   EXPECT_EQ(std::ranges::count_if(routes_, has_member), 0);
+}
+
+// An open bug: journal/bugs/bug-restart-stops-deferred-logs.md.
+TEST_F(FleetFailoverTest, LogsOfStoppingServerHaveRunningLeaderDuringOutageOfZone) {
+  start_load(2000, 100, 20ms);
+  pause_zone();
+  simulator_.run_for(5s);
+  EXPECT_SUCCESS(call_controller(ChangeServerRequest{"l1", ServerAction::kHandOver}));
+  const bool has_leaderless_log = std::ranges::any_of(routes_, [&](const DatabaseRoute& route) {
+    return is_lost(route.log.leader_name) &&
+           std::ranges::any_of(route.log.members, [](const LogMember& member) {
+             return member.location.node_name == "l1";
+           });
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_leaderless_log), "has_leaderless_log");
 }
 
 TEST_F(FleetFailoverTest, BriefSuspicionOfShardServerCausesNoExamination) {

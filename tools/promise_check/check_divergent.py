@@ -406,7 +406,18 @@ def plant_violations(events: list[JsonObject]) -> list[str]:
         lambda e: "result" in e and not e.get("is_final"),
         result=lambda e: [e["result"][0], 1],
     )
-    plant_event("read", lambda e: e["position"] == "latest", error="LSN_TOO_OLD")
+    # A read within the last chunk can be below the point of a new branch, and outside its window.
+    acknowledged_lsns = {
+        (e["database"], lsn)
+        for e in originals
+        if e["operation"] == "append"
+        for lsn in e.get("result", [])
+    }
+    plant_event(
+        "read",
+        lambda e: e["position"] == "latest" and (e["database"], e["lsn"]) in acknowledged_lsns,
+        error="LSN_TOO_OLD",
+    )
     plant_event("read", error="IO_ERROR")
     next(event for event in events if event["operation"] == "branch" and "result" in event)[
         "result"
