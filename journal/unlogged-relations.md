@@ -47,6 +47,7 @@ It could append those files as a stop does. That was not built, because only `pg
 
 ## What is left
 
+- A stock standby that has replayed the images [fails at its promotion](bugs/bug-saved-stop-fails-stock-promotion.md).
 - Statistics and the free space maps of indexes can go between the two checkpoints, and be valid under the same mark.
 - Saved pages do not count toward `--local-data-mib`, so tables can outgrow it over several starts. Rewriting over 4 GiB more than the quota then replaces the server, which empties them.
 - A replica stores the replayed pages within its quota. Beyond that, it is replaced, and starts at the marked checkpoint.

@@ -139,6 +139,7 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
     if (is_stopping) process_->send_signal(SIGINT);
     co_await update_server_status();
     if (!is_ready_ && accepts_connections_) {
+      CO_RETURN_IF_ERROR(co_await role_->record_readiness());
       is_ready_ = true;
       log_info("server_ready", {{"lsn", start_lsn},
                                 {"writer_epoch", history_.writer_epoch},

@@ -35,13 +35,20 @@ class PrimaryRole final : public Role {
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
     const MoveIn move_in = get_move_in(context_, files, position, writer_->get_initial_cursor());
-    if (move_in == MoveIn::kPending)
+    if (move_in == MoveIn::kPending) {
       CO_RETURN_IF_ERROR(co_await check_source_directory(context_, writer_->get_initial_cursor()));
+    } else if (const std::optional<Lsn> lsn = find_source_checkpoint(files.files)) {
+      CO_RETURN_IF_ERROR(co_await check_source_is_unchanged(context_, *lsn));
+    }
     const bool has_source = move_in != MoveIn::kNone;
     CO_ASSIGN_OR_RETURN(previous_server_, ServerRecord::find_in_files(files));
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
     CO_RETURN_IF_ERROR(co_await saved_files_->adopt_slots(writer_->get_initial_cursor()));
+    if (move_in == MoveIn::kPending && !context_.options.replaces_other_writer) {
+      CO_RETURN_IF_ERROR(co_await saved_files_->save_source_checkpoint(
+          writer_->get_initial_cursor().last_record_lsn));
+    }
     // Only an append shows the predecessor that it has been replaced, so one precedes the restore.
     CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor(), has_source));
     const bool switches_timeline =
@@ -132,6 +139,11 @@ class PrimaryRole final : public Role {
   [[nodiscard]] const Descriptor* find_server_lock() const override {
     CHECK(server_lock_.is_open());
     return &server_lock_;
+  }
+
+  Task<Status> record_readiness() override {
+    if (!find_source_checkpoint(saved_files_->get_files())) co_return {};
+    co_return co_await saved_files_->save_source_checkpoint(std::nullopt);
   }
 
   Task<Status> report_mismatches(MountedDirectory& directory) override {

@@ -27,6 +27,8 @@ class Role {
   [[nodiscard]] virtual bool exceeds_size_limit() const { return false; }
   // Is called every few milliseconds. A failure replaces the server.
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
+  // Is called once, when the server accepts connections. A failure replaces the server.
+  virtual Task<Status> record_readiness() { co_return {}; }
   // Is called if the server has exited without a failure, while directory is still mounted.
   virtual Task<Status> report_mismatches(MountedDirectory& /*directory*/) { co_return {}; }
   // Saves what PostgreSQL keeps without WAL, unless the server has crashed. Is called once the

@@ -14,6 +14,7 @@ from tests.oracle.conftest import scratch_directory
 from tests.oracle.sources import DATABASE_NAME, NOTES_QUERY, Sources, insert_note
 from tests.support.cluster import Cluster, wait_until
 from tests.support.compute import Compute
+from tests.support.open_bugs import check_promise, open_bug
 
 __all__ = ["require_fuse", "scratch_directory"]
 
@@ -82,3 +83,43 @@ def test_activation_records_the_source_for_a_recovery(sources, scratch_directory
         pytest.raises(RuntimeError, match="follows a source"),
     ):
         compute.start()
+
+
+def recover_import_before_activation(sources):
+    """Returns the stopped source, which has a commit that the log lacks."""
+    primary = import_stopped_source(sources)
+    archive_logs(sources.cluster, DATABASE_NAME)
+    recover_from_archive(sources.cluster)
+    primary.start()
+    insert_note(primary, "later")
+    primary.stop()
+    return primary
+
+
+def test_source_directory_is_checked_after_a_recovery_before_the_activation(
+    sources, scratch_directory
+):
+    primary = recover_import_before_activation(sources)
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        with pytest.raises(RuntimeError, match="without that server's shutdown checkpoint"):
+            compute.start(primary.get_move_in_option())
+        sources.append_wal(primary.wal_directory)
+        compute.start(primary.get_move_in_option())
+        compute.stop()
+        archive_logs(sources.cluster, DATABASE_NAME)
+        recover_from_archive(sources.cluster)
+        compute.start(primary.get_move_in_option())  # A service keeps its options after the move.
+        assert compute.run_sql(NOTES_QUERY) == [("appended,later",)]
+
+
+@open_bug("bug-recovery-before-activation-forgets-source")
+def test_source_directory_is_required_after_a_recovery_before_the_activation(
+    sources, scratch_directory
+):
+    recover_import_before_activation(sources)
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        try:
+            compute.start()
+        except RuntimeError as error:
+            assert "follows a source" in str(error)  # noqa: PT017
+        check_promise(not compute.is_running(), "the compute lacks the source's last commit")

@@ -142,6 +142,43 @@ def test_compute_needs_the_current_control_file_of_its_own_source(sources, scrat
         assert compute.run_sql(NOTES_QUERY) == [("later",)]
 
 
+def fail_first_start(sources, compute):
+    """Returns the stopped source. The server fails after the compute has left its timeline."""
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    insert_note(primary, "appended")
+    primary.stop()
+    sources.append_wal(primary.wal_directory)
+    settings = {"huge_pages": "on", "shared_memory_type": "sysv"}
+    with pytest.raises(RuntimeError, match="(?s)timeline_started.*huge pages not supported"):
+        compute.start(primary.get_move_in_option(), settings=settings)
+    return primary
+
+
+def test_source_that_has_run_after_a_failed_start_is_refused(sources, scratch_directory):
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        primary = fail_first_start(sources, compute)
+        primary.start()
+        insert_note(primary, "missed")
+        for _ in ("running", "stopped"):
+            compute.log_path.unlink()
+            with pytest.raises(RuntimeError, match="has run since its shutdown checkpoint"):
+                compute.start(primary.get_move_in_option())
+            primary.stop()
+        compute.start("--replace-writer")
+        assert compute.run_sql(NOTES_QUERY) == [("appended",)]
+
+
+def test_source_is_ignored_once_a_server_has_been_ready(sources, scratch_directory):
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        primary = fail_first_start(sources, compute)
+        compute.start(primary.get_move_in_option())
+        compute.kill()
+        primary.start()
+        compute.start(primary.get_move_in_option())
+        assert compute.run_sql(NOTES_QUERY) == [("appended",)]
+
+
 @pytest.mark.parametrize("is_recovered", [False, True])
 def test_branch_that_has_received_wal_needs_its_source(sources, scratch_directory, is_recovered):
     primary = sources.start_primary()

@@ -156,7 +156,8 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
   if (saved_files_ != nullptr) {
     for (const auto& [path, content] : saved_files_->get_files()) {
       if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
-          path != kServerRecordPath && path != kSlotOwnerPath && path != kNoStockClientsPath)
+          path != kServerRecordPath && path != kSlotOwnerPath && path != kNoStockClientsPath &&
+          path != kSourceCheckpointPath)
         files.push_back({path, Buffer::copy_from(to_bytes(content))});
     }
   }

@@ -8,6 +8,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+Result<postgres::ControlFile> read_source_control_file(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(directory / postgres::kControlFilePath));
+  return postgres::parse_control_file(content);
+}
+
 Status check_control_file(const postgres::ControlFile& source, const postgres::WalCursor& log_end,
                           const postgres::Checkpoint& last_checkpoint) {
   if (source.system_identifier != log_end.system_identifier) {
@@ -99,8 +104,11 @@ MoveIn get_move_in(const ComputeContext& context, const ComputeFiles& files,
     return MoveIn::kPending;
   }
   // Every compute since release 0.4.0 has saved its server record.
-  return source == SourceState::kUnrecorded && files.version == 0 ? MoveIn::kUndecided
-                                                                  : MoveIn::kNone;
+  if (source != SourceState::kUnrecorded || files.version != 0) return MoveIn::kNone;
+  // The option states that there is a source, unless it remains from a move-in before a recovery.
+  return context.options.source_directory && !follows_unused_timeline(log_end.timeline)
+             ? MoveIn::kPending
+             : MoveIn::kUndecided;
 }
 
 Task<Status> check_source_directory(const ComputeContext& context, postgres::WalCursor log_end) {
@@ -118,14 +126,28 @@ Task<Status> check_source_directory(const ComputeContext& context, postgres::Wal
   const fs::path directory = *context.options.source_directory;
   CO_ASSIGN_OR_RETURN(const auto control, co_await context.host.read_control(log_end.end_lsn));
   Status status = co_await run_offloaded(context.runtime, [=]() -> Status {
-    ASSIGN_OR_RETURN(const Bytes content, read_whole_file(directory / postgres::kControlFilePath));
-    ASSIGN_OR_RETURN(const postgres::ControlFile source, postgres::parse_control_file(content));
+    ASSIGN_OR_RETURN(const postgres::ControlFile source, read_source_control_file(directory));
     return check_control_file(source, log_end, control.checkpoint);
   });
   if (status) status = co_await check_no_unlogged_data(context, directory, log_end);
   if (status) co_return {};
   co_return wrap_error(status.error(), "database '{}' cannot replace --source-directory={}: {}",
                        name, directory.string(), status.error().message);
+}
+
+Task<Status> check_source_is_unchanged(const ComputeContext& context, Lsn checkpoint_lsn) {
+  if (!context.options.source_directory) co_return {};
+  const fs::path directory = *context.options.source_directory;
+  CO_ASSIGN_OR_RETURN(const postgres::ControlFile source,
+                      co_await run_offloaded(context.runtime,
+                                             std::bind_front(read_source_control_file, directory)));
+  if (source.is_shut_down && source.checkpoint_lsn == checkpoint_lsn) co_return {};
+  co_return make_error(
+      ErrorCode::kConflict,
+      "database '{}' cannot replace --source-directory={}: that server has run since its shutdown "
+      "checkpoint at lsn={}, where an unfinished start of a compute has left its timeline. Import "
+      "it again, or pass --replace-writer instead to lose its later commits",
+      context.database.get_route().name, directory.string(), checkpoint_lsn);
 }
 
 }  // namespace pagestore::compute

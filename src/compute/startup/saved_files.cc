@@ -1,6 +1,7 @@
 #include "compute/startup/saved_files.h"
 
 #include "base/log.h"
+#include "base/parse_number.h"
 #include "base/test_hook.h"
 #include "client/source_record.h"
 #include "compute/archive_mode.h"
@@ -126,6 +127,12 @@ Task<Result<FileList>> read_slot_states(FileTree& tree) {
   co_return files;
 }
 
+std::optional<Lsn> find_source_checkpoint(const FileList& files) {
+  const auto file = std::ranges::find(files, kSourceCheckpointPath, &ComputeFiles::File::path);
+  if (file == files.end()) return std::nullopt;
+  return Lsn{parse_number<uint64_t>(file->content).value_or(0)};
+}
+
 CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path, bool is_replica) {
   if (is_slot_state_path(path)) {
     const bool is_creation = path.ends_with(".tmp/state.tmp");
@@ -201,7 +208,7 @@ Task<Status> SavedFiles::save_changes(FileTree& tree) {
   std::ranges::move(slot_files, std::back_inserter(next.files));
   std::ranges::copy_if(saved_.files, std::back_inserter(next.files), [](const auto& file) {
     return file.path == kIncompleteRecordPath || file.path == kServerRecordPath ||
-           file.path == kNoStockClientsPath;
+           file.path == kNoStockClientsPath || file.path == kSourceCheckpointPath;
   });
   co_return co_await save_next_version(std::move(next));
 }
@@ -224,6 +231,11 @@ Task<Status> SavedFiles::save_server_record(std::optional<ServerRecord> record) 
 Task<Status> SavedFiles::remove_source_marks() {
   CO_RETURN_IF_ERROR(co_await replace_file(kFollowerMarkPath, std::nullopt));
   co_return co_await replace_file(kSourceMarkPath, std::nullopt);
+}
+
+Task<Status> SavedFiles::save_source_checkpoint(std::optional<Lsn> lsn) {
+  return replace_file(kSourceCheckpointPath,
+                      lsn ? std::optional(std::to_string(lsn->value)) : std::nullopt);
 }
 
 Task<Status> SavedFiles::adopt_stock_clients(bool starts_timeline) {

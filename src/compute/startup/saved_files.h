@@ -13,6 +13,11 @@ namespace pagestore::compute {
 
 // Exists while no stock server can replay the log, and has the last writer that has watched that.
 constexpr std::string_view kNoStockClientsPath = "pagestore_no_stock_clients";
+// Exists from the check of a move-in until its first server is ready.
+constexpr std::string_view kSourceCheckpointPath = "pagestore_source_checkpoint";
+
+// Returns the LSN of the source's shutdown checkpoint, from kSourceCheckpointPath.
+[[nodiscard]] std::optional<Lsn> find_source_checkpoint(const FileList& files);
 
 // Returns an empty function unless path is that of a file that a primary saves.
 [[nodiscard]] CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path,
@@ -60,6 +65,8 @@ class SavedFiles {
   // nullopt removes the record.
   Task<Status> save_server_record(std::optional<ServerRecord> record);
   Task<Status> remove_source_marks();
+  // nullopt removes it. See find_source_checkpoint.
+  Task<Status> save_source_checkpoint(std::optional<Lsn> lsn);
 
   // No stock server can follow onto a new timeline. Otherwise, any writer that has not saved their
   // absence, as of an earlier release, can have had such clients. Precedes the first append.
