@@ -214,3 +214,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Sanitizers in CI, and a program without planted defects](sanitizers.md)
 - [Independent test of the compute, the follower and the mount](independent-test-of-connectors.md)
 - [Independent test of deferred repairs and of append admission](independent-test-of-deferred-repairs.md)
+- [Independent test of a compute's page images, hints and command IDs](independent-test-of-page-images-and-hints.md)
+- [Independent test of unlogged relations, move-ins and the new defaults](independent-test-of-safe-defaults.md)
+- [Independent test of summary layers and read-ahead](independent-test-of-summary-layers.md)
+- [Independent test of batched confirmations and S3 transfers](independent-test-of-the-object-store.md)

@@ -95,6 +95,13 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A second compute whose configuration cannot start fences the running one](bug-unusable-configuration-fences-compute.md)
 - [wal serve lacks the start of the current segment](bug-wal-serve-lacks-segment-start.md)
 - [`wal serve` gave a standby a history file without ancestors](bug-wal-serve-sends-false-history.md)
+- [A compute quarantined a healthy page after `pg_surgery`](bug-compute-reports-page-after-pg-surgery.md)
+- [A failed first start ended the check of a move-in](bug-failed-start-ends-move-in-check.md)
+- [A file copy of a compute ran a stock server without full-page images](bug-file-copy-disables-page-images.md)
+- [MinIO keeps the parts of a deleted database's interrupted upload](bug-minio-keeps-parts-of-deleted-database.md)
+- [A primary disabled full-page images that a replica's stock client needed](bug-primary-misses-clients-of-replicas.md)
+- [A recovery before version 9 is active forgets a database's source](bug-recovery-before-activation-forgets-source.md)
+- [A stock standby fails at its promotion after a compute's clean stop](bug-saved-stop-fails-stock-promotion.md)
 
 ## Recovery of metadata
 
@@ -683,6 +690,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A primary that cannot flush falls behind if no other server can take over](bug-unflushable-primary-falls-behind.md)
 - [A warm replica ignored its primary's hot pages for a second](bug-warm-replica-pauses-after-empty-round.md)
 - [A shard server that was down delayed the repair of idle databases' logs](bug-deferred-repair-leaves-log-degraded.md)
+- [The restart of a second log server stops the idle logs whose failover is deferred](bug-restart-stops-deferred-logs.md)
 
 ## Reads and layers
 
@@ -699,6 +707,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [Reads end with `timeout` before their deadline](bug-read-times-out-before-deadline.md)
 - [A log server with an empty disk was ready before it had joined a log](bug-ready-with-empty-disk.md)
 - [One reader whose replies arrive hides the stalled replies of the others](bug-unaffected-reader-hides-stalled-replies.md)
+- [A page stays quarantined although only a summary had its wrong image](bug-quarantine-outlasts-wrong-summary.md)
 
 ## Commands, configuration and others
 

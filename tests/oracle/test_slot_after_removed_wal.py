@@ -33,6 +33,10 @@ def test_follower_of_restored_server_leaves_no_slot(
     database.append()
     lsn = database.get_commit_lsn() if is_at_log_end else earlier_lsn
     with restore_to_lsn(database, lsn, scratch_directory / "restored") as server:
+        # Confirms the source's rules, which admit the follower.
+        (scratch_directory / "restored/pg_hba.unconfirmed.conf").rename(
+            scratch_directory / "restored/pg_hba.conf"
+        )
         server.start()
         expected_error = "has already been removed" if is_at_log_end else "diverged history"
         check_refusal_leaves_no_slot(database, server, expected_error)
