@@ -75,6 +75,10 @@ class LogObserver {
   // left out. The leader calls this before it sends the acknowledgements.
   virtual void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) = 0;
 
+  // The leader awaits this before it acknowledges the committed entry at index, so that a read at
+  // that LSN does not overtake the entry's pieces. Takes at most a few milliseconds.
+  virtual Task<> wait_until_streamed(DatabaseId /*database_id*/, uint64_t /*index*/) { co_return; }
+
   // If this returns false, on_commit gets no entries, which saves their verification and decoding.
   [[nodiscard]] virtual bool needs_entries(DatabaseId /*database_id*/) { return true; }
 

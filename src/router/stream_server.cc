@@ -6,8 +6,13 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kMaxDelegateWait = 50ms;
+// Above the usual stalls of the stream loop. A longer one delays reads instead of commits.
+constexpr Duration kMaxAcknowledgementDelay = 8ms;
 constexpr size_t kUpdateOverheadBytes = 256;
 
+Counter& delayed_acknowledgements =
+    get_counter("router_delayed_acknowledgements_total",
+                "Appends that were committed before the stream loop had routed them.");
 Counter& stream_overruns = get_counter(
     "router_stream_overruns_total",
     "Times that a log's streams started a catch-up because the stream loop was behind.");
@@ -62,7 +67,7 @@ StreamServer::StreamServer(Scheduler& scheduler, SideLoop& stream_loop, RpcEndpo
 
 template <typename Update>
 void StreamServer::post_update(DatabaseId database_id, Update update, size_t entry_bytes) {
-  if (!subscription_numbers_.contains(database_id)) return;
+  if (!streamed_logs_.contains(database_id)) return;
   const size_t byte_count = kUpdateOverheadBytes + entry_bytes;
   backlog_bytes_ += byte_count;
   stream_loop_.post_to_side([this, database_id, update = std::move(update), byte_count] {
@@ -72,7 +77,7 @@ void StreamServer::post_update(DatabaseId database_id, Update update, size_t ent
 }
 
 bool StreamServer::accept_event(DatabaseId database_id) {
-  if (!subscription_numbers_.contains(database_id) || skipped_database_ids_.contains(database_id)) {
+  if (!streamed_logs_.contains(database_id) || skipped_database_ids_.contains(database_id)) {
     return false;
   }
   if (backlog_bytes_ <= options_.max_queued_bytes) return true;
@@ -90,9 +95,9 @@ void StreamServer::resume_skipped_databases() {
 }
 
 void StreamServer::forget_database(DatabaseId database_id, uint64_t subscription_number) {
-  const auto entry = subscription_numbers_.find(database_id);
-  if (entry != subscription_numbers_.end() && entry->second == subscription_number) {
-    subscription_numbers_.erase(entry);
+  const auto entry = streamed_logs_.find(database_id);
+  if (entry != streamed_logs_.end() && entry->second.subscription_number == subscription_number) {
+    streamed_logs_.erase(entry);
   }
 }
 
@@ -131,7 +136,8 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
   attach_channel(database_id, channel);
   channels_.move_channel(*channel);
   if (skipped_database_ids_.erase(database_id) != 0) post_commit(database_id, {});
-  const uint64_t number = subscription_numbers_[database_id] = ++last_subscription_number_;
+  const uint64_t number = streamed_logs_[database_id].subscription_number =
+      ++last_subscription_number_;
   // The response is posted in the same callback, and so precedes the first frame.
   stream_loop_.post_to_side(
       [this, request, id = channel->get_id(), head = get_head(database_id), number] {
@@ -192,7 +198,12 @@ Task<> StreamServer::remove_channel_on_close(RpcChannelPtr channel) {
 void StreamServer::on_append(DatabaseId database_id, const LogEntryPtr& entry) {
   if (!accept_event(database_id)) return;
   post_update(
-      database_id, [entry](DatabaseStreams& streams) { streams.on_append(entry); },
+      database_id,
+      [entry,
+       routed_index = streamed_logs_.at(database_id).routed_index](DatabaseStreams& streams) {
+        streams.on_append(entry);
+        *routed_index = entry->position.index;
+      },
       count_entry_bytes(*entry));
 }
 
@@ -219,9 +230,20 @@ void StreamServer::post_commit(DatabaseId database_id, std::vector<LogEntryPtr> 
       byte_count);
 }
 
+// The stream loop normally routes an entry during its replication, and is not asked then.
+Task<> StreamServer::wait_until_streamed(DatabaseId database_id, uint64_t index) {
+  if (!needs_entries(database_id) || *streamed_logs_.at(database_id).routed_index >= index)
+    co_return;
+  delayed_acknowledgements.Increment();
+  const uint64_t number = ++last_barrier_number_;
+  stream_loop_.post_to_side([this, number] {
+    stream_loop_.post_to_owner([this, number] { barrier_waiters_.notify_through(number); });
+  });
+  co_await barrier_waiters_.wait_until(number, scheduler_.get_time() + kMaxAcknowledgementDelay);
+}
+
 bool StreamServer::needs_entries(DatabaseId database_id) {
-  return subscription_numbers_.contains(database_id) &&
-         !skipped_database_ids_.contains(database_id);
+  return streamed_logs_.contains(database_id) && !skipped_database_ids_.contains(database_id);
 }
 
 void StreamServer::on_remove(DatabaseId database_id) {
@@ -229,7 +251,7 @@ void StreamServer::on_remove(DatabaseId database_id) {
   post_update(database_id, [](DatabaseStreams& streams) {
     streams.end_all_streams({ErrorCode::kUnavailable, "the log replica has been removed"});
   });
-  subscription_numbers_.erase(database_id);
+  streamed_logs_.erase(database_id);
   skipped_database_ids_.erase(database_id);
 }
 

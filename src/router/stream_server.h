@@ -8,6 +8,7 @@
 #include "log/log_source.h"
 #include "net/rpc_handlers.h"
 #include "router/stream_table.h"
+#include "runtime/position_waiters.h"
 
 namespace pagestore {
 
@@ -28,10 +29,17 @@ class StreamServer : public LogObserver {
   uint64_t prepare_trim(DatabaseId database_id, uint64_t index) override {
     return watches_.prepare_trim(database_id, index);
   }
+  Task<> wait_until_streamed(DatabaseId database_id, uint64_t index) override;
   bool needs_entries(DatabaseId database_id) override;
   void on_remove(DatabaseId database_id) override;
 
  private:
+  struct StreamedLog {
+    uint64_t subscription_number = 0;  // The last one.
+    // The last entry whose append the stream loop has handled.
+    std::shared_ptr<std::atomic<uint64_t>> routed_index = std::make_shared<std::atomic<uint64_t>>();
+  };
+
   Task<Result<SubscribeRequest::Response>> subscribe(SubscribeRequest request,
                                                      RpcChannelPtr channel);
   void unsubscribe(const Unsubscribe& request, const RpcChannelPtr& channel);
@@ -65,8 +73,10 @@ class StreamServer : public LogObserver {
   std::atomic<size_t> backlog_bytes_ = 0;  // Posted, and not handled yet.
 
   uint64_t last_subscription_number_ = 0;
-  // The last subscription of each database that is in table_, or on its way there.
-  absl::flat_hash_map<DatabaseId, uint64_t> subscription_numbers_;
+  // The databases that are in table_, or on their way there.
+  absl::flat_hash_map<DatabaseId, StreamedLog> streamed_logs_;
+  uint64_t last_barrier_number_ = 0;
+  PositionWaiters<uint64_t> barrier_waiters_{scheduler_};
   absl::btree_set<DatabaseId> skipped_database_ids_;
   absl::btree_map<uint64_t, absl::btree_set<DatabaseId>> database_ids_by_channel_;
   LogWatches watches_{scheduler_, source_, options_.tail_limits};

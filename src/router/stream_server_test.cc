@@ -470,6 +470,25 @@ TEST_F(StreamServerTest, StalledStreamLoopHoldsBoundedEntriesAndThenCatchesUp) {
   expect_stream(1, 0, 1011);
 }
 
+TEST_F(EarlyStreamTest, AcknowledgementWaitsOnlyWhileEntryIsNotRoutedAndAtMost8Milliseconds) {
+  const auto measure_wait = [&] {
+    const TimePoint start_time = simulator.get_time();
+    simulator.run_task(server.wait_until_streamed(kDatabaseId, log.entries.size()));
+    return simulator.get_time() - start_time;
+  };
+  commit_wal(1, 1ms);
+  EXPECT_EQ(measure_wait(), 0s);
+
+  const uint64_t sent_bytes = log_node.get_side_counts().sent_bytes;
+  commit(log.make_wal_entry(writer, 2));
+  EXPECT_LT(measure_wait(), 1ms);
+  EXPECT_GT(log_node.get_side_counts().sent_bytes, sent_bytes);
+
+  log_node.pause_side_loops();
+  commit_wal(1, 1ms);
+  EXPECT_EQ(measure_wait(), 8ms);
+}
+
 TEST_F(StreamServerTest, CatchUpEndsAlthoughCommitsOvertakeEachReadFromCommitLoop) {
   log.max_read_entry_count = SIZE_MAX;
   commit_wal(20);

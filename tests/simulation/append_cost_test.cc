@@ -129,13 +129,13 @@ TEST_F(AppendCostTest, StreamLoopSendsEachPieceOnce) {
   EXPECT_LE(costs.wakeup_count, 4);
 }
 
-TEST_F(AppendCostTest, CommitsDoNotWaitForStalledStreamLoop) {
+TEST_F(AppendCostTest, CommitsKeepTheirRateBesideStalledStreamLoop) {
   get_leader().pause_side_loops();
   const size_t initial_commit_count = commit_count;
   const TimePoint start_time = simulator.get_time();
   run_appends(1000, /*reads_pages=*/false);
   EXPECT_EQ(commit_count - initial_commit_count, 1000);
-  EXPECT_LT(simulator.get_time() - start_time, 1000 * kAppendInterval + 10ms);
+  EXPECT_LT(simulator.get_time() - start_time, 1000 * kAppendInterval + 15ms);
   // The shards continue at a follower.
   run_appends(10);
 }

@@ -183,6 +183,10 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
                                             replica_->get_committed_state().tail.position);
   const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
   if (map && map->version > request.map_version) response.map = *map;
+  if (environment_.observer != nullptr) {
+    co_await environment_.observer->wait_until_streamed(replica_->get_database_id(),
+                                                        position->index);
+  }
   observer.reset();
   if (is_limited) co_await admission_.wait_for_rate_limit(end_offset);
   co_return response;
