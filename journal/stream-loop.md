@@ -33,7 +33,7 @@ Two things had relied on the single loop:
 
 `LaggingSubscribersShareOnePass` found a third: subscriptions of one packet can reach the stream loop in separate batches, and the first cursor then read two entries before it saw those behind it. It now looks again before its read.
 
-Large entries are still routed, and large batches written, on the thread pool. Only the stream loop can wait for that.
+Only an entry of 512 KiB or more is still routed on the thread pool, and only the stream loop can wait for that.
 
 ## Counts
 
@@ -43,10 +43,29 @@ In the simulator (`append_cost_test.cc`): 90 KB every 750 us, eight shards on ei
 |---|---|---|
 | Sends | 4.4 | 8.0 |
 | Bytes sent for each byte of log | 2.01 | 0.99 |
-| Wake-ups | 8.6 | 3.3 |
+| Wake-ups | 8.6 | 2.3 |
 | Callbacks | 33 | 11 |
 
 With the stream loop stopped, 1,000 appends commit at their full rate, and the shards continue at a follower.
+
+## Times
+
+`main_journal_disk.toml` with `--seed 90417 --duration 16`, three alternating runs on an idle VM with 32 AMD EPYC vCPUs and 0.05 to 0.8 cores of steal. All held 120 MB/s, and no read failed or was wrong.
+Times are in ms. The floors' p99 was 0.39 to 0.54 for reads and 0.8 to 1.3 for commits.
+
+| | Commit p50 | Commit p99 | Read p99 | Splitting shard's p99 | `append_to_read` p99 | Log servers' cores |
+|---|---|---|---|---|---|---|
+| One loop | 4.3; 4.5; 5.1 | 17; 9.3; 24 | 2.7; 1.8; 1.5 | 1.7; 2.4; 1.8 | 18; 10; 24 | 3.8 to 4.7 |
+| A stream loop that routes and writes on the pool, as the one loop did | 2.1; 2.2; 3.3 | 9.9; 8.1; 11 | 4.3; 3.2; 5.7 | 6.1; 5.1; 8.2 | 12; 9.6; 15 | 5.2 to 5.7 |
+| A stream loop that does both itself | 1.9; 2.2; 2.0 | 5.9; 6.7; 5.8 | 2.7; 3.6; 1.9 | 3.8; 6.3; 5.4 | 7.5; 8.3; 6.7 | 5.0 to 5.2 |
+
+The commits of `whole_log.toml` only measured the disk that all its nodes share, with p50s from 2.7 ms to 5 s in no order of the variants.
+
+**My wrong guess** was that the read p99 would hold once no frame passes through the commit loop. It rose as in the rejected prototype, although the time from an append to its read fell by half or more.
+The single loop had written each frame before the acknowledgement. So any stall of routing or sending had delayed the commit, and the read at that LSN, which starts later, did not see it.
+
+The reply to an append therefore waits if the stream loop has not routed its entry yet. The commit loop itself does not, and normally it only reads one atomic index. The wait ends after 8 ms, so that a stalled stream loop cannot stop a writer.
+This moves time from reads back to commits, and saves none.
 
 ## What is left
 
