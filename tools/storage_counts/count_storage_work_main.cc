@@ -59,6 +59,18 @@ class ShardLoad {
     return seconds * kAppendsPerSecond * append_bytes;
   }
 
+  // Returns the number of reads since the previous call.
+  uint64_t take_read_count() { return std::exchange(read_count_, 0); }
+
+  // Returns the bytes of the objects whose names contain name_part.
+  double count_object_bytes(std::string_view name_part) {
+    double byte_count = 0;
+    for (const auto& [name, content] : simulator_.get_object_store_state().objects) {
+      if (name.find(name_part) != std::string::npos) byte_count += content.size();
+    }
+    return byte_count;
+  }
+
   // Repeats a sample of the reads of the last half of the retention window, at their LSNs.
   void read_history() {
     for (const auto& [probe, lsn] : sampled_reads_) simulator_.run_task(check_page(probe, lsn));
@@ -86,6 +98,7 @@ class ShardLoad {
   Task<> check_page(generator::Probe probe, Lsn lsn) {
     const Result<PageData> page = co_await database_->get_page(probe.key, lsn);
     CHECK(page, "{}", page.error());
+    ++read_count_;
     const uint32_t digest = postgres::compute_page_digest(
         probe.key.fork, *reinterpret_cast<const Page*>(page->bytes.data()));
     CHECK(digest == probe.expected_value, "wrong read: key={} lsn={}", probe.key, lsn);
@@ -101,8 +114,26 @@ class ShardLoad {
   std::unique_ptr<Database> database_;
   std::unique_ptr<Writer> writer_;
   std::deque<std::pair<generator::Probe, Lsn>> sampled_reads_;  // One for each append.
+  uint64_t read_count_ = 0;
   TaskGroup tasks_;
 };
+
+// Returns the nonzero counters whose names start with prefix, by their label's value, and their
+// total. Each is divided by divisor.
+nlohmann::ordered_json describe_causes(const bench::StorageCounters& counters,
+                                       std::string_view prefix, double divisor) {
+  nlohmann::ordered_json causes;
+  double total = 0;
+  for (const auto& [name, value] : counters) {
+    if (!name.starts_with(prefix) || value == 0) continue;
+    const size_t start_index = name.find('"') + 1;
+    causes[name.substr(start_index, name.rfind('"') - start_index)] =
+        std::round(100 * value / divisor) / 100;
+    total += value;
+  }
+  causes["total"] = std::round(100 * total / divisor) / 100;
+  return causes;
+}
 
 void print_counts(bench::Workload workload, const ServerOptions& options, int period_count) {
   bench::scale_workload(workload, 1.0 / workload.groups.front().mean_database.shard_count);
@@ -112,11 +143,19 @@ void print_counts(bench::Workload workload, const ServerOptions& options, int pe
   ShardLoad load(std::move(spec), options);
   load.run_for(workload.warmup_seconds);
   for (int index = 0; index < period_count; ++index) {
+    load.take_read_count();
     bench::StorageMonitor monitor;
     monitor.add_sample({{0, format_metrics()}});
     const double log_bytes = load.run_for(workload.duration_seconds);
     monitor.add_sample({{0, format_metrics()}});
-    auto counts = bench::describe_storage(monitor.get_increases(), log_bytes);
+    bench::StorageCounters increases = monitor.get_increases();
+    auto counts = bench::describe_storage(increases, log_bytes);
+    increases[R"(read_bytes_total{cause="read_back"})"] = increases["read_back_bytes_total"];
+    counts["written_per_log_byte"] = describe_causes(increases, "written_bytes_total", log_bytes);
+    counts["read_per_log_byte"] = describe_causes(increases, "read_bytes_total", log_bytes);
+    counts["operations_per_read"] = describe_causes(increases, "read_operations_total",
+                                                    static_cast<double>(load.take_read_count()));
+    counts["object_mb"] = std::round(load.count_object_bytes("/shards/") / 1e6);
     bench::StorageMonitor history_monitor;
     history_monitor.add_sample({{0, format_metrics()}});
     load.read_history();
@@ -138,6 +177,12 @@ int run_command(int argument_count, char** arguments) {
   ServerOptions options;
   options.controller.warm_replica_reads_per_second = 0;
   options.controller.worker_reads_per_second = 0;
+  options.controller.collection_interval = 2s;
+  // The simulated disks are in memory.
+  options.log.retained_journal_bytes = 64 * kMiB;
+  options.log.max_journal_bytes = 384 * kMiB;
+  options.log.cache_bytes = 32 * kMiB;
+  options.log.archive_compression = Compression::kLz4;
   StorageOptions& storage = options.shard.storage;
   storage.uses_direct_io = true;
   const auto add_size = [&](const char* name, size_t& byte_count, size_t default_mib) {
@@ -151,6 +196,7 @@ int run_command(int argument_count, char** arguments) {
   add_size("--index-cache", storage.block_cache_bytes, 12);
   add_size("--outline-cache", storage.fsm_index_bytes, 3);
   add_size("--write-buffer", storage.write_buffer_bytes, 20);
+  app.add_option("--compaction-fanout", storage.compaction_fanout);
   app.add_option("--image-delta-count", storage.image_delta_count);
   app.add_option("--min-excess-reads", storage.newest_cache.min_excess_read_count,
                  "In 5 s, that turn the newest-version cache on");

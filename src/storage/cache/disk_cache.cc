@@ -30,6 +30,9 @@ constexpr Duration kMinReductionInterval = 100ms;
 Counter& point_read_bytes = get_read_bytes_counter("point");
 Counter& batch_read_bytes = get_read_bytes_counter("batch");
 Counter& scan_read_bytes = get_read_bytes_counter("scan");
+Counter& point_reads = get_read_operation_counter("point");
+Counter& batch_reads = get_read_operation_counter("batch");
+Counter& scan_reads = get_read_operation_counter("scan");
 Counter& upload_check_bytes = get_read_bytes_counter("upload_check");
 
 // Like get_slice, but cut short at the end of bytes.
@@ -214,6 +217,7 @@ Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
     const Extent aligned = align_read({extent.offset, extent.get_end()});
     ranges.push_back({aligned.offset, aligned.end - aligned.offset});
     batch_read_bytes.Increment(ranges.back().byte_count);
+    batch_reads.Increment();
   }
   CO_ASSIGN_OR_RETURN(RangeContents contents, co_await handle->read_in_background(ranges));
   for (size_t index = 0; index < extents.size(); ++index) {
@@ -271,6 +275,7 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
     const Extent aligned = align_read(get_extent(blocks));
     (pattern == ReadPattern::kScan ? scan_read_bytes : point_read_bytes)
         .Increment(aligned.end - aligned.offset);
+    (pattern == ReadPattern::kScan ? scan_reads : point_reads).Increment();
     Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
     if (!bytes && !file.is_uploaded_) bytes = co_await read_sole_copy(file, get_extent(blocks));
     if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
