@@ -43,7 +43,7 @@ Task<> erase_cached_index(StorageContext& context, LayerPtr layer) {
     if (cached == nullptr) continue;
     const IndexBlockPtr root = *cached;
     context.index_cache.erase(root_key);
-    for (size_t leaf_count = 0; const IndexEntry& leaf : root->get_entries()) {
+    for (size_t leaf_count = 0; const IndexEntry& leaf : root->unpack_entries()) {
       if (leaf_count++ % kLeavesBetweenYields == 0) co_await yield_to_io(context.runtime);
       context.index_cache.erase({root_key.file_id, leaf.block.offset});
     }

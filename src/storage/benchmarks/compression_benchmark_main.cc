@@ -26,9 +26,9 @@ IndexBlock read_index(const Buffer& file, const BlockReference& block) {
 std::vector<Buffer> list_data_blocks(const Buffer& file, const BlockReference& root_block) {
   std::vector<Buffer> blocks;
   for (const IndexBlock root = read_index(file, root_block);
-       const auto& leaf : root.get_entries()) {
+       const auto& leaf : root.unpack_entries()) {
     for (const IndexBlock index = read_index(file, leaf.block);
-         const IndexEntry& entry : index.get_entries()) {
+         const IndexEntry& entry : index.unpack_entries()) {
       blocks.push_back(file.get_slice(entry.block.offset, entry.block.byte_count));
     }
   }

@@ -8,7 +8,7 @@
 namespace pagestore::storage {
 namespace {
 
-constexpr size_t kTypicalIndexBlockBytes = 4 * kKiB;
+constexpr size_t kTypicalIndexBlockBytes = 2 * kKiB;
 constexpr Duration kCleanupDelay = 100ms;
 
 // Makes the reads of a small database use the newest-version cache.

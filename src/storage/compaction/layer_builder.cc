@@ -371,8 +371,8 @@ class LayerBuilder {
       if (chunk.is_duplicate) chunk.indexes.clear();
       // The first reads would otherwise wait for the root, a leaf and a data block in turn.
       for (auto& [block, index] : chunk.indexes) {
-        context_.index_cache.insert({open_file->get_id(), block.offset}, std::move(index),
-                                    block.byte_count);
+        context_.index_cache.insert({open_file->get_id(), block.offset}, index,
+                                    index->get_memory_bytes());
       }
       if (!chunk.completed_file) continue;
       const LayerFilePtr file = std::exchange(open_file, nullptr);

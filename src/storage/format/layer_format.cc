@@ -8,6 +8,12 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kSearchFanout = 12;
+constexpr uint32_t kLeafGroupSize = 16;
+
+// The low bits of a packed entry's first varint. The others have the increment of LayerKey::page.
+constexpr uint64_t kEntryIsContinuation = 1;
+constexpr uint64_t kEntryHasFullKey = 2;  // The key and the block's offset follow.
+constexpr int kEntryFlagBitCount = 2;
 
 // The header byte of a piece. With neither key flag, the piece has the previous piece's key.
 constexpr uint8_t kKindMask = 0x0F;
@@ -60,6 +66,42 @@ void read_array(ByteReader& reader, std::vector<T>& elements) {
   std::ranges::copy(bytes, reinterpret_cast<uint8_t*>(elements.data()));
 }
 
+uint64_t encode_zigzag(uint64_t difference) { return difference << 1 ^ (0 - (difference >> 63)); }
+uint64_t decode_zigzag(uint64_t number) { return number >> 1 ^ (0 - (number & 1)); }
+
+void append_packed_entry(Bytes& output, const IndexEntry& previous, const IndexEntry& entry) {
+  const uint64_t page_increment = entry.first_key.page - previous.first_key.page;
+  const bool has_full_key = entry.first_key.prefix != previous.first_key.prefix ||
+                            entry.first_key.directory != previous.first_key.directory ||
+                            page_increment > UINT32_MAX ||
+                            entry.block.offset != previous.block.offset + previous.block.byte_count;
+  append_varint(output, (has_full_key ? kEntryHasFullKey : page_increment << kEntryFlagBitCount) |
+                            (entry.is_continuation != 0 ? kEntryIsContinuation : 0));
+  if (has_full_key) {
+    append_fixed(output, entry.first_key);
+    append_fixed(output, entry.block.offset);
+  }
+  append_varint(output, encode_zigzag(entry.first_lsn.value - previous.first_lsn.value));
+  append_varint(output, entry.block.byte_count);
+  append_fixed(output, entry.block.crc);
+}
+
+// Replaces entry by the one that follows it.
+void read_packed_entry(ByteReader& reader, IndexEntry& entry) {
+  const uint64_t header = reader.read_varint();
+  entry.is_continuation = header & kEntryIsContinuation;
+  if ((header & kEntryHasFullKey) != 0) {
+    entry.first_key = reader.read_fixed<LayerKey>();
+    entry.block.offset = reader.read_fixed<uint32_t>();
+  } else {
+    entry.first_key.page += header >> kEntryFlagBitCount;
+    entry.block.offset += entry.block.byte_count;
+  }
+  entry.first_lsn.value += decode_zigzag(reader.read_varint());
+  entry.block.byte_count = static_cast<uint32_t>(reader.read_varint());
+  entry.block.crc = reader.read_fixed<uint32_t>();
+}
+
 }  // namespace
 
 void IndexBlock::append_encoding(Bytes& output, std::span<const IndexEntry> entries,
@@ -80,12 +122,61 @@ void IndexBlock::append_encoding(Bytes& output, std::span<const IndexEntry> entr
 Result<IndexBlock> IndexBlock::decode(ByteSpan bytes) {
   ByteReader reader(bytes);
   IndexBlock block;
-  read_array(reader, block.entries_);
+  std::vector<IndexEntry> entries;
+  read_array(reader, entries);
   read_array(reader, block.filter_);
-  if (!reader.is_at_end() || block.entries_.empty() || block.filter_.empty()) {
+  if (!reader.is_at_end() || entries.empty() || block.filter_.empty()) {
     return make_malformed_block_error();
   }
+  const bool is_root = block.filter_.size() == 1 && block.filter_[0].words == FilterLine().words;
+  block.group_size_ = is_root ? 1 : kLeafGroupSize;
+  block.pack_entries(entries);
   return block;
+}
+
+void IndexBlock::pack_entries(std::span<const IndexEntry> entries) {
+  entry_count_ = static_cast<uint32_t>(entries.size());
+  last_start_key_ = entries.back().first_key;
+  const size_t group_count = (entries.size() + group_size_ - 1) / group_size_;
+  group_starts_.reserve(group_count);
+  group_offsets_.reserve(group_count);
+  Bytes packed;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (index % group_size_ == 0) {
+      group_starts_.push_back(entries[index]);
+      group_offsets_.push_back(static_cast<uint32_t>(packed.size()));
+    } else {
+      append_packed_entry(packed, entries[index - 1], entries[index]);
+    }
+  }
+  packed_entries_.assign(packed.begin(), packed.end());
+}
+
+ByteReader IndexBlock::make_group_reader(size_t group_index) const {
+  return ByteReader(ByteSpan(packed_entries_).subspan(group_offsets_[group_index]));
+}
+
+IndexEntries IndexBlock::unpack_entries(size_t first_index, size_t end_index) const {
+  end_index = std::min<size_t>(end_index, entry_count_);
+  CHECK(first_index < end_index, "first_index={} end_index={}", first_index, end_index);
+  IndexEntries entries;
+  entries.reserve(end_index - first_index);
+  ByteReader reader = make_group_reader(first_index / group_size_);
+  IndexEntry entry;
+  for (size_t index = first_index - first_index % group_size_; index < end_index; ++index) {
+    if (index % group_size_ == 0) {
+      entry = group_starts_[index / group_size_];
+    } else {
+      read_packed_entry(reader, entry);
+    }
+    if (index >= first_index) entries.push_back(entry);
+  }
+  return entries;
+}
+
+size_t IndexBlock::get_memory_bytes() const {
+  return sizeof(IndexBlock) + group_starts_.size() * (sizeof(IndexEntry) + sizeof(uint32_t)) +
+         packed_entries_.size() + filter_.size() * sizeof(FilterLine);
 }
 
 bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes) {
@@ -99,19 +190,20 @@ bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes) {
 
 void IndexBlock::prefetch_lookup(uint64_t key_hash) const {
   __builtin_prefetch(&filter_[get_filter_line_index(key_hash, filter_.size())]);
-  const size_t step = entries_.size() / kSearchFanout + 1;
-  for (size_t index = step; index < entries_.size(); index += step) {
-    __builtin_prefetch(&entries_[index]);
+  __builtin_prefetch(group_offsets_.data());
+  const size_t step = group_starts_.size() / kSearchFanout + 1;
+  for (size_t index = step; index < group_starts_.size(); index += step) {
+    __builtin_prefetch(&group_starts_[index]);
   }
 }
 
 // The entries that one round compares are independent loads, so a leaf that is not in the CPU's
 // cache costs two memory latencies, and not the seven of a binary search.
-const IndexEntry& IndexBlock::find_entry(const LayerKey& key, Lsn lsn) const {
+IndexBlock::Match IndexBlock::find_entry(const LayerKey& key, Lsn lsn) const {
   const auto starts_at_or_before = [&](const IndexEntry& entry) {
     return std::tie(entry.first_key, entry.first_lsn) <= std::tie(key, lsn);
   };
-  std::span<const IndexEntry> candidates = entries_;
+  std::span<const IndexEntry> candidates = group_starts_;
   while (candidates.size() > 1) {
     const size_t step = candidates.size() / kSearchFanout + 1;
     for (size_t index = step; index < candidates.size(); index += step) {
@@ -124,7 +216,16 @@ const IndexEntry& IndexBlock::find_entry(const LayerKey& key, Lsn lsn) const {
     }
     candidates = candidates.subspan(first_index, std::min(step, candidates.size() - first_index));
   }
-  return candidates.front();
+  const size_t group_index = candidates.data() - group_starts_.data();
+  Match match{group_index * group_size_, candidates.front()};
+  if (group_size_ == 1) return match;
+  const size_t last_index = std::min<size_t>(match.index + group_size_, entry_count_) - 1;
+  ByteReader reader = make_group_reader(group_index);
+  for (IndexEntry next = match.entry; match.index < last_index; match = {match.index + 1, next}) {
+    read_packed_entry(reader, next);
+    if (!starts_at_or_before(next)) break;
+  }
+  return match;
 }
 
 bool IndexBlock::test_filter(uint64_t key_hash, bool is_base_item) const {
@@ -162,7 +263,7 @@ void DataBlockWriter::append(Bytes& output, const KeyedPiece& item) {
   } else if (key.page != previous_key_.page) {
     header |= kHasPageIncrement | kIsRelative;
     cursor = store_varint(cursor, key.page - previous_key_.page);
-    lsn_number = lsn_number << 1 ^ (0 - (lsn_number >> 63));
+    lsn_number = encode_zigzag(lsn_number);
   } else if (piece.digests && previous_digest_ == piece.digests->before) {
     header |= kIsRelative;
     is_linked = true;
@@ -205,8 +306,7 @@ Result<Buffer> decompress_blocks(const Buffer& blocks) {
   piece.kind = static_cast<PieceKind>(header & kKindMask);
   if (is_barrier(piece.kind)) reader_.set_failed();
   const uint64_t lsn_number = reader_.read_varint();
-  piece.lsn.value +=
-      is_new_key && is_relative ? lsn_number >> 1 ^ (0 - (lsn_number & 1)) : lsn_number;
+  piece.lsn.value += is_new_key && is_relative ? decode_zigzag(lsn_number) : lsn_number;
   if ((header & kHasDigests) == 0) {
     piece.digests.reset();
   } else if (is_relative && !is_new_key) {

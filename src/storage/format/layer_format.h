@@ -1,6 +1,8 @@
 // The blocks of a layer file. README.md describes the layout.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <vector>
 
 #include "storage/format/layer_key.h"
@@ -46,17 +48,30 @@ struct FilterItem {
   bool has_base = false;
 };
 
-// The root or a leaf of a file's index.
+using IndexEntries = absl::InlinedVector<IndexEntry, 1>;
+
+// The root or a leaf of a file's index. In memory, most entries of a leaf are differences from the
+// previous one, of about 11 bytes each. See journal/packed-index-leaves.md.
 class IndexBlock {
  public:
+  struct Match {
+    size_t index = 0;
+    IndexEntry entry;
+  };
+
   static void append_encoding(Bytes& output, std::span<const IndexEntry> entries,
                               std::span<const FilterItem> filter_items);
   // Returns kCorruption for malformed bytes.
   static Result<IndexBlock> decode(ByteSpan bytes);
 
-  [[nodiscard]] const std::vector<IndexEntry>& get_entries() const { return entries_; }
+  // Returns the entries from first_index up to, but excluding, end_index or the end.
+  [[nodiscard]] IndexEntries unpack_entries(size_t first_index = 0,
+                                            size_t end_index = SIZE_MAX) const;
+  // Returns the first_key of the last entry.
+  [[nodiscard]] const LayerKey& get_last_start_key() const { return last_start_key_; }
+  [[nodiscard]] size_t get_memory_bytes() const;
   // Returns the last entry that starts at or before (key, lsn); the first one does.
-  [[nodiscard]] const IndexEntry& find_entry(const LayerKey& key, Lsn lsn) const;
+  [[nodiscard]] Match find_entry(const LayerKey& key, Lsn lsn) const;
   // Starts to load what find_entry and the filter read first into the CPU's cache.
   void prefetch_lookup(uint64_t key_hash) const;
   // Both have false positives, and are for leaves only.
@@ -72,7 +87,17 @@ class IndexBlock {
 
   [[nodiscard]] bool test_filter(uint64_t key_hash, bool is_base_item) const;
 
-  std::vector<IndexEntry> entries_;
+  void pack_entries(std::span<const IndexEntry> entries);
+  [[nodiscard]] ByteReader make_group_reader(size_t group_index) const;
+
+  // Each group of entries has its first one in group_starts_, and the others in packed_entries_
+  // from its group_offsets_ on. In a root, which every lookup searches, each entry is a group.
+  uint32_t entry_count_ = 0;
+  uint32_t group_size_ = 1;
+  LayerKey last_start_key_;
+  std::vector<IndexEntry> group_starts_;
+  std::vector<uint32_t> group_offsets_;
+  std::vector<uint8_t> packed_entries_;
   std::vector<FilterLine> filter_;
 };
 

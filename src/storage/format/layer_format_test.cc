@@ -92,5 +92,54 @@ TEST(LayerFormatTest, NearlyEmptyPageTakesFewerThan32BytesWithItsIndex) {
   EXPECT_LT(byte_count, 32 * kPageCount);
 }
 
+// Returns the entries of a leaf whose blocks are consecutive pages, at scattered LSNs. With
+// has_irregular_entries, some repeat a key, start another stripe or relation, or follow a gap.
+std::vector<IndexEntry> make_leaf_entries(size_t entry_count, bool has_irregular_entries) {
+  std::vector<IndexEntry> entries;
+  IndexEntry entry{.first_key = {1, 2, 3}, .block = {.offset = 8}};
+  for (uint64_t index = 1; index <= entry_count; ++index) {
+    const uint64_t random = mix_bits(mix_bits(index));
+    const uint64_t kind = has_irregular_entries ? random % 8 : 7;
+    entry.is_continuation = kind == 0;
+    entry.first_lsn = kind == 0 ? entry.first_lsn + 1 : Lsn{(uint64_t{1} << 44) + (random >> 34)};
+    entry.first_key.page += kind == 0 ? 0 : (kind == 1 ? uint64_t{1} << 40 : 1);
+    entry.first_key.prefix += kind == 2;
+    entry.first_key.directory += kind == 3;
+    entry.block = {entry.block.offset + entry.block.byte_count + (kind == 4 ? 100 : 0),
+                   static_cast<uint32_t>(random % kPageSize), static_cast<uint32_t>(random >> 8)};
+    entries.push_back(entry);
+  }
+  return entries;
+}
+
+IndexBlock make_leaf(std::span<const IndexEntry> entries) {
+  Bytes bytes;
+  IndexBlock::append_encoding(bytes, entries, std::vector<FilterItem>(entries.size(), {1, true}));
+  return IndexBlock::decode(bytes).value();
+}
+
+TEST(IndexBlockTest, PackedLeafReturnsEachEntry) {
+  for (const size_t entry_count : {1, 15, 16, 17, 128}) {
+    const std::vector<IndexEntry> entries = make_leaf_entries(entry_count, true);
+    const IndexBlock leaf = make_leaf(entries);
+    for (size_t index = 0; index < entry_count; ++index) {
+      const IndexEntry& expected = entries[index];
+      const IndexEntries unpacked = leaf.unpack_entries(index);
+      ASSERT_EQ(unpacked.size(), entry_count - index);
+      EXPECT_EQ(std::memcmp(unpacked.data(), &expected, unpacked.size() * sizeof(IndexEntry)), 0);
+      const IndexBlock::Match match = leaf.find_entry(expected.first_key, expected.first_lsn);
+      EXPECT_EQ(match.index, index);
+      EXPECT_EQ(std::memcmp(&match.entry, &expected, sizeof(IndexEntry)), 0);
+      EXPECT_EQ(leaf.find_entry(expected.first_key, expected.first_lsn - 1).index,
+                index > 0 ? index - 1 : 0);
+    }
+  }
+}
+
+TEST(IndexBlockTest, LeafTakesAtMost20BytesOfMemoryForEachPage) {
+  constexpr size_t kPageCount = 128;
+  EXPECT_LE(make_leaf(make_leaf_entries(kPageCount, false)).get_memory_bytes(), 20 * kPageCount);
+}
+
 }  // namespace
 }  // namespace pagestore::storage

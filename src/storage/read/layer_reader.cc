@@ -100,17 +100,17 @@ bool is_layer_local(const DiskCache& disk_cache, const Layer& layer) {
 
 }  // namespace
 
-std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& query) {
-  const IndexEntry* const last = &leaf.find_entry(query.key, query.lsn);
-  const IndexEntry* first = last;
+LeafEntries find_blocks(const IndexBlock& leaf, const KeyQuery& query) {
+  const auto [last_index, last_entry] = leaf.find_entry(query.key, query.lsn);
   const bool needs_many_pieces =
       query.max_piece_count == 0 || query.max_piece_count >= kMinMultiBlockPieceCount;
-  while (needs_many_pieces && first != leaf.get_entries().data() &&
-         continues_chain(*first, query) &&
-         static_cast<size_t>(last - first) + 1 < kMaxBlocksPerRead) {
-    --first;
-  }
-  return {first, last + 1};
+  if (!needs_many_pieces || !continues_chain(last_entry, query)) return {last_index, {last_entry}};
+  const size_t first_index = last_index - std::min(last_index, kMaxBlocksPerRead - 1);
+  IndexEntries entries = leaf.unpack_entries(first_index, last_index + 1);
+  size_t skipped_count = entries.size() - 1;
+  while (skipped_count > 0 && continues_chain(entries[skipped_count], query)) --skipped_count;
+  entries.erase(entries.begin(), entries.begin() + skipped_count);
+  return {first_index + skipped_count, std::move(entries)};
 }
 
 Task<Result<IndexBlockPtr>> load_index(ReadContext& context, LayerFile& file, BlockReference block,
@@ -122,7 +122,7 @@ Task<Result<IndexBlockPtr>> load_index(ReadContext& context, LayerFile& file, Bl
                       co_await context.disk_cache.read_block(file, block, pattern));
   CO_ASSIGN_OR_RETURN(IndexBlock decoded, IndexBlock::decode(bytes));
   const auto index = std::make_shared<const IndexBlock>(std::move(decoded));
-  context.index_cache.insert(cache_key, index, bytes.size());
+  context.index_cache.insert(cache_key, index, index->get_memory_bytes());
   co_return index;
 }
 
@@ -134,7 +134,7 @@ LeafLookup find_cached_leaf(ReadContext& context, const Layer& layer, const KeyQ
   const BlockReference& root_block = layer.info.files[*file_index].root;
   const auto* root = find_cached_index(context, file, root_block);
   if (root == nullptr) return {&file, nullptr, root_block};
-  const BlockReference& leaf_block = (*root)->find_entry(query.key, query.lsn).block;
+  const BlockReference leaf_block = (*root)->find_entry(query.key, query.lsn).entry.block;
   return {&file, find_cached_index(context, file, leaf_block), leaf_block};
 }
 
@@ -166,10 +166,11 @@ Task<Result<LayerVersions>> read_layer(ReadContext& context, const Layer& layer,
       CO_ASSIGN_OR_RETURN(const IndexBlockPtr root,
                           co_await load_index(context, file, layer.info.files[*file_index].root));
       CO_ASSIGN_OR_RETURN(
-          leaf, co_await load_index(context, file, root->find_entry(query.key, query.lsn).block));
+          leaf,
+          co_await load_index(context, file, root->find_entry(query.key, query.lsn).entry.block));
     }
     if (!leaf->may_have_key(query.key_hash)) break;
-    const std::span<const IndexEntry> blocks = find_blocks(*leaf, query);
+    const IndexEntries blocks = find_blocks(*leaf, query).entries;
     // The kernel's cache does the same for buffered files.
     const bool caches_blocks =
         context.options.uses_direct_io && !leaf->may_have_base(query.key_hash);
@@ -224,18 +225,22 @@ Task<Result<LayerVersions>> read_layer(ReadContext& context, const Layer& layer,
 Task<Result<bool>> LayerScanner::load_next_leaf() {
   const std::vector<FileInfo>& files = layer_->info.files;
   while (true) {
-    if (root_) skip_unselected(remaining_leaves_, selection_, files[next_file_index_ - 1].last_key);
+    if (root_entries_)
+      skip_unselected(remaining_leaves_, selection_, files[next_file_index_ - 1].last_key);
     if (!remaining_leaves_.empty()) break;
     if (next_file_index_ == files.size()) co_return false;
     const FileInfo& file = files[next_file_index_++];
     if (!selection_.intersects(file.first_key, file.last_key)) continue;
-    CO_ASSIGN_OR_RETURN(root_, co_await load_index(context_, get_file(), file.root));
-    remaining_leaves_ = root_->get_entries();
+    CO_ASSIGN_OR_RETURN(const IndexBlockPtr root,
+                        co_await load_index(context_, get_file(), file.root));
+    root_entries_ = std::make_shared<IndexEntries>(root->unpack_entries());
+    remaining_leaves_ = *root_entries_;
   }
   CO_ASSIGN_OR_RETURN(leaf_, co_await load_index(context_, get_file(), remaining_leaves_[0].block,
                                                  ReadPattern::kScan));
   remaining_leaves_ = remaining_leaves_.subspan(1);
-  remaining_blocks_ = leaf_->get_entries();
+  leaf_entries_ = std::make_shared<IndexEntries>(leaf_->unpack_entries());
+  remaining_blocks_ = *leaf_entries_;
   co_return true;
 }
 

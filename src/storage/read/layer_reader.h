@@ -49,9 +49,16 @@ Task<Result<IndexBlockPtr>> load_index(ReadContext& context, LayerFile& file, Bl
          entry.first_lsn - 1 > query.after_lsn;
 }
 
+// Consecutive entries of a leaf.
+struct LeafEntries {
+  size_t first_index = 0;
+  IndexEntries entries;
+
+  [[nodiscard]] size_t get_end_index() const { return first_index + entries.size(); }
+};
+
 // Returns the block with the query's newest piece, and those before it that continue the chain.
-[[nodiscard]] std::span<const IndexEntry> find_blocks(const IndexBlock& leaf,
-                                                      const KeyQuery& query);
+[[nodiscard]] LeafEntries find_blocks(const IndexBlock& leaf, const KeyQuery& query);
 
 // Finds keys in a result of decompress_blocks. A search for a higher key than the previous one
 // continues where that ended.
@@ -111,9 +118,10 @@ class LayerScanner {
   KeySelection selection_;
   size_t read_bytes_ = context_.options.scan_read_bytes;
   size_t next_file_index_ = 0;
-  IndexBlockPtr root_;
+  std::shared_ptr<const IndexEntries> root_entries_;
   std::span<const IndexEntry> remaining_leaves_;
   IndexBlockPtr leaf_;
+  std::shared_ptr<const IndexEntries> leaf_entries_;
   std::span<const IndexEntry> remaining_blocks_;
 };
 

@@ -29,14 +29,14 @@ Task<Status> cache_index(ReadContext& context, LayerFile& file, BlockReference b
 
 }  // namespace
 
-bool BlockRuns::Run::try_extend(std::span<const IndexEntry> next_blocks) {
-  const BlockExtent extent = get_block_extent(blocks);
-  const BlockExtent addition = get_block_extent(next_blocks);
+bool BlockRuns::Run::try_extend(const LeafEntries& next_blocks) {
+  const BlockExtent addition = get_block_extent(next_blocks.entries);
   if (addition.offset < extent.offset || addition.offset > extent.get_end() + kMaxGapBytes ||
       addition.get_end() - extent.offset > kMaxExtentBytes) {
     return false;
   }
-  blocks = {blocks.data(), std::max(&blocks.back(), &next_blocks.back()) + 1};
+  end_index = std::max(end_index, next_blocks.get_end_index());
+  extent.byte_count = std::max(extent.get_end(), addition.get_end()) - extent.offset;
   return true;
 }
 
@@ -52,7 +52,7 @@ void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t
       plan.after_lsn = std::max(plan.after_lsn, max_lsn);
       continue;
     }
-    if (lookup.leaf == nullptr || query.key >= (*lookup.leaf)->get_entries().back().first_key) {
+    if (lookup.leaf == nullptr || query.key >= (*lookup.leaf)->get_last_start_key()) {
       lookup = find_cached_leaf(context_, *entry.layer, query);
     }
     if (lookup.file == nullptr) continue;
@@ -66,16 +66,18 @@ void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t
     }
     const IndexBlockPtr& leaf = *lookup.leaf;
     if (!leaf->may_have_key(query.key_hash)) continue;
-    const std::span<const IndexEntry> blocks = find_blocks(*leaf, query);
+    const LeafEntries blocks = find_blocks(*leaf, query);
     if (runs_.empty() || runs_.back().leaf != leaf || !runs_.back().try_extend(blocks)) {
-      runs_.push_back({&entry, lookup.file, leaf, blocks});
+      runs_.push_back({&entry, lookup.file, leaf, blocks.first_index, blocks.get_end_index(),
+                       get_block_extent(blocks.entries)});
     }
-    plan.parts.push_back({runs_.size() - 1, blocks});
+    plan.parts.push_back(
+        {runs_.size() - 1, blocks.first_index - runs_.back().first_index, blocks.entries.size()});
     // A background job often needs the very version that the layer's base has replaced.
     plan.has_base =
         leaf->may_have_base(query.key_hash) && (!is_background_ || query.lsn >= max_lsn);
-    if (continues_chain(blocks.front(), query)) {
-      plan.after_lsn = std::max(plan.after_lsn, blocks.front().first_lsn - 1);
+    if (continues_chain(blocks.entries.front(), query)) {
+      plan.after_lsn = std::max(plan.after_lsn, blocks.entries.front().first_lsn - 1);
     }
   }
 }
@@ -97,13 +99,14 @@ Task<> BlockRuns::plan_runs() {
       if (is_background_) co_await context_.background_slicer.wait_for_turn();
       plan_layer(layers_->layers[index], sorted_indexes, missing_indexes);
     }
-    if (missing_indexes.empty() || depth == kIndexDepth) co_return;
+    if (missing_indexes.empty() || depth == kIndexDepth) break;
     (void)co_await run_concurrently(context_.runtime, missing_indexes.size(),
                                     kMaxConcurrentReadCount, [&](size_t index) {
                                       return cache_index(context_, *missing_indexes[index].first,
                                                          missing_indexes[index].second);
                                     });
   }
+  for (Run& run : runs_) run.blocks = run.leaf->unpack_entries(run.first_index, run.end_index);
 }
 
 Task<Status> BlockRuns::read_run(Run& run) {
@@ -124,7 +127,7 @@ Task<> BlockRuns::load_blocks() {
 Task<Status> BlockRuns::read_runs_in_background(std::span<Run* const> runs,
                                                 size_t& device_read_count) {
   std::vector<BlockExtent> extents;
-  for (const Run* const run : runs) extents.push_back(get_block_extent(run->blocks));
+  for (const Run* const run : runs) extents.push_back(run->extent);
   const Semaphore::Permit permit = co_await context_.batch_read_permits.acquire();
   if (runs.size() < kMinRunsPerBackgroundRead) {
     for (Run* const run : runs) {
@@ -156,7 +159,7 @@ Task<size_t> BlockRuns::load_blocks_in_background(ChainBudget::Account& account)
   std::vector<std::vector<Run*>> groups;
   for (Run& run : runs_) {
     if (!context_.disk_cache.has_blocks(*run.file, run.blocks)) continue;
-    byte_count += get_block_extent(run.blocks).byte_count;
+    byte_count += run.extent.byte_count;
     if (groups.empty() || groups.back().front()->file != run.file ||
         groups.back().size() == kMaxRunsPerBackgroundRead) {
       groups.emplace_back();
@@ -173,13 +176,14 @@ Task<size_t> BlockRuns::load_blocks_in_background(ChainBudget::Account& account)
 
 bool BlockRuns::collect_versions(size_t query_index, Chain& chain) {
   KeyQuery query = queries_[query_index];
-  for (const auto& [run_index, blocks] : plans_[query_index].parts) {
+  for (const auto& [run_index, first_block_index, block_count] : plans_[query_index].parts) {
     Run& run = runs_[run_index];
+    const auto blocks = std::span(run.blocks).subspan(first_block_index, block_count);
     if (!run.entry->overlaps(chain.after_lsn, query.lsn)) continue;
     if (run.stored.empty()) return false;
     if (run.decoded_block != blocks.data() || run.decoded_block_count != blocks.size()) {
       const BlockExtent extent = get_block_extent(blocks);
-      const size_t offset = extent.offset - run.blocks.front().block.offset;
+      const size_t offset = extent.offset - run.extent.offset;
       if (offset + extent.byte_count > run.stored.size()) return false;
       const Buffer stored = run.stored.get_slice(offset, extent.byte_count);
       if (is_background_ && !are_blocks_intact(blocks, stored)) return false;

@@ -36,19 +36,23 @@ class BlockRuns {
     const StoredLayerEntry* entry = nullptr;
     LayerFile* file = nullptr;
     IndexBlockPtr leaf;
-    std::span<const IndexEntry> blocks;
-    Buffer stored;  // Empty unless they have been read. Unverified if is_background_.
+    size_t first_index = 0;  // Of the leaf's entries.
+    size_t end_index = 0;
+    BlockExtent extent;
+    IndexEntries blocks;  // Those entries, from the end of plan_runs on.
+    Buffer stored;        // Empty unless they have been read. Unverified if is_background_.
     // The blocks that were decoded last.
     const IndexEntry* decoded_block = nullptr;
     size_t decoded_block_count = 0;
     PieceCursor cursor;
 
     // Returns false if next_blocks are not close behind those of the run.
-    bool try_extend(std::span<const IndexEntry> next_blocks);
+    bool try_extend(const LeafEntries& next_blocks);
   };
   struct RunPart {
     size_t run_index = 0;
-    std::span<const IndexEntry> blocks;
+    size_t first_block_index = 0;  // Into Run::blocks.
+    size_t block_count = 0;
   };
   struct KeyPlan {
     absl::InlinedVector<RunPart, 4> parts;  // Newest layer first.

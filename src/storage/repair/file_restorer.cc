@@ -41,7 +41,7 @@ class FileRestorer {
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await salvager_.read_block(file_, block));
     if (index_level_count > 0) {
       CO_ASSIGN_OR_RETURN(const IndexBlock index, IndexBlock::decode(bytes));
-      for (const IndexEntry& entry : index.get_entries()) {
+      for (const IndexEntry& entry : index.unpack_entries()) {
         CO_RETURN_IF_ERROR(co_await copy_subtree(entry.block, index_level_count - 1));
       }
     }

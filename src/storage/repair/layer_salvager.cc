@@ -42,7 +42,7 @@ Task<Status> LayerSalvager::expand_index(PendingBlock parent) {
     CO_ASSIGN_OR_RETURN(IndexBlock decoded, IndexBlock::decode(bytes));
     index = std::make_shared<const IndexBlock>(std::move(decoded));
   }
-  const std::vector<IndexEntry>& entries = index->get_entries();
+  const IndexEntries entries = index->unpack_entries();
   const BlockKind kind = parent.kind == BlockKind::kRoot ? BlockKind::kLeaf : BlockKind::kData;
   LayerKey last_key = parent.last_key;
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
