@@ -71,10 +71,10 @@ def start_cluster(tmp_path_factory):
 
         def start(*options, has_hooks=False):
             directory = tmp_path_factory.mktemp("cluster")
-            forces_cache = "PAGESTORE_FORCE_NEWEST_CACHE" in os.environ
-            cluster = stack.enter_context(Cluster(directory, has_hooks or forces_cache))
-            if forces_cache:
-                cluster.activate_hook("force.storage.newest_cache")
+            forces_summaries = "PAGESTORE_FORCE_SUMMARIES" in os.environ
+            cluster = stack.enter_context(Cluster(directory, has_hooks or forces_summaries))
+            if forces_summaries:
+                cluster.activate_hook("force.storage.summaries")
             cluster.start(*options)
             return cluster
 

@@ -118,8 +118,6 @@ Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
     resources.disk_cache_bytes = *options.disk_cache_mib * kMiB / worker_count;
   RoleOptions& roles = options.role_options;
   roles.shard.storage.is_under_memory_pressure = is_heap_above_limit;
-  roles.shard.storage.newest_cache.max_open_file_count =
-      get_max_descriptor_count() / 4 / worker_count;
   set_client_buffer_limit(resources.memory_bytes / 8);
   set_shard_budgets(resources, roles.shard);
   set_log_budgets(resources, roles.log, roles.streams);

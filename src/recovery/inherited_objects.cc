@@ -19,9 +19,7 @@ void add_foreign_names(const storage::Manifest& manifest, DatabaseId database_id
     const DatabaseId owner_id = storage::parse_database_id(name);
     if (owner_id != database_id && owner_id != DatabaseId::kNone) names.insert(name);
   };
-  for (const storage::LayerInfo& layer : manifest.layers) {
-    layer.visit_files([&](const storage::FileInfo& file) { add_name(file.name); });
-  }
+  manifest.visit_files([&](const storage::FileInfo& file) { add_name(file.name); });
   for (const auto& range : manifest.quarantine.lost_ranges) add_name(range.object_name);
 }
 

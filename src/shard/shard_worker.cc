@@ -43,7 +43,6 @@ WorkerContext replace_endpoint(const WorkerContext& context, RpcEndpoint& endpoi
 }
 
 std::unique_ptr<StorageEngine> create_engine(const WorkerContext& context, StorageOptions options) {
-  options.metadata_store = &context.metadata_store;
   return StorageEngine::create(context.runtime, context.object_store, std::move(options));
 }
 
@@ -282,8 +281,7 @@ class DefaultShardWorker : public ShardWorker {
     const uint64_t new_count =
         std::min(read_count - request.known_read_count, request.max_read_count);
     co_return GetHotKeysRequest::Response{
-        replica->get_store()->get_hot_keys(replica->get_info().range, new_count), read_count,
-        replica->get_store()->is_newest_cache_on()};
+        replica->get_store()->get_hot_keys(replica->get_info().range, new_count), read_count};
   }
 
   Task<Result<EmptyResponse>> quarantine_finding(ReportAuditFindingRequest request) {

@@ -12,7 +12,6 @@ namespace {
 struct LocalNames {
   std::vector<std::string> layer_names;
   std::vector<std::string> manifest_names;
-  std::vector<std::string> run_names;
 };
 
 std::map<DatabaseId, LocalNames> group_by_database(LocalNames names) {
@@ -24,10 +23,6 @@ std::map<DatabaseId, LocalNames> group_by_database(LocalNames names) {
   for (std::string& name : names.manifest_names) {
     const DatabaseId database_id = ManifestCache::parse_local_name(name);
     groups[database_id].manifest_names.push_back(std::move(name));
-  }
-  for (std::string& name : names.run_names) {
-    const DatabaseId database_id = RunFiles::parse_local_name(name);
-    groups[database_id].run_names.push_back(std::move(name));
   }
   groups.erase(DatabaseId::kNone);
   return groups;
@@ -44,9 +39,6 @@ Task<> erase_deleted_databases(StorageContext& context, StorageEngine::DeletionC
   }
   if (auto names = co_await disk.list_directory(manifest_directory)) {
     all_names.manifest_names = std::move(*names);
-  }
-  if (auto names = co_await disk.list_directory(context.newest_cache.get_files().get_directory())) {
-    all_names.run_names = std::move(*names);
   }
   auto groups = co_await run_offloaded(context.runtime, [names = std::move(all_names)]() mutable {
     return group_by_database(std::move(names));
@@ -69,7 +61,6 @@ Task<> erase_deleted_databases(StorageContext& context, StorageEngine::DeletionC
     for (const std::string& name : names.manifest_names) {
       std::ignore = co_await disk.remove(fmt::format("{}/{}", manifest_directory, name));
     }
-    co_await context.newest_cache.erase_database(database_id, names.run_names);
     context.schedule_cleanup();
   }
 }

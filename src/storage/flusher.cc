@@ -23,9 +23,7 @@ std::vector<StoredLayerEntry> list_orphans(const LayerSet& layers) {
 
 double count_piece_bytes(const std::vector<StoredLayerEntry>& entries, HashRange range) {
   double byte_count = 0;
-  for (const auto& [layer, covered_lsn, is_orphan] : entries) {
-    byte_count += layer->get_share(range) * (layer->info.live_bytes + layer->info.history_bytes);
-  }
+  for (const StoredLayerEntry& entry : entries) byte_count += entry.layer->count_piece_bytes(range);
   return byte_count;
 }
 
@@ -147,8 +145,8 @@ Task<Status> Flusher::merge_one_window() {
     const auto first = std::find_if_not(layers.layers.rbegin(), layers.layers.rend(), is_candidate);
     const LayerSet candidates{.layers = {first.base(), layers.layers.end()}};
     const std::optional<MergeWindow> window = choose_tier_window(
-        summarize_layers(candidates, state_.identity.range, Lsn{}, 0, context.options),
-        choose_merge_limits(context.options, state_.is_newest_cache_on()));
+        measure_layers(candidates, state_.identity.range, Lsn{}, 0, context.options),
+        choose_merge_limits(context.options));
     if (!window) return {};
     return {first.base() + window->begin_index, first.base() + window->end_index};
   };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "storage/newest/newest_source.h"
 #include "storage/read/explain.h"
 #include "storage/read/key_enumeration.h"
 #include "storage/repair/read_back.h"
@@ -26,8 +25,6 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     : parsed_pieces_(parsed_pieces),
       state_(context, identity, std::move(pointer), host, store_id),
       maintenance_(state_) {
-  // Not for the StoreState that merges two shards, whose layers are not a snapshot of either.
-  state_.reader.set_chain_source(state_.get_newest_source());
   state_.on_change = [this] {
     maintenance_.start_tasks();
     fsm_backlog_.check_layers();
@@ -177,8 +174,7 @@ class LayeredStore::Batch final : public ValueBatch {
  public:
   Batch(LayeredStore& store, std::span<const PageKey> keys, Lsn lsn)
       : runs(store.state_.reader.plan_read_ahead(store.state_.get_layers(), keys, lsn)),
-        is_readable(runs.get_layers().is_loaded && lsn <= store.get_position().lsn &&
-                    !store.state_.context.is_newest_cache_forced),
+        is_readable(runs.get_layers().is_loaded && lsn <= store.get_position().lsn),
         store_(store) {}
 
   ValuePtr try_read_value(size_t key_index) override {
@@ -287,7 +283,6 @@ Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
 
 Task<Status> LayeredStore::scrub(ScrubPacer& pacer) {
   CO_RETURN_IF_ERROR(co_await scrub_store(state_, pacer));
-  co_await state_.get_newest_source().scrub_stripes(pacer);
   maintenance_.reclaim_overdue_barriers();  // Nothing else visits a shard without writes.
   co_return {};
 }
@@ -325,12 +320,10 @@ void LayeredStore::set_retention(Lsn retention_lsn, Lsn target_lsn) {
 
 Task<Status> LayeredStore::prefetch_layers() {
   co_return co_await state_.read_layers<void>([this](const LayerSet& layers) {
-    return prefetch_layer_set(state_.context, layers.layers, state_.identity.range);
+    const LayerSelection live_layers = layers.select_live_layers();
+    return prefetch_layer_set(state_.context, {live_layers.begin(), live_layers.end()},
+                              state_.identity.range);
   });
-}
-
-Task<> LayeredStore::cache_stripes(std::vector<PageKey> keys, Duration timeout) {
-  return state_.get_newest_source().cache_stripes(std::move(keys), timeout);
 }
 
 bool LayeredStore::is_quiescent() const {
@@ -364,7 +357,7 @@ std::vector<QuarantineEntry> LayeredStore::list_quarantine() const {
 bool LayeredStore::is_first_fetch_stalled() const {
   if (state_.context.disk_cache.reads_in_place()) return false;
   TimePoint first_fetch_time = TimePoint::max();
-  for (const StoredLayerEntry& entry : std::views::reverse(state_.get_layers()->layers)) {
+  for (const StoredLayerEntry& entry : state_.get_layers()->select_live_layers()) {
     const Layer& layer = *entry.layer;
     if (entry.is_orphan || layer.info.end_index > state_.get_pointer().position.index) continue;
     // The barrier file is loaded with the manifest.
@@ -378,11 +371,13 @@ bool LayeredStore::is_first_fetch_stalled() const {
 
 bool LayeredStore::has_stalled_fetch() const {
   const TimePoint max_start_time = state_.context.runtime.get_time() - kMinStallDuration;
-  return std::ranges::any_of(state_.get_layers()->layers, [&](const StoredLayerEntry& entry) {
-    return std::ranges::any_of(entry.layer->files, [&](const LayerFilePtr& file) {
-      return file->get_unanswered_fetch_time() < max_start_time;
-    });
+  bool is_stalled = false;
+  state_.get_layers()->visit_layers_and_summaries([&](const StoredLayerEntry& entry) {
+    for (const LayerFilePtr& file : entry.layer->files) {
+      is_stalled |= file->get_unanswered_fetch_time() < max_start_time;
+    }
   });
+  return is_stalled;
 }
 
 Task<Result<std::vector<Finding>>> LayeredStore::load_quarantine_findings() {

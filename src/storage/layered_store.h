@@ -58,8 +58,6 @@ class LayeredStore final : public ShardStore, private ReadEventSink {
   [[nodiscard]] std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) override {
     return state_.reader.list_read_keys(range, max_count);
   }
-  [[nodiscard]] bool is_newest_cache_on() const override { return state_.is_newest_cache_on(); }
-  Task<> cache_stripes(std::vector<PageKey> keys, Duration timeout) override;
   [[nodiscard]] uint64_t get_stored_bytes() const override { return state_.get_stored_bytes(); }
   [[nodiscard]] bool is_first_fetch_stalled() const override;
   [[nodiscard]] bool has_stalled_fetch() const override;

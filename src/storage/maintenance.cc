@@ -265,7 +265,7 @@ bool Maintenance::needs_compaction_check() const {
 }
 
 MergeLimits Maintenance::get_merge_limits() const {
-  return choose_merge_limits(state_.context.options, state_.is_newest_cache_on());
+  return choose_merge_limits(state_.context.options);
 }
 
 Lsn Maintenance::get_cutoff_lsn() const {
@@ -273,12 +273,12 @@ Lsn Maintenance::get_cutoff_lsn() const {
                             std::min(state_.retention_lsn, state_.get_pointer().prepared_lsn));
 }
 
-std::vector<LayerSummary> Maintenance::summarize_current_layers(
+std::vector<LayerStatistics> Maintenance::measure_current_layers(
     bool reclaims_barriers_early) const {
   const StorageOptions& options = state_.context.options;
   const Duration time_offset = reclaims_barriers_early ? options.barrier_reclaim_interval : 0s;
-  return summarize_layers(*state_.get_layers(), state_.identity.range, get_cutoff_lsn(),
-                          state_.context.runtime.get_unix_time_ms() + time_offset / 1ms, options);
+  return measure_layers(*state_.get_layers(), state_.identity.range, get_cutoff_lsn(),
+                        state_.context.runtime.get_unix_time_ms() + time_offset / 1ms, options);
 }
 
 void Maintenance::reclaim_overdue_barriers() {
@@ -286,8 +286,8 @@ void Maintenance::reclaim_overdue_barriers() {
       state_.get_layers()->layers, [lsn = get_cutoff_lsn()](const StoredLayerEntry& entry) {
         return entry.layer->info.max_lsn <= lsn;
       });
-  if (std::ranges::none_of(summarize_current_layers(is_all_expired),
-                           &LayerSummary::has_overdue_barrier)) {
+  if (std::ranges::none_of(measure_current_layers(is_all_expired),
+                           &LayerStatistics::has_overdue_barrier)) {
     return;
   }
   reclaims_barriers_early_ = is_all_expired;
@@ -299,32 +299,29 @@ Task<Status> Maintenance::start_compactions() {
   CO_RETURN_IF_ERROR(co_await state_.load_layers());
   needs_compaction_check_ = false;
   const LayerSetPtr layers = state_.get_layers();
-  std::vector<LayerSummary> summaries =
-      summarize_current_layers(std::exchange(reclaims_barriers_early_, false));
+  std::vector<LayerStatistics> all_statistics =
+      measure_current_layers(std::exchange(reclaims_barriers_early_, false));
   SpaceUsage usage{.stored_bytes = static_cast<double>(state_.get_stored_bytes())};
-  for (const LayerSummary& summary : summaries) {
-    usage.retained_bytes += std::round(summary.get_byte_count() - summary.expired_bytes);
-    usage.expired_bytes += std::round(summary.expired_bytes);
+  for (const LayerStatistics& statistics : all_statistics) {
+    usage.retained_bytes += std::round(statistics.get_byte_count() - statistics.expired_bytes);
+    usage.expired_bytes += std::round(statistics.expired_bytes);
   }
   report_space(std::make_unique<SpaceUsage>(usage));
   while (has_term() && !state_.defers_compaction() && compaction_count_ < kMaxCompactionCount) {
-    for (size_t index = 0; index < summaries.size(); ++index) {
+    for (size_t index = 0; index < all_statistics.size(); ++index) {
       const Layer* const layer = layers->layers[index].layer.get();
-      summaries[index].is_available =
+      all_statistics[index].is_available =
           layer->info.end_index <= state_.get_pointer().position.index &&
           std::ranges::all_of(layer->files, &LayerFile::is_uploaded) && !layer->is_damaged() &&
-          std::ranges::count(get_active_state().compaction_inputs, layer) == 0;
+          !get_active_state().compaction_inputs.contains(layer);
     }
-    const std::optional<MergeWindow> window =
-        get_active_state().merge_planner.take_window(summaries, get_merge_limits());
-    if (!window) break;
-    std::vector<StoredLayerEntry> inputs;
-    double byte_count = 0;
-    for (size_t index = window->begin_index; index < window->end_index; ++index) {
-      inputs.push_back(layers->layers[index]);
-      byte_count += summaries[index].get_byte_count();
-    }
-    tasks_.spawn(run_compaction(std::move(inputs), byte_count));
+    const std::optional<Compaction> compaction = get_active_state().merge_planner.take_compaction(
+        *layers, all_statistics, state_.identity.range, get_cutoff_lsn(), get_merge_limits());
+    if (!compaction) break;
+    const auto first = layers->layers.begin();
+    tasks_.spawn(run_compaction(
+        {first + compaction->window.begin_index, first + compaction->window.end_index},
+        *compaction));
   }
   co_return {};
 }
@@ -357,22 +354,22 @@ absl::AnyInvocable<Duration(uint64_t)> Maintenance::make_merge_pacer(const Layer
   };
 }
 
-Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double byte_count) {
+Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, Compaction compaction) {
   StorageContext& context = state_.context;
   const uint64_t term = state_.versions.get_writer_term();
   ++compaction_count_;
   ++state_.running_job_count;
   for (const StoredLayerEntry& entry : inputs)
-    get_active_state().compaction_inputs.push_back(entry.layer.get());
+    get_active_state().compaction_inputs.insert(entry.layer.get());
   co_await yield_to_io(context.runtime);
   while (is_test_hook_active("hold.storage.compaction"))
     co_await sleep_for(context.runtime, kFirstRetryDelay);
   Status status;
   {
     std::optional<ScopedIncrement<size_t>> waiter(std::in_place, context.jobs.waiting_merge_count);
-    const Semaphore::Permit permit = co_await get_merge_permits(byte_count).acquire();
+    const Semaphore::Permit permit = co_await get_merge_permits(compaction.byte_count).acquire();
     waiter.reset();
-    if (state_.versions.is_writer(term)) status = co_await compact_layers(inputs, term, byte_count);
+    if (state_.versions.is_writer(term)) status = co_await compact_layers(inputs, term, compaction);
   }
   if (!status) {
     report_failure("compaction", status.error());
@@ -383,7 +380,7 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double 
     if (status.error().code == ErrorCode::kNotFound) (void)co_await state_.refresh_pointer();
   }
   for (const StoredLayerEntry& entry : inputs)
-    std::erase(get_active_state().compaction_inputs, entry.layer.get());
+    get_active_state().compaction_inputs.erase(entry.layer.get());
   --compaction_count_;
   --state_.running_job_count;
   needs_compaction_check_ = true;
@@ -391,24 +388,39 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double 
 }
 
 Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term,
-                                         double byte_count) {
+                                         Compaction compaction) {
   const Publisher::Reservation reservation(publisher_);
-  const Lsn cutoff_lsn = get_cutoff_lsn();
+  // A summary drops no history that the layers do not already refuse.
+  const Lsn cutoff_lsn = compaction.is_summary ? state_.get_layers()->oldest_lsn : get_cutoff_lsn();
+  std::vector<LayerPtr> sources;  // Newest first.
+  for (const StoredLayerEntry& entry :
+       LayerSelection(inputs, compaction.is_summary ? kMaxLsn : cutoff_lsn)) {
+    sources.push_back(entry.layer);
+  }
   MergeJob job{.stored_inputs = inputs,
                .cutoff_lsn = cutoff_lsn,
+               .is_summary = compaction.is_summary,
                .is_compaction = true,
                .is_deferrable = true,
                .writer_term = term,
                .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_),
-               .get_pause = make_merge_pacer(*inputs.front().layer, byte_count)};
+               .get_pause = make_merge_pacer(*sources.back(), compaction.byte_count)};
   CO_ASSIGN_OR_RETURN(const LayerPtr layer, co_await build_layer(state_, std::move(job)));
-  const VersionEdit edit{.replaced_layers = inputs, .output = layer, .oldest_lsn = cutoff_lsn};
+  // The output can have a new image of a copied key, on which its materialization would rely.
+  const bool has_unmaterialized_copy =
+      layer && !std::ranges::all_of(layer->barriers->get_copies(), [&](const Barrier& copy) {
+        return state_.get_layers()->is_materialized(copy, cutoff_lsn);
+      });
+  const VersionEdit edit{.replaced_layers = inputs,
+                         .output = layer,
+                         .oldest_lsn = layer && layer->is_summary ? Lsn{} : cutoff_lsn,
+                         .keeps_summaries = !has_unmaterialized_copy};
   // A repair can have replaced an input.
   if (!state_.apply_edit(term, edit)) co_return {};
-  for (const StoredLayerEntry& input : inputs) {
+  for (const LayerPtr& source : sources) {
     // Another shard of the worker can still use a layer from before a split.
-    if (input.layer->info.range != state_.identity.range) continue;
-    tasks_.spawn(erase_cached_index(state_.context, input.layer));
+    if (source->info.range != state_.identity.range) continue;
+    tasks_.spawn(erase_cached_index(state_.context, source));
   }
   co_return {};
 }

@@ -49,7 +49,7 @@ class Maintenance {
   // What a store that has never run a task does not need.
   struct ActiveState {
     MergePlanner merge_planner;
-    std::vector<const Layer*> compaction_inputs;
+    absl::flat_hash_set<const Layer*> compaction_inputs;
     std::string last_failure;
   };
   static constexpr size_t kActivityCount = 9;
@@ -81,16 +81,16 @@ class Maintenance {
   Task<Status> prepare_target();
   [[nodiscard]] bool needs_compaction_check() const;
   Task<Status> start_compactions();
-  Task<> run_compaction(std::vector<StoredLayerEntry> inputs, double byte_count);
+  Task<> run_compaction(std::vector<StoredLayerEntry> inputs, Compaction compaction);
   Task<Status> compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term,
-                              double byte_count);
+                              Compaction compaction);
   [[nodiscard]] Semaphore& get_merge_permits(double byte_count) const;
   // Returns MergeJob::get_pause for a merge that starts now.
   [[nodiscard]] absl::AnyInvocable<Duration(uint64_t)> make_merge_pacer(const Layer& oldest_input,
                                                                         double byte_count) const;
   [[nodiscard]] MergeLimits get_merge_limits() const;
   [[nodiscard]] Lsn get_cutoff_lsn() const;
-  [[nodiscard]] std::vector<LayerSummary> summarize_current_layers(
+  [[nodiscard]] std::vector<LayerStatistics> measure_current_layers(
       bool reclaims_barriers_early) const;
   [[nodiscard]] bool has_repair_work() const;
   [[nodiscard]] bool needs_repair() const { return has_term() && has_repair_work(); }

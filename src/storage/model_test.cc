@@ -45,7 +45,7 @@ std::vector<PageKey> make_all_keys() {
 // that must all be repaired, and kObjectLoss damage after which reads may be refused.
 enum class FaultLevel : uint8_t { kNone, kFaults, kOutages, kObjectDamage, kObjectLoss };
 
-StorageOptions make_random_options(uint64_t seed, FaultLevel level, bool has_defect) {
+StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
   RandomSource random(~seed);
   StorageOptions options = make_tiny_options();
   options.page_cache_bytes = random.draw_between(0, 3) * 200 * kKiB;
@@ -63,20 +63,16 @@ StorageOptions make_random_options(uint64_t seed, FaultLevel level, bool has_def
   if (level == FaultLevel::kOutages)
     options.write_buffer_bytes = random.draw_between(20, 100) * kKiB;
   if (level == FaultLevel::kObjectLoss) options.repair_timeout = random.draw_duration(200ms, 5s);
-  options.newest_cache = {.min_excess_read_count = seed % 4 == 0 ? 20U : 0U,
-                          .idle_timeout = random.draw_duration(500ms, 10s),
-                          .max_open_file_count = random.draw_between(1, 40),
-                          .compares_answers = !has_defect};  // A difference aborts.
+  options.max_plain_merge_flush_count = seed % 8 == 0 ? 1000 : random.draw_below(3) / 2;
   options.chain_step_piece_count = random.draw_between(1, 12);
   options.first_attempt_piece_count = 2 * options.chain_step_piece_count;
-  options.newest_cache.read_cost_bytes = random.draw_below(3) * 256;
   return options;
 }
 
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, FaultLevel level, bool has_defect = false)
-      : cluster_(seed, make_random_options(seed, level, has_defect)),
+  RandomRun(uint64_t seed, FaultLevel level)
+      : cluster_(seed, make_random_options(seed, level)),
         random_(cluster_.simulator.get_random_source()),
         level_(level),
         has_faults_(level != FaultLevel::kNone),
@@ -191,8 +187,6 @@ class RandomRun {
     if (choice == 44) {
       TestReplica& replica = choose_replica();
       reads_[&replica].spawn(prefetch_layers(replica));
-      const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
-      state.context.newest_cache.build_pacer.accelerate_for(2s);
     }
     return {};
   }
@@ -621,8 +615,7 @@ TEST(StorageModelTest, LostObjectsGiveNoWrongValue) { run_seeds(FaultLevel::kObj
 TEST(StorageModelTest, DetectsRepairWithoutImages) {
   const ScopedTestHook hook("defect.storage.repair_without_images");
   uint64_t seed = 1;
-  while (seed <= 20 && RandomRun(seed, FaultLevel::kObjectDamage, /*has_defect=*/true).run())
-    ++seed;
+  while (seed <= 20 && RandomRun(seed, FaultLevel::kObjectDamage).run()) ++seed;
   EXPECT_LE(seed, 20);
 }
 
@@ -639,13 +632,14 @@ class StorageDefectTest : public ::testing::TestWithParam<const char*> {};
 TEST_P(StorageDefectTest, ModelDetectsDefect) {
   const ScopedTestHook hook(fmt::format("defect.storage.{}", GetParam()));
   uint64_t seed = 1;
-  while (seed <= 20 && RandomRun(seed, FaultLevel::kNone, /*has_defect=*/true).run()) ++seed;
+  while (seed <= 20 && RandomRun(seed, FaultLevel::kNone).run()) ++seed;
   EXPECT_LE(seed, 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(, StorageDefectTest,
                          ::testing::Values("ignore_barriers", "publish_unflushed_position",
-                                           "collect_unpublished_upload", "branch_without_limit"));
+                                           "collect_unpublished_upload", "branch_without_limit",
+                                           "read_summary_at_old_lsn"));
 
 }  // namespace
 }  // namespace pagestore::storage::testing

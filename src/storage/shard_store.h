@@ -212,9 +212,6 @@ class ShardStore {
   // From then on, a secondary also loads the layers of each manifest that it adopts.
   virtual Task<Status> prefetch_layers() = 0;
   [[nodiscard]] virtual std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) = 0;
-  [[nodiscard]] virtual bool is_newest_cache_on() const = 0;
-  // Starts to add the stripes of keys to the newest-version cache, and waits for at most timeout.
-  virtual Task<> cache_stripes(std::vector<PageKey> keys, Duration timeout) = 0;
   [[nodiscard]] virtual uint64_t get_stored_bytes() const = 0;
   // Returns true if the worker has had no block of the loaded manifest's layers, although it has
   // requested one over a second ago.

@@ -4,7 +4,6 @@
 
 #include "storage/fsm/fsm_resolver.h"
 #include "storage/job_budgets.h"
-#include "storage/newest/newest_cache.h"
 #include "storage/write_buffer.h"
 
 namespace pagestore::storage {
@@ -16,7 +15,6 @@ class StorageContext : public ReadContext {
 
   FsmResolver fsm_resolver{runtime, options.fsm_index_bytes};
   WriteBuffer write_buffer{runtime, options, metrics, snapshots};
-  NewestCache newest_cache{*this};
   JobBudgets jobs{runtime, options};
 };
 

@@ -90,8 +90,8 @@ class LayeredEngine final : public StorageEngine {
     const auto manifest = co_await storage::parse_manifest(context_.runtime, pointer, *copy);
     if (!manifest) co_return {};
     std::vector<FileCacheState> states;
-    for (const storage::LayerInfo& layer : manifest->layers) {
-      layer.visit_files([&](const storage::FileInfo& file) {
+    for (const storage::LayerInfo* const layer : storage::list_live_layers(*manifest)) {
+      layer->visit_files([&](const storage::FileInfo& file) {
         states.push_back(context_.disk_cache.get_file_state(file.name, file.byte_count));
       });
     }
@@ -106,18 +106,13 @@ class LayeredEngine final : public StorageEngine {
   }
 
   [[nodiscard]] double get_compaction_pressure(const ShardStore& store) const override {
-    const bool has_newest_cache = get_state(store).is_newest_cache_on();
     const double factor = storage::compute_layer_limit_ratio(
         *get_state(store).get_layers(), get_state(store).identity.range,
-        storage::choose_merge_limits(context_.options, has_newest_cache));
+        storage::choose_merge_limits(context_.options));
     const double debt =
         std::clamp((factor - kMinDebtFactor) / (kMaxDebtFactor - kMinDebtFactor), 0.0, 1.0);
     const auto& miss_queue = get_state(store).reader.miss_queue;
-    const bool fills_newest_cache =
-        has_newest_cache && context_.write_buffer.has_large_share(get_state(store));
-    return kMaxCompactionPressure *
-           std::max({debt, miss_queue ? miss_queue->get_pressure(has_newest_cache) : 0,
-                     fills_newest_cache ? context_.newest_cache.get_pressure() : 0});
+    return kMaxCompactionPressure * std::max(debt, miss_queue ? miss_queue->get_pressure() : 0);
   }
 
  private:

@@ -26,6 +26,7 @@ struct StorageMetrics {
   Counter& ingested_bytes = get_counter("storage_ingested_bytes_total", "Bytes of pieces.");
   Counter& flushed_bytes = get_write_counter("flush");
   Counter& compacted_bytes = get_write_counter("compaction");
+  Counter& summary_bytes = get_write_counter("summary");
   Counter& fetched_bytes =
       get_counter("storage_fetched_bytes_total", "Layer bytes read from the object store.");
   Counter& read_back_bytes =

@@ -7,24 +7,8 @@
 
 namespace pagestore {
 
-class MetadataStore;
-
 // In-memory layers may exceed write_buffer_bytes by this fraction while the writers slow down.
 constexpr double kMaxWriteBufferExcess = 0.25;
-
-// See storage/newest/README.md.
-struct NewestCacheOptions {
-  // A store's stripes are cached once its misses take this many device reads in 5 s beyond the two
-  // that each would then take. 0 caches every stripe that is read from the device.
-  uint32_t min_excess_read_count = 1000;
-  Duration idle_timeout = 15min;  // An unread stripe is removed after one to two times this.
-  size_t max_open_file_count = 512;
-  // The bytes of delta runs that may be rewritten to save one device read (journal/delta-runs.md).
-  uint32_t read_cost_bytes = 32 * kKiB;
-  // Also reads the layers for each answer, and ends the process if they differ. It is off because
-  // that forgoes the whole gain (journal/newest-version-cache.md); turn it on in tests.
-  bool compares_answers = false;
-};
 
 // The settings of one worker. Its shards share the budgets.
 struct StorageOptions {
@@ -101,6 +85,9 @@ struct StorageOptions {
   // quarter of max_merge_bytes, which only retention rewrites.
   size_t max_layer_count = 32;
   uint64_t max_merge_bytes = 128 * kGiB;  // Of pieces, unless the merge drops expired history.
+  // A merge of more pieces than this many times flush_threshold_bytes writes a summary layer, and
+  // keeps its inputs. See journal/summary-layers.md.
+  size_t max_plain_merge_flush_count = 16;
   // A merge is spread over a quarter of the age of its oldest input, but reads at least this fast.
   size_t min_merge_bytes_per_second = 48 * kMiB;
   // The longest time for which the pages of dropped relations outlast the retention LSN.
@@ -119,10 +106,6 @@ struct StorageOptions {
   Duration pointer_poll_interval = 100ms;  // Of a secondary that is short of memory.
   Duration flush_timeout = 60s;
   Duration idle_timeout = 5min;  // Until an unused shard releases its manifest.
-
-  NewestCacheOptions newest_cache;
-  // Holds the markers of that cache's files. If it is null, no file outlasts its process.
-  MetadataStore* metadata_store = nullptr;
 };
 
 }  // namespace pagestore

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "storage/fsm/dependent_reader.h"
-#include "storage/newest/newest_source.h"
 #include "storage/verification/evidence.h"
 #include "storage/verification/evidence_scanner.h"
 #include "storage/verification/recheck.h"
@@ -67,9 +66,7 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       changed(context.runtime),
       store_id_(store_id),
       load_mutex_(context.runtime, 1),
-      idle_timer_(context.runtime),
-      newest_source_(std::make_unique<NewestSource>(context, context.newest_cache, this->identity,
-                                                    versions, reader)) {}
+      idle_timer_(context.runtime) {}
 
 StoreState::~StoreState() {
   verifier_.reset();
@@ -85,8 +82,6 @@ void StoreState::notify_change() {
   changed.notify_all();
   on_change();
 }
-
-bool StoreState::is_newest_cache_on() const { return newest_source_->has_stripes(); }
 
 Verifier& StoreState::get_verifier() {
   if (!verifier_) verifier_ = std::make_unique<Verifier>(*this);
@@ -193,6 +188,13 @@ void StoreState::report_repairs(const Layer& replaced, const LayerSet& layers,
 }
 
 void StoreState::check_damage() {
+  const std::vector<Summary> removed_summaries = versions.remove_unreadable_summaries();
+  for (const Summary& summary : removed_summaries) {
+    log_info("summary_layer_removed", {{"database_id", static_cast<uint64_t>(identity.database_id)},
+                                       {"shard_id", static_cast<uint64_t>(identity.shard_id)},
+                                       {"name", summary.layer->info.get_name()}});
+  }
+  if (!removed_summaries.empty()) notify_change();
   if (damage.has_damage() ||
       std::ranges::none_of(get_layers()->layers, &Layer::is_damaged, &StoredLayerEntry::layer))
     return;
@@ -318,11 +320,17 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
     if (contains_layer(layers.memory_layers, entry)) continue;
     context.write_buffer.remove_layer_holder(entry.layer);
   }
-  for (const StoredLayerEntry& entry : previous.layers) {
-    if (contains_layer(layers.layers, entry)) continue;
+  absl::flat_hash_set<const Layer*> kept_layers;
+  layers.visit_layers_and_summaries(
+      [&](const StoredLayerEntry& entry) { kept_layers.insert(entry.layer.get()); });
+  previous.visit_layers_and_summaries([&](const StoredLayerEntry& entry) {
+    if (kept_layers.contains(entry.layer.get())) return;
     context.retire(entry.layer->barriers);
-    if (layers.is_loaded) report_repairs(*entry.layer, layers, repair_source);
-    const bool can_be_in_manifest = !entry.is_orphan && versions.has_unpublished_edits() &&
+    if (layers.is_loaded && !entry.layer->is_summary) {
+      report_repairs(*entry.layer, layers, repair_source);
+    }
+    const bool can_be_in_manifest = !entry.is_orphan && !entry.layer->is_summary &&
+                                    versions.has_unpublished_edits() &&
                                     entry.layer->info.end_index <= get_pointer().position.index;
     for (const LayerFilePtr& file : entry.layer->files) {
       if (can_be_in_manifest) {
@@ -331,9 +339,10 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
         context.disk_cache.release_file(*file, layers.is_loaded);
       }
     }
-  }
-  context.metrics.layers.Increment(static_cast<double>(layers.layers.size()) -
-                                   static_cast<double>(previous.layers.size()));
+  });
+  context.metrics.layers.Increment(
+      static_cast<double>(std::ranges::distance(layers.select_live_layers()) -
+                          std::ranges::distance(previous.select_live_layers())));
 }
 
 void StoreState::release_replaced_files() {
@@ -353,7 +362,6 @@ void StoreState::release_replaced_files() {
 
 void StoreState::on_layers_replaced(const LayerSet& previous, const std::string& repair_source) {
   const LayerSet& layers = *get_layers();
-  newest_source_->on_layers_replaced(previous);
   release_layers(previous, layers, repair_source);
   release_replaced_files();
   if (layers.is_loaded) stored_bytes_ = estimate_stored_bytes(layers, identity.range);
@@ -414,26 +422,19 @@ Task<Result<ValuePtr>> StoreState::read_version(const LayerSet& layers, PageKey 
                                                 bool is_entry_end, ReadOptions options) {
   if (is_dependent(key))
     return read_dependent_value(*this, layers, key, lsn, is_entry_end, options);
-  if (context.options.newest_cache.compares_answers) [[unlikely]] {
-    return newest_source_->read_compared_value(layers, key, lsn);
-  }
   return reader.read_value(layers, key, lsn);
 }
 
 void StoreState::report_event(ReadEvent event) {
   has_corrupt_image_ |= std::holds_alternative<CorruptImageEvent>(event);
-  // The layers may have the right version.
-  if (const auto* suspect = std::get_if<SuspectVersionEvent>(&event)) {
-    newest_source_->remove_stripe(suspect->key);
-  }
   if (event_sink != nullptr) event_sink->report_event(std::move(event));
 }
 
 bool StoreState::needs_stored_layers(const PageKey& key, Lsn lsn) {
   const Lsn cached_lsn = reader.find_cached_lsn(*get_layers(), key, lsn);
-  return std::ranges::any_of(get_layers()->layers, [&](const StoredLayerEntry& entry) {
-    return entry.overlaps(cached_lsn, lsn);
-  });
+  return std::ranges::any_of(
+      get_layers()->select_live_layers(),
+      [&](const StoredLayerEntry& entry) { return entry.overlaps(cached_lsn, lsn); });
 }
 
 Task<Result<ValuePtr>> StoreState::reconstruct_in_turn(PageKey key, Lsn lsn, TimePoint deadline) {

@@ -11,7 +11,6 @@
 
 namespace pagestore::storage {
 
-class NewestSource;
 class Verifier;
 
 // The progress of verification/recheck.h.
@@ -80,10 +79,6 @@ class StoreState final : public ReadEventSink {
     return get_layers()->is_loaded && versions.get_prepared_lsn() < retention_lsn;
   }
 
-  [[nodiscard]] NewestSource& get_newest_source() { return *newest_source_; }
-  // Returns true while the newest-version cache has stripes of this store.
-  [[nodiscard]] bool is_newest_cache_on() const;
-
   [[nodiscard]] Verifier& get_verifier();
   // Returns null while the store has had nothing to verify.
   [[nodiscard]] Verifier* find_verifier() const { return verifier_.get(); }
@@ -92,6 +87,7 @@ class StoreState final : public ReadEventSink {
   // As ShardStore::add_failures.
   void add_failures(const Quarantine& reported);
   // Updates `damage`, which starts a primary's repair, if a read has found a layer to be damaged.
+  // Removes the summaries that a read has found to be damaged.
   void check_damage();
   // Returns true if an object is damaged that no repair has examined.
   [[nodiscard]] bool has_new_damage() const;
@@ -195,7 +191,6 @@ class StoreState final : public ReadEventSink {
   std::vector<ReplacedFile> replaced_files_;
   Semaphore load_mutex_;
   Timer idle_timer_;
-  std::unique_ptr<NewestSource> newest_source_;
   std::unique_ptr<Verifier> verifier_;
 };
 
@@ -222,6 +217,10 @@ Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
       if (!outcome) continue;
       result = std::move(*outcome);
       if (result) co_return result;
+      if (std::ranges::any_of(list_summaries(*layers), is_unreadable)) {
+        check_damage();
+        continue;
+      }
     }
     const Error& error = status ? result.error() : status.error();
     if (!repair_deadline)

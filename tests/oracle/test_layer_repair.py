@@ -265,8 +265,6 @@ def test_lost_control_page_fails_no_other_page(
     history = database.run_json_command("page", "explain", "--relation=0/1/1", "--block=0")
     layer = cluster.directory / "objects" / history["versions"][0]["source"]
     cluster.kill_node("shard-1")
-    for path in cluster.directory.glob("**/cache-newest/*.run"):  # It can have an intact copy.
-        path.unlink()
     system_identifier = (server.data_directory / "global/pg_control").read_bytes()[:8]
     flip_bit(layer, layer.read_bytes().index(system_identifier))
     cluster.start_node("shard-1")

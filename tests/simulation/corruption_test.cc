@@ -239,8 +239,6 @@ TEST(CorruptionTest, LayersThatAreReadInPlaceGiveNoWrongPageAndAreAllRepaired) {
 TEST(CorruptionTest, CheckerDetectsCorruptPageWithValidCrc) {
   const ScopedTestHook fault("fault.storage.corrupt_cached_pages");
   const ScopedTestHook defect("defect.storage.seal_corrupt_pages");
-  // The comparison would find the planted defect before the checker, and abort.
-  const ScopedTestHook skip("skip.simulation.cache_comparison");
   CorruptionTotals totals;
   size_t violation_count = 0;
   for (uint64_t seed = 1; seed <= 3; ++seed) {

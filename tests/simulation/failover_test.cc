@@ -548,35 +548,6 @@ TEST_F(FailoverTest, WarmReplicaFollowsReadsAfterShortIdlePeriod) {
   EXPECT_LT(pause_primary_with_warm_replica(150ms, 2), 10);
 }
 
-TEST_F(FailoverTest, WarmReplicaCachesStripesThatItsPrimaryReadsOnce) {
-  options.controller.warm_replica_reads_per_second = 1;
-  options.controller.warm_replica_delay = 100ms;
-  options.shard.storage.uses_direct_io = true;
-  options.shard.storage.newest_cache.min_excess_read_count = 0;
-  start_load();
-  max_unacknowledged_count = 0;  // Ends the load, whose reads would be the more recent ones.
-  const auto count_run_files = [&] {
-    simulator.run_for(2s);
-    size_t file_count = 0;
-    for (SimulatedServer& server : servers) {
-      for (const std::string& path : server.get_node().get_disk().get_file_paths()) {
-        file_count += path.ends_with(".run");
-      }
-    }
-    return file_count;
-  };
-  const size_t initial_count = count_run_files();
-  constexpr BlockNumber kPageCount = 100;
-  std::vector<PageKey> keys;
-  keys.reserve(kPageCount);
-  for (BlockNumber block = 0; block < kPageCount; ++block) {
-    keys.push_back(make_page_key(compute.list_forks().front(), 1000 + block));
-  }
-  EXPECT_TRUE(simulator.run_task(database->get_pages(keys, compute.get_cursor().end_lsn)));
-  // A batch builds no stripe on a primary.
-  EXPECT_GE(count_run_files() - initial_count, kPageCount);
-}
-
 TEST_F(FailoverTest, DetectsPlantedNeglectOfHotKeys) {
   const ScopedTestHook hook("defect.shard.ignore_hot_keys");
   EXPECT_GT(pause_primary_with_warm_replica(), 50);

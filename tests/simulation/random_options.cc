@@ -62,13 +62,9 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.max_layer_count = random.draw_between(6, 12);
   options.barrier_reclaim_interval = draw_scaled<Duration>(random, 1s, 16s);
   options.idle_timeout = draw_scaled<Duration>(random, 1s, 64s);
-  // Three quarters of the seeds cache every stripe that they read.
-  options.newest_cache = {
-      .min_excess_read_count = options.compaction_fanout == 2 ? 1000U : 0U,
-      .idle_timeout = 2 * options.idle_timeout,
-      .max_open_file_count = options.max_open_file_count,
-      .read_cost_bytes = options.max_layer_count % 2 == 0 ? 0U : 256U,
-      .compares_answers = !is_test_hook_active("skip.simulation.cache_comparison")};
+  // Most seeds write summary layers in all merges, or in all but the first ones.
+  options.max_plain_merge_flush_count =
+      options.max_layer_count % 4 == 0 ? 16 : options.max_layer_count % 2;
   return options;
 }
 

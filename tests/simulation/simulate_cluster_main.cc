@@ -113,8 +113,6 @@ int run_seeds(const Options& options) {
   CHECK(memory != MAP_FAILED);
   Progress& progress = *new (memory) Progress();
   const ScopedTestHook defect(options.defect);
-  // That comparison would end the process before the checker reports the defect.
-  const ScopedTestHook comparison(options.defect.empty() ? "" : "skip.simulation.cache_comparison");
   if (options.seed_count == 1) {
     run_job(options, progress, progress.jobs[0]);  // In this process, for debuggers.
   } else {

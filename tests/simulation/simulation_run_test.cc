@@ -31,7 +31,7 @@ TEST(SimulationRunTest, RunsExerciseEveryBackgroundMechanism) {
         "stream_catch_up_bytes_total", "shard_refusals_total", "storage_fetched_bytes_total",
         R"(storage_written_bytes_total\{cause="flush"\})",
         R"(storage_written_bytes_total\{cause="compaction"\})",
-        R"(storage_newest_cache_reads_total\{outcome="served"\})",
+        R"(storage_written_bytes_total\{cause="summary"\})",
         R"(storage_images_total\{cause="retention"\})",
         R"(storage_corruptions_total\{location="disk_cache"\})", "storage_collected_objects_total",
         R"(shard_child_starts_total\{source="parent"\})",

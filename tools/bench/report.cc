@@ -271,7 +271,7 @@ Json describe_storage(StorageCounters counters, double log_bytes) {
   const double block_count = miss_block_count + counters[R"(awaited_blocks_total{cache="update"})"];
   const double flushed_bytes = counters[R"(written_bytes_total{cause="flush"})"];
   const double compacted_bytes = counters[R"(written_bytes_total{cause="compaction"})"];
-  const double cached_bytes = counters[R"(written_bytes_total{cause="newest_cache"})"];
+  const double summary_bytes = counters[R"(written_bytes_total{cause="summary"})"];
   return {{"misses_per_read", describe_ratio(miss_count, read_count)},
           {"blocks_per_miss", describe_ratio(miss_block_count, miss_count)},
           {"blocks_per_read", describe_ratio(block_count, read_count)},
@@ -281,9 +281,9 @@ Json describe_storage(StorageCounters counters, double log_bytes) {
           {"object_store_mb", round_figure(counters["fetched_bytes_total"] / 1e6)},
           {"peer_mb", round_figure(counters["peer_fetched_bytes_total"] / 1e6)},
           {"flush_amplification", describe_ratio(flushed_bytes, log_bytes)},
-          {"cache_amplification", describe_ratio(cached_bytes, log_bytes)},
+          {"summary_amplification", describe_ratio(summary_bytes, log_bytes)},
           {"write_amplification",
-           describe_ratio(flushed_bytes + compacted_bytes + cached_bytes, log_bytes)}};
+           describe_ratio(flushed_bytes + compacted_bytes + summary_bytes, log_bytes)}};
 }
 
 Json make_report(const Workload& workload, const BenchmarkResult& result) {

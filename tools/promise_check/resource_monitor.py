@@ -38,9 +38,6 @@ def sample_resources(cluster: "LocalCluster") -> JsonObject:
             status = os.statvfs(cluster.get_mount_point(host))
             sample[host] = {
                 "resident_mib": int((process_directory / "statm").read_text().split()[1]) // 256,
-                "newest_file_count": len(
-                    list(cluster.get_mount_point(host).glob("*/worker-*/cache-newest/*"))
-                ),
                 "descriptor_count": len(os.listdir(process_directory / "fd")),
                 "disk_mib": (status.f_blocks - status.f_bfree) * status.f_frsize >> 20,
             }

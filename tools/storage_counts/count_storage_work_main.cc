@@ -198,10 +198,8 @@ int run_command(int argument_count, char** arguments) {
   add_size("--write-buffer", storage.write_buffer_bytes, 20);
   app.add_option("--compaction-fanout", storage.compaction_fanout);
   app.add_option("--image-delta-count", storage.image_delta_count);
-  app.add_option("--min-excess-reads", storage.newest_cache.min_excess_read_count,
-                 "In 5 s, that turn the newest-version cache on");
-  app.add_option("--read-cost-bytes", storage.newest_cache.read_cost_bytes,
-                 "Of delta runs that the cache rewrites to save one read");
+  app.add_option("--max-plain-merge-flush-count", storage.max_plain_merge_flush_count,
+                 "Larger merges write summary layers");
   CLI11_PARSE(app, argument_count, arguments);
   storage.flush_threshold_bytes = storage.write_buffer_bytes / 4;
   const Result<bench::Workload> workload = bench::load_workload(workload_path);

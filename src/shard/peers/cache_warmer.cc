@@ -13,7 +13,6 @@ constexpr Duration kReportInterval = 20s;
 constexpr Duration kHotKeysTimeout = 1s;
 constexpr uint64_t kWarmUpReadCount = 4096;
 constexpr Duration kMaxWarmUpDuration = 2s;
-constexpr Duration kMaxStripeWarmUpDuration = 10s;
 // Following takes at most kMaxRoundDuration of the event loop for each pause of kRoundInterval.
 constexpr uint64_t kRoundReadCount = 1024;
 constexpr Duration kMaxRoundDuration = 15ms;
@@ -50,7 +49,6 @@ Task<> CacheWarmer::run() {
   if (!is_warm_) {
     co_await prefetch_until_available();
     std::vector<PageKey> keys = co_await fetch_read_keys(kWarmUpReadCount);
-    co_await cache_stripes(keys, kMaxStripeWarmUpDuration);
     co_await load_pages(std::move(keys), kMaxWarmUpDuration);
     is_warm_ = true;
   }
@@ -127,7 +125,6 @@ Task<> CacheWarmer::follow_primary() {
     if (!keys.empty()) idle_duration = {};
     const Duration interval = std::clamp(idle_duration / 4, kRoundInterval, kIdleRoundInterval);
     idle_duration += interval;
-    co_await cache_stripes(keys, {});
     std::erase_if(keys, should_skip);
     if (get_state_().is_standby) co_await load_pages(std::move(keys), kMaxRoundDuration);
     co_await sleep_for(context_.runtime, interval);
@@ -142,14 +139,7 @@ Task<std::vector<PageKey>> CacheWarmer::fetch_read_keys(uint64_t max_read_count)
       kHotKeysTimeout);
   if (!response) co_return {};
   known_read_count_ = response->read_count;
-  is_primary_cached_ = response->is_newest_cache_on;
   co_return std::move(response->keys);
-}
-
-Task<> CacheWarmer::cache_stripes(const std::vector<PageKey>& keys, Duration timeout) {
-  if (!is_primary_cached_ || keys.empty()) co_return;
-  const std::shared_ptr<ShardStore> store = get_state_().store;
-  co_await store->cache_stripes(keys, timeout);
 }
 
 Task<> CacheWarmer::load_pages(std::vector<PageKey> keys, Duration max_duration) {

@@ -46,8 +46,6 @@ class CacheWarmer {
   Task<> follow_primary();
   // Returns the distinct keys of up to max_read_count reads since the last call.
   Task<std::vector<PageKey>> fetch_read_keys(uint64_t max_read_count);
-  // Has no effect unless the primary uses the newest-version cache.
-  Task<> cache_stripes(const std::vector<PageKey>& keys, Duration timeout);
   Task<> load_pages(std::vector<PageKey> keys, Duration max_duration);
 
   const WorkerContext& context_;
@@ -56,7 +54,6 @@ class CacheWarmer {
   StateGetter get_state_;
   bool is_warm_ = false;
   bool is_prefetch_failing_ = false;
-  bool is_primary_cached_ = false;
   uint64_t known_read_count_ = 0;
   TaskGroup task_;
 };

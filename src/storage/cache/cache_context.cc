@@ -11,13 +11,13 @@ namespace {
 constexpr size_t kTypicalIndexBlockBytes = 2 * kKiB;
 constexpr Duration kCleanupDelay = 100ms;
 
-// Makes the reads of a small database use the newest-version cache.
-StorageOptions force_newest_cache(StorageOptions options) {
+// Makes the merges of a small database write summary layers.
+StorageOptions force_summaries(StorageOptions options) {
   options.page_cache_bytes = 4 * kMiB;
   options.flush_threshold_bytes = 1 * kMiB;
   options.uses_direct_io = true;
-  options.newest_cache.min_excess_read_count = 0;
-  options.newest_cache.compares_answers = true;
+  options.compaction_fanout = 2;
+  options.max_plain_merge_flush_count = 0;
   return options;
 }
 
@@ -26,8 +26,8 @@ StorageOptions force_newest_cache(StorageOptions options) {
 CacheContext::CacheContext(Runtime& runtime, ObjectStore& object_store, StorageOptions options)
     : runtime(runtime),
       object_store(object_store),
-      is_newest_cache_forced(is_test_hook_active("force.storage.newest_cache")),
-      options(is_newest_cache_forced ? force_newest_cache(std::move(options)) : std::move(options)),
+      options(is_test_hook_active("force.storage.summaries") ? force_summaries(std::move(options))
+                                                             : std::move(options)),
       disk_cache(runtime, object_store, this->options, metrics, findings),
       index_cache(this->options.block_cache_bytes, kTypicalIndexBlockBytes),
       page_cache(this->options.page_cache_bytes, sizeof(Value)),
@@ -48,18 +48,10 @@ void CacheContext::trim_caches() {
   const TimePoint now = runtime.get_time();
   if (!cache_trimmer_.update_fraction(is_short, now)) return;
   const double fraction = cache_trimmer_.get_fraction();
-  set_reserved_memory(reserved_bytes_);
+  page_cache.set_capacity(static_cast<size_t>(fraction * options.page_cache_bytes), now);
   // Every uncached read needs index blocks.
   index_cache.set_capacity(static_cast<size_t>(std::max(fraction, 0.5) * options.block_cache_bytes),
                            now);
-}
-
-void CacheContext::set_reserved_memory(size_t byte_count) {
-  reserved_bytes_ = byte_count;
-  const double capacity_bytes =
-      std::max(get_memory_fraction() * options.page_cache_bytes - byte_count,
-               CacheTrimmer::kMinFraction * options.page_cache_bytes);
-  page_cache.set_capacity(static_cast<size_t>(capacity_bytes), runtime.get_time());
 }
 
 void CacheContext::schedule_cleanup() {

@@ -59,12 +59,9 @@ class CacheContext {
   // Applies CacheTrimmer. Call it before work that allocates memory.
   void trim_caches();
   [[nodiscard]] double get_memory_fraction() const { return cache_trimmer_.get_fraction(); }
-  // Takes byte_count from the capacity of the page cache, instead of that of the previous call.
-  void set_reserved_memory(size_t byte_count);
 
   Runtime& runtime;
   ObjectStore& object_store;
-  const bool is_newest_cache_forced;  // By a test hook.
   const StorageOptions options;
   StorageMetrics metrics;
   FindingLog findings{runtime};
@@ -85,7 +82,6 @@ class CacheContext {
 
   std::vector<std::shared_ptr<const void>> retired_objects_;
   CacheTrimmer cache_trimmer_{options.page_cache_bytes + options.block_cache_bytes};
-  size_t reserved_bytes_ = 0;
   bool is_cleanup_scheduled_ = false;
   Timer cleanup_timer_;
 };

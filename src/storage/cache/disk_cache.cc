@@ -41,6 +41,16 @@ Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count
   return bytes.get_slice(offset, std::min(byte_count, bytes.size() - offset));
 }
 
+// Of the directory in which releases up to 0.4.0 cache the newest versions of pages.
+constexpr const char* kObsoleteDirectorySuffix = "-newest";
+
+Task<> remove_files(Disk& disk, std::string directory) {
+  const auto names = co_await disk.list_directory(directory);
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    std::ignore = co_await disk.remove(fmt::format("{}/{}", directory, name));
+  }
+}
+
 // Keeps start_time in start_times for the lifetime of a coroutine frame.
 class PendingIo {
  public:
@@ -109,6 +119,7 @@ Task<> DiskCache::register_existing_files() {
     file->first_hole_offset_ = (co_await (*handle)->find_first_hole()).value_or(0);
   }
   make_space(0);
+  co_await remove_files(disk, options_.cache_directory + kObsoleteDirectorySuffix);
 }
 
 LayerFilePtr DiskCache::find_or_add_file(const std::string& local_name) {
@@ -302,8 +313,11 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
     file.is_lost_ = true;
   }
   if (fetched && is_reported) report_refetch(file, blocks.front().block.offset);
-  if (!fetched && is_damage(fetched.error())) mark_damaged(file, fetched.error());
-  co_return fetched;
+  if (fetched || !is_damage(fetched.error())) co_return fetched;
+  mark_damaged(file, fetched.error());
+  if (!file.is_summary_) co_return fetched;
+  co_return make_error(ErrorCode::kUnavailable, "a summary layer is unreadable: {}",
+                       fetched.error());
 }
 
 bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks,
@@ -496,7 +510,7 @@ Task<Status> DiskCache::upload_file(LayerFile& file, bool is_provisional) {
     co_return status;
   }
   // The check follows the upload, so it also covers damage while the upload was waiting.
-  CO_RETURN_IF_ERROR(co_await verify_local_file(file));
+  if (!status || !file.is_summary_) CO_RETURN_IF_ERROR(co_await verify_local_file(file));
   if (status && !std::exchange(file.is_uploaded_, true)) file.is_provisional_ = is_provisional;
   co_return status;
 }
@@ -545,18 +559,12 @@ void DiskCache::reduce_capacity() {
 }
 
 uint64_t DiskCache::get_capacity() const {
-  const uint64_t max_bytes =
-      options_.disk_cache_bytes - std::min(reserved_bytes_, options_.disk_cache_bytes);
+  const uint64_t max_bytes = options_.disk_cache_bytes;
   const Duration remaining_time = reduction_end_time_ - runtime_.get_time();
   if (remaining_time <= 0s) return max_bytes;
   // A burst of errors leaves no room for even one fetch, so that a scan repeats it for each block.
   const uint64_t step_count = (kCapacityReductionDuration - remaining_time) / kCapacityStepInterval;
   return std::min(reduced_capacity_bytes_ + step_count * options_.scan_fetch_bytes, max_bytes);
-}
-
-void DiskCache::set_reserved_bytes(uint64_t byte_count) {
-  reserved_bytes_ = byte_count;
-  make_space(0);
 }
 
 bool DiskCache::make_space(uint64_t byte_count) {

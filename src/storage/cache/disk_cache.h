@@ -59,6 +59,8 @@ class LayerFile {
   [[nodiscard]] bool is_uploaded() const { return is_uploaded_; }
   // Returns true from a provisional upload until DiskCache::confirm_upload has succeeded.
   [[nodiscard]] bool is_provisional() const { return is_provisional_; }
+  // The damage of a summary layer loses nothing, so DiskCache reports it as kUnavailable.
+  void mark_as_summary() { is_summary_ = true; }
   // Returns true if the file was written here, is not published, and has no intact copy.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
   [[nodiscard]] bool has_local_bytes() const { return local_bytes_ > 0; }
@@ -94,6 +96,7 @@ class LayerFile {
   bool is_uploaded_ = true;
   bool is_provisional_ = false;
   bool is_pinned_ = false;
+  bool is_summary_ = false;
   bool is_obsolete_ = false;
   TimePoint min_removal_time_;
   bool is_lost_ = false;
@@ -185,8 +188,6 @@ class DiskCache {
   // Deletes the released files that are obsolete or pinned and have no reference. Returns true if
   // it should be called again.
   bool remove_unused_files();
-  // Leaves byte_count of disk_cache_bytes to the worker's other local files.
-  void set_reserved_bytes(uint64_t byte_count);
 
   // Counts a failed local write, or a failed request to the object store or to etcd.
   void record_io_failure() { ++io_failure_count_; }
@@ -272,7 +273,6 @@ class DiskCache {
   uint64_t append_failure_count_ = 0;
   uint64_t used_bytes_ = 0;
   uint64_t pinned_bytes_ = 0;
-  uint64_t reserved_bytes_ = 0;
   uint64_t reduced_capacity_bytes_ = 0;  // Replaces disk_cache_bytes until reduction_end_time_.
   TimePoint reduction_end_time_;
   size_t pending_store_count_ = 0;

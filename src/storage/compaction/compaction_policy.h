@@ -9,7 +9,7 @@
 namespace pagestore::storage {
 
 // The shard's share of one layer.
-struct LayerSummary {
+struct LayerStatistics {
   bool is_available = true;  // It is published, and no input of a running merge.
   double live_bytes = 0;
   double history_bytes = 0;
@@ -37,21 +37,19 @@ struct MergeLimits {
   size_t max_layer_count = 0;
   double max_merge_bytes = 0;
   double small_layer_bytes = 0;  // Smaller layers count as equal in size.
-  bool merges_expired_tiers = true;
+  double max_plain_bytes = 0;    // A larger merge writes a summary layer.
 };
 
-// With the cache of newest versions, few reads use the layers, so they are merged less often. Reads
-// that the cache does not serve yet still pay for merges. See journal/merge-policy.md.
-[[nodiscard]] MergeLimits choose_merge_limits(const StorageOptions& options, bool has_newest_cache);
+[[nodiscard]] MergeLimits choose_merge_limits(const StorageOptions& options);
 
 // Returns the highest LSN up to retention_lsn below which history can be dropped, because no read
 // at or above it needs the source of an earlier directory copy. It is at least layers.oldest_lsn.
 [[nodiscard]] Lsn compute_cutoff_lsn(const LayerSet& layers, Lsn retention_lsn);
 
-// Returns one summary for each stored layer, all available.
-[[nodiscard]] std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange range,
-                                                         Lsn cutoff_lsn, uint64_t unix_time_ms,
-                                                         const StorageOptions& options);
+// Returns the statistics of each stored layer, all available.
+[[nodiscard]] std::vector<LayerStatistics> measure_layers(const LayerSet& layers, HashRange range,
+                                                          Lsn cutoff_lsn, uint64_t unix_time_ms,
+                                                          const StorageOptions& options);
 
 // Returns the rate that spreads a merge of byte_count bytes over a part of the time in which they
 // have accumulated, so that merges load the disk and the CPUs evenly and still keep up.
@@ -64,15 +62,20 @@ struct MergeLimits {
 
 // Returns the newest, and then longest, window of layers of similar size that has at least
 // limits.fanout of them, or as many as max_merge_bytes allows.
-[[nodiscard]] std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
+[[nodiscard]] std::optional<MergeWindow> choose_tier_window(std::span<const LayerStatistics> layers,
                                                             const MergeLimits& limits);
 
 // Returns true if a merge with cutoff_lsn derives the FSM entries that layer lacks.
 [[nodiscard]] bool needs_fsm_entries(const LayerSet& layers, const LayerInfo& layer,
                                      Lsn cutoff_lsn);
 
+// Returns the longest prefix of which at least half has expired, or that has an overdue barrier.
+[[nodiscard]] std::optional<MergeWindow> choose_retention_window(
+    std::span<const LayerStatistics> layers);
+
+// Returns a window that bounds the number of layers, or a layer that lacks FSM entries or images.
 // layers are oldest first.
-[[nodiscard]] std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,
-                                                             const MergeLimits& limits);
+[[nodiscard]] std::optional<MergeWindow> choose_merge_window(
+    std::span<const LayerStatistics> layers, const MergeLimits& limits);
 
 }  // namespace pagestore::storage

@@ -8,56 +8,39 @@ namespace pagestore::storage {
 namespace {
 
 const StorageOptions kOptions;
-const MergeLimits kLimits = choose_merge_limits(kOptions, /*has_newest_cache=*/false);
+const MergeLimits kLimits = choose_merge_limits(kOptions);
 const double kFlushBytes = kOptions.flush_threshold_bytes;
 
-// The parameter is has_newest_cache.
-class MergeBoundsTest : public testing::TestWithParam<bool> {
- protected:
-  const MergeLimits limits_ = choose_merge_limits(kOptions, GetParam());
-};
-INSTANTIATE_TEST_SUITE_P(NewestCache, MergeBoundsTest, testing::Bool());
-
-TEST_P(MergeBoundsTest, BoundsWriteAmplificationAndLayerCount) {
+TEST(CompactionPolicyTest, BoundsWriteAmplificationAndLayerCount) {
   constexpr int kFlushCount = 1000;
-  std::vector<LayerSummary> layers;
+  std::vector<LayerStatistics> layers;
   double written_bytes = 0;
   for (int count = 0; count < kFlushCount; ++count) {
     layers.push_back({.history_bytes = kFlushBytes});
     written_bytes += kFlushBytes;
-    while (const auto window = choose_merge_window(layers, limits_)) {
-      LayerSummary& merged = layers[window->begin_index];
+    while (const auto window = choose_merge_window(layers, kLimits)) {
+      LayerStatistics& merged = layers[window->begin_index];
       for (size_t index = window->begin_index + 1; index < window->end_index; ++index) {
         merged.history_bytes += layers[index].history_bytes;
       }
       written_bytes += merged.history_bytes;
       layers.erase(layers.begin() + window->begin_index + 1, layers.begin() + window->end_index);
     }
-    ASSERT_LE(layers.size(), limits_.max_layer_count);
+    ASSERT_LE(layers.size(), kLimits.max_layer_count);
   }
   EXPECT_LE(written_bytes, 4 * kFlushCount * kFlushBytes);
 }
 
 TEST(CompactionPolicyTest, MergesOldestLayersOnceHalfHasExpired) {
-  std::vector<LayerSummary> layers{
+  std::vector<LayerStatistics> layers{
       {.live_bytes = 10 * kFlushBytes},
       {.history_bytes = 12 * kFlushBytes, .expired_bytes = 10 * kFlushBytes},
       {.history_bytes = kFlushBytes}};
-  EXPECT_EQ(choose_merge_window(layers, kLimits), std::nullopt);
+  EXPECT_EQ(choose_retention_window(layers), std::nullopt);
   layers[1].expired_bytes = 11 * kFlushBytes;
-  EXPECT_EQ(choose_merge_window(layers, kLimits), (MergeWindow{0, 2}));
+  EXPECT_EQ(choose_retention_window(layers), (MergeWindow{0, 2}));
   layers[0].is_available = false;
-  EXPECT_EQ(choose_merge_window(layers, kLimits), std::nullopt);
-}
-
-TEST(CompactionPolicyTest, ExpiredLayersAwaitRetentionIfReadsDoNotNeedTheirMerge) {
-  const MergeLimits limits = choose_merge_limits(kOptions, /*has_newest_cache=*/true);
-  std::vector<LayerSummary> layers{{.live_bytes = 100 * kFlushBytes}};
-  layers.resize(1 + limits.fanout, {.history_bytes = kFlushBytes, .expired_bytes = kFlushBytes});
-  EXPECT_EQ(choose_merge_window(layers, kLimits), (MergeWindow{1, layers.size()}));
-  EXPECT_EQ(choose_merge_window(layers, limits), std::nullopt);
-  layers.resize(1 + 2 * limits.fanout, {.history_bytes = kFlushBytes});
-  EXPECT_EQ(choose_merge_window(layers, limits), (MergeWindow{1 + limits.fanout, layers.size()}));
+  EXPECT_EQ(choose_retention_window(layers), std::nullopt);
 }
 
 TEST(CompactionPolicyTest, CutoffStopsAtCopyThatIsNotMaterialized) {
@@ -81,7 +64,7 @@ TEST(CompactionPolicyTest, MergeTakesAQuarterOfTheAgeOfItsInputsUnlessThatIsTooS
 }
 
 TEST(MergePlannerTest, MergesTheLongestWindowThatReadsHavePaidFor) {
-  std::vector<LayerSummary> layers{
+  std::vector<LayerStatistics> layers{
       {.history_bytes = 1e10, .merge_savings_bytes = 1e9, .end_index = 1},
       {.history_bytes = 4e8, .merge_savings_bytes = 1e8, .end_index = 2},
       {.history_bytes = 1e8, .merge_savings_bytes = 1e8, .end_index = 3},
@@ -92,20 +75,18 @@ TEST(MergePlannerTest, MergesTheLongestWindowThatReadsHavePaidFor) {
   EXPECT_EQ(MergePlanner().take_window(layers, kLimits), (MergeWindow{2, 4}));
   layers[1].merge_savings_bytes = 4e8;
   EXPECT_EQ(MergePlanner().take_window(layers, kLimits), (MergeWindow{1, 4}));
-  EXPECT_EQ(MergePlanner().take_window(layers, choose_merge_limits(kOptions, true)),
-            (MergeWindow{1, 4}));
 }
 
-TEST_P(MergeBoundsTest, UnlimitedReadsCauseLimitedRewrites) {
+TEST(CompactionPolicyTest, UnlimitedReadsCauseLimitedRewrites) {
   constexpr uint64_t kFlushCount = 1000;
   MergePlanner planner;
-  std::vector<LayerSummary> layers;
+  std::vector<LayerStatistics> layers;
   double merged_bytes = 0;
   for (uint64_t index = 1; index <= kFlushCount; ++index) {
-    for (LayerSummary& layer : layers) layer.merge_savings_bytes = 1e15;
+    for (LayerStatistics& layer : layers) layer.merge_savings_bytes = 1e15;
     layers.push_back({.history_bytes = kFlushBytes, .end_index = index});
-    while (const std::optional<MergeWindow> window = planner.take_window(layers, limits_)) {
-      LayerSummary output{.end_index = layers[window->end_index - 1].end_index};
+    while (const std::optional<MergeWindow> window = planner.take_window(layers, kLimits)) {
+      LayerStatistics output{.end_index = layers[window->end_index - 1].end_index};
       for (size_t input = window->begin_index; input < window->end_index; ++input) {
         output.history_bytes += layers[input].history_bytes;
       }
@@ -113,7 +94,7 @@ TEST_P(MergeBoundsTest, UnlimitedReadsCauseLimitedRewrites) {
       layers[window->begin_index] = output;
       merged_bytes += output.history_bytes;
     }
-    EXPECT_LE(layers.size(), limits_.max_layer_count);
+    EXPECT_LE(layers.size(), kLimits.max_layer_count);
   }
   EXPECT_GE(merged_bytes, (MergePlanner::kMaxRewriteCount - 1) * kFlushCount * kFlushBytes);
   EXPECT_LE(merged_bytes, (MergePlanner::kMaxRewriteCount + 1) * kFlushCount * kFlushBytes);

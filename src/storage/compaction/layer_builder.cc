@@ -37,8 +37,9 @@ Result<StepResult> plan_and_try_encoding(Merger& merger) {
   return StepResult{.chunks = std::move(chunks)};
 }
 
-std::string_view get_extension(const FileChunk& chunk) {
+std::string_view get_extension(const FileChunk& chunk, bool is_summary) {
   if (chunk.is_barrier_file) return "barriers";
+  if (is_summary) return "summary";
   return chunk.is_duplicate ? "images" : "layer";
 }
 
@@ -46,6 +47,7 @@ class LayerBuilder {
  public:
   LayerBuilder(StoreState& state, MergeJob job)
       : state_(state), context_(state.context), job_(std::move(job)), layers_(*state.get_layers()) {
+    select_sources();
     describe_layer();
     const MergeRules rules = make_rules();
     if (rules.includes_oldest_layer) layer_.info.gc_cutoff_lsn = rules.cutoff_lsn;
@@ -57,7 +59,7 @@ class LayerBuilder {
       }
     }
     MergeInput input(state.identity.range, state.identity.stripe_size_pages);
-    for (const StoredLayerEntry& entry : job_.stored_inputs) {
+    for (const StoredLayerEntry& entry : sources_) {
       input.add_stored_source(entry.covered_lsn, job_.omitted_keys);
       const HashRange range =
           job_.input_ranges.empty() ? state.identity.range : job_.input_ranges[scanners_.size()];
@@ -123,7 +125,7 @@ class LayerBuilder {
       co_await rolled.wait_until(context_.runtime.get_time() + kMaxRollWait);
     }
     const LayerPtr layer = finish_layer();
-    if (!layer || !job_.is_compaction) co_return layer;
+    if (!layer || !job_.is_compaction || job_.is_summary) co_return layer;
     absl::Cleanup discard_output = [&] { discard_layer(context_, layer); };
     const Status status =
         co_await retry_during_outage([&] { return read_back_output(state_, layer); });
@@ -138,10 +140,26 @@ class LayerBuilder {
   }
 
  private:
+  void select_sources() {
+    const LayerSelection sources(job_.stored_inputs, job_.is_summary ? kMaxLsn : job_.cutoff_lsn);
+    sources_.assign(sources.begin(), sources.end());
+    std::ranges::reverse(sources_);
+    if (!job_.is_summary) return;
+    layer_.is_summary = true;
+    // A read skips a summary by these bounds, so they include those of all that it covers.
+    for (const auto* const entries : {&job_.stored_inputs, &sources_}) {
+      for (const StoredLayerEntry& entry : *entries) {
+        layer_.info.min_lsn = std::min(layer_.info.min_lsn, entry.layer->info.min_lsn);
+        layer_.info.max_lsn = std::max(layer_.info.max_lsn, entry.layer->info.max_lsn);
+      }
+    }
+  }
+
   // A repair and a merge of shards read only parts of their inputs.
   [[nodiscard]] bool derives_fsm_entries(const Layer& input) const {
-    return job_.salvager == nullptr && !job_.replayed_layers && job_.omitted_keys.empty() &&
-           job_.input_ranges.empty() && needs_fsm_entries(layers_, input.info, job_.cutoff_lsn);
+    return !job_.is_summary && job_.salvager == nullptr && !job_.replayed_layers &&
+           job_.omitted_keys.empty() && job_.input_ranges.empty() &&
+           needs_fsm_entries(layers_, input.info, job_.cutoff_lsn);
   }
 
   // Tells a flush from a repair, whose in-memory layers are not the store's.
@@ -159,7 +177,7 @@ class LayerBuilder {
     LayerInfo& info = layer_.info;
     info.range = state_.identity.range;
     info.creation_time_ms = context_.runtime.get_unix_time_ms();
-    if (job_.needs_term) info.duplicate_files.emplace();
+    if (job_.needs_term && !job_.is_summary) info.duplicate_files.emplace();
     if (job_.memory_input) {
       const auto& [layer, covered_lsn] = *job_.memory_input;
       info.start_lsn = std::max(layer->get_start().lsn, covered_lsn);
@@ -168,7 +186,8 @@ class LayerBuilder {
       if (covered_lsn > layer->get_start().lsn) skip_covered_entries();
       return;
     }
-    const auto& [first_layer, covered_lsn, is_orphan] = job_.stored_inputs.front();
+    const LayerPtr& first_layer = job_.stored_inputs.front().layer;
+    const Lsn covered_lsn = job_.stored_inputs.front().covered_lsn;
     info.start_lsn = std::max(first_layer->info.start_lsn, covered_lsn);
     info.start_index = first_layer->info.start_index;
     for (const StoredLayerEntry& entry : job_.stored_inputs) {
@@ -192,15 +211,27 @@ class LayerBuilder {
   [[nodiscard]] MergeRules make_rules() const {
     MergeRules rules{.start_lsn = layer_.info.start_lsn,
                      .cutoff_lsn = job_.cutoff_lsn,
+                     .summary_lsn = job_.is_summary ? layer_.info.max_lsn : Lsn{},
                      .oldest_readable_lsn = layers_.oldest_lsn,
                      .quarantine = layers_.quarantine,
                      .creates_images = job_.creates_images,
                      .creates_duplicates = layer_.info.duplicate_files.has_value()};
+    // A superseded summary can have pieces whose barriers no live layer has.
+    absl::flat_hash_set<const Layer*> barrier_layers;
+    const auto add_barriers = [&](const StoredLayerEntry& entry) {
+      if (entry.layer->barriers->is_empty() || !barrier_layers.insert(entry.layer.get()).second)
+        return;
+      rules.all_barriers.push_back(entry.layer->barriers);
+    };
+    std::ranges::for_each(layers_.select_live_layers(), add_barriers);
+    for (const StoredLayerEntry& source : sources_) {
+      if (source.layer->is_summary) add_barriers(source);
+    }
+    absl::flat_hash_set<const Layer*> inputs;
+    for (const StoredLayerEntry& entry : job_.stored_inputs) inputs.insert(entry.layer.get());
     for (const StoredLayerEntry& entry : layers_.layers) {
-      const auto& barriers = entry.layer->barriers;
-      if (!barriers->is_empty()) rules.all_barriers.push_back(barriers);
-      if (std::ranges::count(job_.stored_inputs, entry.layer, &StoredLayerEntry::layer) > 0) {
-        rules.input_barriers.push_back(barriers);
+      if (inputs.contains(entry.layer.get())) {
+        rules.input_barriers.push_back(entry.layer->barriers);
         rules.includes_oldest_layer |= &entry == layers_.layers.data();
       } else {
         rules.min_other_lsn = std::min(rules.min_other_lsn, entry.layer->info.min_lsn);
@@ -355,6 +386,11 @@ class LayerBuilder {
     }
   }
 
+  [[nodiscard]] Counter& get_written_bytes_counter() const {
+    if (job_.is_summary) return context_.metrics.summary_bytes;
+    return job_.is_compaction ? context_.metrics.compacted_bytes : context_.metrics.flushed_bytes;
+  }
+
   Task<Status> write_chunks(std::vector<FileChunk> chunks) {
     DiskCache& disk_cache = context_.disk_cache;
     for (FileChunk& chunk : chunks) {
@@ -363,9 +399,11 @@ class LayerBuilder {
       }
       CO_RETURN_IF_ERROR(check_role());
       LayerFilePtr& open_file = chunk.is_duplicate ? open_duplicate_file_ : open_file_;
-      if (!open_file) open_file = disk_cache.create_file(job_.allocate_name(get_extension(chunk)));
-      (job_.is_compaction ? context_.metrics.compacted_bytes : context_.metrics.flushed_bytes)
-          .Increment(chunk.bytes.size());
+      if (!open_file)
+        open_file =
+            disk_cache.create_file(job_.allocate_name(get_extension(chunk, job_.is_summary)));
+      if (job_.is_summary) open_file->mark_as_summary();
+      get_written_bytes_counter().Increment(chunk.bytes.size());
       CO_RETURN_IF_ERROR(
           co_await disk_cache.append_to_file(*open_file, std::move(chunk.bytes), chunk.file_crc));
       if (chunk.is_duplicate) chunk.indexes.clear();
@@ -413,8 +451,8 @@ class LayerBuilder {
     layer_.files.insert(layer_.files.begin() + layer_.info.files.size(), duplicate_files_.begin(),
                         duplicate_files_.end());
     duplicate_files_.clear();
-    layer_.info.min_lsn = statistics.min_lsn;
-    layer_.info.max_lsn = statistics.max_lsn;
+    layer_.info.min_lsn = std::min(layer_.info.min_lsn, statistics.min_lsn);
+    layer_.info.max_lsn = std::max(layer_.info.max_lsn, statistics.max_lsn);
     layer_.info.live_bytes = statistics.live_bytes;
     layer_.info.history_bytes = statistics.history_bytes;
     layer_.info.unresolved_fsm_entry_count = statistics.unresolved_fsm_entry_count;
@@ -428,6 +466,7 @@ class LayerBuilder {
   StorageContext& context_;
   MergeJob job_;
   LayerSet layers_;
+  std::vector<StoredLayerEntry> sources_;  // The stored inputs, or summaries in their place.
   std::vector<LayerScanner> scanners_;
   std::vector<std::optional<Future<Result<Buffer>>>> next_reads_;  // One for each scanner.
   TaskGroup read_group_;

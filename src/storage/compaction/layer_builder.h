@@ -12,7 +12,9 @@ struct MergeJob {
   // Either adjacent stored layers of the shard, or its oldest in-memory layer, which is frozen.
   std::vector<StoredLayerEntry> stored_inputs;
   std::optional<MemoryLayerEntry> memory_input;
-  Lsn cutoff_lsn;  // History below it is dropped.
+  // History below it is dropped, so the summaries up to it are read in place of their layers.
+  Lsn cutoff_lsn;
+  bool is_summary = false;  // The output is a summary layer of stored_inputs.
   // Uploads each file as soon as it is complete, and unpins it. Ends with read_back_output.
   bool is_compaction = false;
   bool is_provisional = false;  // Of those uploads. Only Publisher may then publish the layer.

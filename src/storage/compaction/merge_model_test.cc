@@ -19,12 +19,12 @@ struct DayOfMerges {
 
 DayOfMerges model_day(const MergeLimits& limits, int partition_count, double flush_bytes) {
   const auto flush_count = static_cast<int>(kPieceBytesPerDay / partition_count / flush_bytes);
-  std::vector<LayerSummary> layers{{.live_bytes = kShardBytes / partition_count}};
+  std::vector<LayerStatistics> layers{{.live_bytes = kShardBytes / partition_count}};
   DayOfMerges day;
   for (int index = 0; index < flush_count; ++index) {
     layers.push_back({.history_bytes = flush_bytes});
     while (const std::optional<MergeWindow> window = choose_merge_window(layers, limits)) {
-      LayerSummary& output = layers[window->begin_index];
+      LayerStatistics& output = layers[window->begin_index];
       for (size_t input = window->begin_index + 1; input < window->end_index; ++input) {
         output.history_bytes += layers[input].history_bytes;
       }
@@ -43,7 +43,7 @@ DayOfMerges model_day(const MergeLimits& limits, int partition_count, double flu
 }
 
 TEST(MergeModelTest, DefaultsBoundTheRewritesAndTheSizeOfEachMerge) {
-  const MergeLimits limits = choose_merge_limits({}, /*has_newest_cache=*/false);
+  const MergeLimits limits = choose_merge_limits({});
   for (const auto& [partition_count, flush_bytes] : {std::pair{1, 90e6}, {8, 90e6}, {8, 20e6}}) {
     const DayOfMerges day = model_day(limits, partition_count, flush_bytes);
     EXPECT_LE(day.rewrite_count, 4.5);
@@ -53,16 +53,8 @@ TEST(MergeModelTest, DefaultsBoundTheRewritesAndTheSizeOfEachMerge) {
   }
 }
 
-TEST(MergeModelTest, TheCacheOfNewestVersionsSavesRewrites) {
-  const MergeLimits limits = choose_merge_limits({}, /*has_newest_cache=*/true);
-  for (const double flush_bytes : {90e6, 20e6}) {
-    EXPECT_LE(model_day(limits, 8, flush_bytes).rewrite_count, 3);
-  }
-}
-
 TEST(MergeModelTest, ALowLayerLimitActsAsALowerFanout) {
-  EXPECT_LE(model_day(choose_merge_limits({.max_layer_count = 12}, false), 8, 90e6).rewrite_count,
-            5);
+  EXPECT_LE(model_day(choose_merge_limits({.max_layer_count = 12}), 8, 90e6).rewrite_count, 5);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ constexpr size_t kMaxWindowLength = 32;
 
 // Returns the newest, and then longest, window whose merge costs less than reads have spent on its
 // layers being separate.
-std::optional<MergeWindow> choose_read_window(std::span<const LayerSummary> layers) {
+std::optional<MergeWindow> choose_read_window(std::span<const LayerStatistics> layers) {
   std::optional<MergeWindow> window;
   for (size_t index = layers.size(); index > 0 && !window;) {
     const size_t end_index = index--;
@@ -19,7 +19,7 @@ std::optional<MergeWindow> choose_read_window(std::span<const LayerSummary> laye
     double balance_bytes =
         -layers[index].get_byte_count() - kReadsPerPublication * kDeviceReadCostBytes;
     while (index > 0 && layers[index - 1].is_available && end_index - index < kMaxWindowLength) {
-      const LayerSummary& layer = layers[--index];
+      const LayerStatistics& layer = layers[--index];
       balance_bytes += layer.merge_savings_bytes - layer.get_byte_count();
       if (balance_bytes > 0) window = {index, end_index};
     }
@@ -27,18 +27,131 @@ std::optional<MergeWindow> choose_read_window(std::span<const LayerSummary> laye
   return window;
 }
 
+// Returns the available prefix if its later layers are as large as its first, the base. That bounds
+// the size of the live layers where reads pay for no merge, as with full-page images.
+std::optional<MergeWindow> choose_base_window(std::span<const LayerStatistics> layers,
+                                              const MergeLimits& limits) {
+  double later_bytes = 0;
+  double expired_bytes = 0;
+  size_t end_index = 0;
+  for (; end_index < layers.size() && layers[end_index].is_available; ++end_index) {
+    if (end_index == 0) continue;
+    later_bytes += layers[end_index].get_byte_count();
+    expired_bytes += layers[end_index].expired_bytes;
+  }
+  // Retention is about to rewrite the base anyway if most of the later bytes have expired.
+  if (end_index < limits.fanout || later_bytes <= limits.max_plain_bytes ||
+      later_bytes < layers.front().get_byte_count() || 2 * expired_bytes > later_bytes) {
+    return std::nullopt;
+  }
+  return MergeWindow{0, end_index};
+}
+
+// A LayerSelection, oldest first.
+class SelectedLayers {
+ public:
+  SelectedLayers(const LayerSet& layers, std::span<const LayerStatistics> statistics, Lsn lsn) {
+    for (const StoredLayerEntry& entry : LayerSelection(layers.layers, lsn))
+      entries_.push_back(&entry);
+    std::ranges::reverse(entries_);
+    for (const StoredLayerEntry* const entry : entries_) {
+      totals_.push_back(add_statistics(statistics.subspan(boundaries_.back(), entry->layer_count)));
+      boundaries_.push_back(boundaries_.back() + entry->layer_count);
+    }
+  }
+
+  // Describes each summary by the layers that it covers.
+  [[nodiscard]] const std::vector<LayerStatistics>& get_totals() const { return totals_; }
+
+  // Describes each summary by its own pieces.
+  [[nodiscard]] std::vector<LayerStatistics> measure_sources(HashRange range) const {
+    std::vector<LayerStatistics> sources = totals_;
+    for (size_t index = 0; index < sources.size(); ++index) {
+      const Layer& layer = *entries_[index]->layer;
+      if (!layer.is_summary) continue;
+      const LayerStatistics& total = totals_[index];
+      const double byte_count = layer.count_piece_bytes(range);
+      sources[index] = {
+          .is_available = total.is_available,
+          .history_bytes = byte_count,
+          .expired_bytes = byte_count * total.expired_bytes / (total.get_byte_count() + 1),
+          .merge_savings_bytes = layer.get_share(range) * layer.merge_savings_bytes,
+          .end_index = total.end_index};
+    }
+    return sources;
+  }
+
+  [[nodiscard]] Compaction make_compaction(MergeWindow window, HashRange range) const {
+    Compaction compaction{{boundaries_[window.begin_index], boundaries_[window.end_index]}};
+    for (size_t index = window.begin_index; index < window.end_index; ++index) {
+      compaction.byte_count += entries_[index]->layer->count_piece_bytes(range);
+      compaction.is_summary |= entries_[index]->layer->is_summary;
+    }
+    return compaction;
+  }
+
+ private:
+  static LayerStatistics add_statistics(std::span<const LayerStatistics> layers) {
+    LayerStatistics total = layers.back();
+    for (const LayerStatistics& layer : layers.first(layers.size() - 1)) {
+      total.is_available &= layer.is_available;
+      total.live_bytes += layer.live_bytes;
+      total.history_bytes += layer.history_bytes;
+      total.expired_bytes += layer.expired_bytes;
+      total.has_overdue_barrier |= layer.has_overdue_barrier;
+    }
+    return total;
+  }
+
+  std::vector<const StoredLayerEntry*> entries_;
+  std::vector<LayerStatistics> totals_;
+  std::vector<size_t> boundaries_{0};  // The first index of each in LayerSet::layers, and the end.
+};
+
 }  // namespace
 
-std::optional<MergeWindow> MergePlanner::take_window(std::span<const LayerSummary> layers,
-                                                     const MergeLimits& limits) {
+std::optional<Compaction> MergePlanner::take_compaction(const LayerSet& layers,
+                                                        std::span<const LayerStatistics> statistics,
+                                                        HashRange range, Lsn cutoff_lsn,
+                                                        const MergeLimits& limits) {
+  const SelectedLayers live(layers, statistics, kMaxLsn);
+  const std::vector<LayerStatistics> sources = live.measure_sources(range);
+  add_credit(sources);
+  const SelectedLayers expiring(layers, statistics, cutoff_lsn);
+  if (const auto window = choose_retention_window(expiring.get_totals())) {
+    Compaction compaction = expiring.make_compaction(*window, range);
+    compaction.is_summary = false;
+    credit_bytes_ -= compaction.byte_count;
+    return compaction;
+  }
+  std::optional<MergeWindow> window = choose_base_window(sources, limits);
+  if (!window) window = take_window(sources, limits);
+  if (!window) return std::nullopt;
+  Compaction compaction = live.make_compaction(*window, range);
+  compaction.is_summary |=
+      window->end_index - window->begin_index > 1 && compaction.byte_count > limits.max_plain_bytes;
+  // FSM entries are derived from the whole history of pages.
+  for (size_t index = compaction.window.begin_index; index < compaction.window.end_index; ++index) {
+    if (layers.layers[index].layer->info.unlisted_fsm_lsn > layers.oldest_lsn)
+      compaction.is_summary = false;
+  }
+  return compaction;
+}
+
+void MergePlanner::add_credit(std::span<const LayerStatistics> layers) {
   double total_bytes = 0;
-  for (const LayerSummary& layer : layers) {
+  for (const LayerStatistics& layer : layers) {
     total_bytes += layer.get_byte_count();
     if (layer.end_index <= credited_index_) continue;
     credited_index_ = layer.end_index;
     credit_bytes_ += kMaxRewriteCount * layer.get_byte_count();
   }
   credit_bytes_ = std::min(credit_bytes_, total_bytes);
+}
+
+std::optional<MergeWindow> MergePlanner::take_window(std::span<const LayerStatistics> layers,
+                                                     const MergeLimits& limits) {
+  add_credit(layers);
   std::optional<MergeWindow> window = choose_merge_window(layers, limits);
   if (!window && credit_bytes_ > 0) window = choose_read_window(layers);
   if (!window) return std::nullopt;

@@ -101,7 +101,7 @@ void inherit_verification_state(Manifest& manifest, const LayerSet& parent) {
   std::ranges::copy(parent.expired_copies, std::back_inserter(copies));
   std::ranges::sort(copies, {}, &DirectoryCopy::lsn);
   copies.erase(std::ranges::unique(copies).begin(), copies.end());
-  // The newest-version cache recognizes the versions from before a key's rebuild by these.
+  // Other replicas can still report these.
   for (const FailedKey& failure : copy_quarantine(parent.released_failures).failed_keys) {
     if (manifest.released_failures.failed_keys.size() == kMaxFailedKeyCount) break;
     manifest.released_failures.add_failure(failure);
@@ -185,6 +185,7 @@ Task<Result<ManifestPointer>> build_merged_shard(StorageContext& context, uint64
   const auto no_layers = std::make_shared<const LayerSet>();
   CO_ASSIGN_OR_RETURN(parents[0].layers, co_await load_layer_set(context, left, no_layers));
   CO_ASSIGN_OR_RETURN(parents[1].layers, co_await load_layer_set(context, right, no_layers));
+  for (ParentLayers& parent : parents) set_summaries(parent.layers, {});
   Manifest manifest{
       .oldest_lsn = std::max(parents[0].layers.oldest_lsn, parents[1].layers.oldest_lsn),
       .materialized_copies = intersect_materialized_copies(parents, pointer.position.lsn),

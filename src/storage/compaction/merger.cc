@@ -73,8 +73,11 @@ void Merger::start_key(const KeyedPiece& item) {
   previous_image_lsn_.reset();
   previous_digests_.reset();
   first_visible_lsn_ = {};
-  if (item.piece.lsn >= rules_.cutoff_lsn) return;
-  if (const auto barrier = find_barrier(item.piece.key, rules_.cutoff_lsn)) {
+  key_cutoff_lsn_ = key_.get_class() == KeyClass::kPage
+                        ? std::max(rules_.cutoff_lsn, rules_.summary_lsn)
+                        : rules_.cutoff_lsn;
+  if (item.piece.lsn >= key_cutoff_lsn_) return;
+  if (const auto barrier = find_barrier(item.piece.key, key_cutoff_lsn_)) {
     first_visible_lsn_ = barrier->lsn;
   }
 }
@@ -90,7 +93,7 @@ void Merger::check_digest_link(const Piece& piece) {
 
 void Merger::add_piece(const Piece& piece) {
   check_digest_link(piece);
-  const bool is_expired = piece.lsn <= rules_.cutoff_lsn;
+  const bool is_expired = piece.lsn <= key_cutoff_lsn_;
   if (is_base(piece.kind) && is_expired) {
     pieces_.resize(get_open_index());
   } else if (is_base(piece.kind) || (!is_expired && can_fold_open_pieces())) {
@@ -117,7 +120,7 @@ void Merger::add_fsm_entry(const Piece& piece) {
 bool Merger::can_fold_open_pieces() const {
   const std::span<const Piece> pieces = get_open_pieces();
   // Folding a few deltas without their base would add a whole page.
-  return pieces.size() >= 2 && pieces.back().lsn <= rules_.cutoff_lsn &&
+  return pieces.size() >= 2 && pieces.back().lsn <= key_cutoff_lsn_ &&
          (is_base(pieces[0].kind) || pieces[0].key.is_size_key() ||
           pieces.size() >= image_delta_count_);
 }
@@ -274,6 +277,8 @@ void Merger::discard_encoded_pieces() {
 }
 
 bool Merger::is_obsolete(const Barrier& barrier) const {
+  // Reads of the layers that a summary covers use its barriers.
+  if (rules_.summary_lsn != Lsn{}) return false;
   if (!rules_.includes_oldest_layer || barrier.lsn >= rules_.cutoff_lsn) return false;
   // Without the barrier, a key whose image is lost would read as empty.
   if (barrier.is_copy() && rules_.quarantine &&

@@ -16,6 +16,9 @@ struct MergeRules {
   bool includes_oldest_layer = false;
   // Versions that no read at or above this LSN needs are dropped.
   Lsn cutoff_lsn;
+  // If not 0, the output is a summary layer: this is the cutoff of KeyClass::kPage, and no barrier
+  // is dropped.
+  Lsn summary_lsn;
   // The lowest LSN in any layer that is not an input.
   Lsn min_other_lsn = kMaxLsn;
   // Bases can be requested at or above this LSN.
@@ -136,6 +139,7 @@ class Merger {
 
   // The key that is being planned.
   LayerKey key_ = kMaxLayerKey;
+  Lsn key_cutoff_lsn_;
   Lsn first_visible_lsn_;
   bool is_first_segment_ = true;
   std::optional<Lsn> previous_image_lsn_;

@@ -207,7 +207,11 @@ class Preparation {
   Task<Status> image_key(PageKey key) {
     const LayerSetPtr layers = state_.get_layers();
     CO_RETURN_IF_ERROR(check_role());
-    const Result<Chain> gathered = co_await state_.reader.gather_chain(*layers, key, target_lsn_);
+    // A summary can have an image of a copied key that its layers lack, and can be removed. No
+    // merge creates the image of a dependent key.
+    const LayerSetPtr durable_layers = is_dependent(key) ? layers : copy_without_summaries(*layers);
+    const Result<Chain> gathered =
+        co_await state_.reader.gather_chain(*durable_layers, key, target_lsn_);
     if (!gathered) {
       state_.check_damage();
       // The key is in a lost range, which keeps failing its reads.

@@ -36,7 +36,19 @@ Quarantine limit_quarantine(Quarantine quarantine, Lsn lsn) {
 
 Manifest make_branch_manifest(Manifest manifest, DatabaseId parent_id, Lsn lsn) {
   CHECK(manifest.oldest_lsn <= lsn, "oldest_lsn={} lsn={}", manifest.oldest_lsn, lsn);
-  std::erase_if(manifest.layers, [&](const LayerInfo& layer) { return layer.min_lsn > lsn; });
+  const auto is_after_branch_point = [&](const LayerInfo& layer) { return layer.min_lsn > lsn; };
+  std::vector<uint64_t> new_indexes{0};  // By the index in the parent's manifest.
+  for (const LayerInfo& layer : manifest.layers) {
+    new_indexes.push_back(new_indexes.back() + (is_after_branch_point(layer) ? 0 : 1));
+  }
+  for (SummaryInfo& summary : *manifest.summaries) {
+    summary.begin_index = new_indexes[summary.begin_index];
+    summary.end_index = new_indexes[summary.end_index];
+  }
+  std::erase_if(*manifest.summaries, [&](const SummaryInfo& summary) {
+    return summary.layer.max_lsn > lsn || summary.begin_index == summary.end_index;
+  });
+  std::erase_if(manifest.layers, is_after_branch_point);
   for (LayerInfo& layer : manifest.layers) inherit_layer(layer, parent_id, lsn);
   std::erase_if(manifest.materialized_copies,
                 [&](const MaterializedCopy& copy) { return copy.image_lsn > lsn; });

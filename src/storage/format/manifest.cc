@@ -218,7 +218,31 @@ Result<Manifest> decode_manifest(const Buffer& bytes) {
     }
     return std::move(*manifest);
   }
-  return decode_versioned<Manifest>(kManifestFormat, bytes);
+  ASSIGN_OR_RETURN(Manifest manifest, decode_versioned<Manifest>(kManifestFormat, bytes));
+  for (const SummaryInfo& summary : *manifest.summaries) {
+    if (summary.begin_index < summary.end_index && summary.end_index <= manifest.layers.size())
+      continue;
+    return make_error(ErrorCode::kCorruption,
+                      "a summary has begin_index={} end_index={} in a manifest of layer_count={}",
+                      summary.begin_index, summary.end_index, manifest.layers.size());
+  }
+  return manifest;
+}
+
+std::vector<const LayerInfo*> list_live_layers(const Manifest& manifest) {
+  std::vector<const SummaryInfo*> widest_summaries(manifest.layers.size() + 1);  // By end_index.
+  for (const SummaryInfo& summary : *manifest.summaries) {
+    const SummaryInfo*& widest = widest_summaries[summary.end_index];
+    if (widest == nullptr || summary.begin_index < widest->begin_index) widest = &summary;
+  }
+  std::vector<const LayerInfo*> layers;
+  for (size_t end_index = manifest.layers.size(); end_index > 0;) {
+    const SummaryInfo* const summary = widest_summaries[end_index];
+    layers.push_back(summary != nullptr ? &summary->layer : &manifest.layers[end_index - 1]);
+    end_index = summary != nullptr ? summary->begin_index : end_index - 1;
+  }
+  std::ranges::reverse(layers);
+  return layers;
 }
 
 Future<Result<Manifest>> parse_manifest(Scheduler& scheduler, const ManifestPointer& pointer,

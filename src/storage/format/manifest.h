@@ -106,6 +106,15 @@ struct DamagedFile {
   uint64_t elapsed_ms = 0;  // Of StorageOptions::repair_timeout.
 };
 
+// A layer that is derived from the adjacent Manifest::layers from begin_index up to, but excluding,
+// end_index. It has their barriers, and the versions that a read at or above its max_lsn needs. Of
+// the keys outside KeyClass::kPage it has all retained versions.
+struct SummaryInfo {
+  LayerInfo layer;
+  uint64_t begin_index = 0;
+  uint64_t end_index = 0;
+};
+
 struct Manifest {
   std::vector<LayerInfo> layers;  // In ascending order of log position.
   Lsn oldest_lsn;                 // History below it has been dropped.
@@ -119,9 +128,22 @@ struct Manifest {
   // The last failed keys that have left `quarantine`, which other replicas can still report.
   Quarantine released_failures;
   std::vector<DamagedFile> damaged_files;
+  // `layers` alone has every version, so any of these can be omitted.
+  Since<9, std::vector<SummaryInfo>> summaries;
+
+  // Calls visit(const FileInfo&) for each file of `layers` and `summaries`.
+  template <typename Visitor>
+  void visit_files(Visitor visit) const {
+    for (const LayerInfo& layer : layers) layer.visit_files(visit);
+    for (const SummaryInfo& summary : *summaries) summary.layer.visit_files(visit);
+  }
 };
 
-constexpr Format kManifestFormat{"PSMF", 6};
+// Returns the layers and summaries that a read at the last LSN uses, oldest first.
+[[nodiscard]] std::vector<const LayerInfo*> list_live_layers(const Manifest& manifest);
+
+constexpr Format kManifestFormat{
+    .magic = "PSMF", .version = 9, .first_version = 6, .previous_version = 6};
 constexpr Format kLayerFileFormat{"PSLY", 4};
 
 // Accepts every version.

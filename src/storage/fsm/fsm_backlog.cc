@@ -50,20 +50,21 @@ void FsmBacklog::add_range(const GroupRange& range) {
 
 LayerPtr FsmBacklog::find_unscanned_layer() const {
   if (!state_.versions.is_primary()) return nullptr;
-  const std::vector<StoredLayerEntry>& layers = state_.get_layers()->layers;
-  const auto entry = std::find_if(layers.rbegin(), layers.rend(), [&](const auto& candidate) {
-    const LayerInfo& info = candidate.layer->info;
-    return info.unresolved_fsm_entry_count > 0 && info.max_lsn > state_.retention_lsn &&
-           std::ranges::count(scanned_layer_names_, info.get_name()) == 0;
-  });
-  return entry != layers.rend() ? entry->layer : nullptr;
+  for (const StoredLayerEntry& entry : state_.get_layers()->select_live_layers()) {
+    const LayerInfo& info = entry.layer->info;
+    if (info.unresolved_fsm_entry_count > 0 && info.max_lsn > state_.retention_lsn &&
+        std::ranges::count(scanned_layer_names_, info.get_name()) == 0) {
+      return entry.layer;
+    }
+  }
+  return nullptr;
 }
 
 void FsmBacklog::mark_scanned(const Layer& layer) {
   std::erase_if(scanned_layer_names_, [&](const std::string& name) {
-    return std::ranges::none_of(state_.get_layers()->layers, [&](const StoredLayerEntry& entry) {
-      return entry.layer->info.get_name() == name;
-    });
+    return std::ranges::none_of(
+        state_.get_layers()->select_live_layers(),
+        [&](const StoredLayerEntry& entry) { return entry.layer->info.get_name() == name; });
   });
   scanned_layer_names_.push_back(layer.info.get_name());
 }

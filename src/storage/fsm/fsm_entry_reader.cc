@@ -18,7 +18,7 @@ constexpr size_t kMaxInlineSortCount = 2048;
 // Returns the LSN above which layers have every entry of the group.
 Lsn get_unlisted_lsn(const LayerSet& layers, const LayerKey& group_key) {
   Lsn lsn = layers.oldest_lsn;
-  for (const StoredLayerEntry& entry : layers.layers) {
+  for (const StoredLayerEntry& entry : layers.select_live_layers()) {
     lsn = std::max(lsn, entry.layer->info.unlisted_fsm_lsn);
   }
   if (!layers.quarantine) return lsn;
@@ -95,14 +95,14 @@ Task<Status> read_all_entries(StorageContext& context, std::span<LayerRead> read
 Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers, KeyQuery query,
                                 EntryWindow& window) {
   std::vector<LayerRead> reads;
-  for (auto entry = layers.layers.rbegin(); entry != layers.layers.rend(); ++entry) {
-    if (!entry->overlaps(window.range.after_lsn, query.lsn)) continue;
-    if (std::ranges::count(window.read_layers, entry->layer.get()) > 0) continue;
-    window.read_layers.push_back(entry->layer.get());
+  for (const StoredLayerEntry& entry : layers.select_live_layers()) {
+    if (!entry.overlaps(window.range.after_lsn, query.lsn)) continue;
+    if (std::ranges::count(window.read_layers, entry.layer.get()) > 0) continue;
+    window.read_layers.push_back(entry.layer.get());
     context.metrics.layer_probes.Increment();
-    if (!find_cached_leaf(context, *entry->layer, query).may_have_key(query)) continue;
-    query.after_lsn = std::max(window.range.after_lsn, entry->covered_lsn);
-    reads.push_back({entry->layer.get(), query, window.is_background});
+    if (!find_cached_leaf(context, *entry.layer, query).may_have_key(query)) continue;
+    query.after_lsn = std::max(window.range.after_lsn, entry.covered_lsn);
+    reads.push_back({entry.layer.get(), query, window.is_background});
   }
   if (reads.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await read_all_entries(context, reads));

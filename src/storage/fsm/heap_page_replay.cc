@@ -81,7 +81,7 @@ std::optional<FsmResolver::ReplayedPage> find_continuation(const StoreState& sta
     return entry.layer->info.max_lsn > lsn;
   };
   if (!layers.is_loaded || lsn > state.get_position().lsn || lsn < layers.oldest_lsn ||
-      std::ranges::any_of(layers.layers, has_later_pieces) ||
+      std::ranges::any_of(layers.select_live_layers(), has_later_pieces) ||
       layers.may_have_barrier(key, lsn, kMaxLsn)) {
     return std::nullopt;
   }

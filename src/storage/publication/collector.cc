@@ -46,9 +46,7 @@ Task<Result<absl::flat_hash_set<std::string>>> load_referenced_names(Scheduler& 
     if (!names.insert(pointer.object_name).second) continue;
     CO_ASSIGN_OR_RETURN(const storage::Manifest manifest,
                         co_await storage::load_manifest(scheduler, object_store, pointer));
-    for (const storage::LayerInfo& layer : manifest.layers) {
-      layer.visit_files([&](const storage::FileInfo& file) { names.insert(file.name); });
-    }
+    manifest.visit_files([&](const storage::FileInfo& file) { names.insert(file.name); });
     names.insert(storage::make_duplicate_pointer(pointer).object_name);
     for (const auto& range : manifest.quarantine.lost_ranges) names.insert(range.object_name);
   }

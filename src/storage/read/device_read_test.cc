@@ -220,7 +220,7 @@ TEST_F(MissQueueTest, BacklogDoesNotWaitForTimersOfBackgroundTasks) {
   EXPECT_TRUE(turns.is_ready());
 }
 
-TEST_F(MissQueueTest, BacklogOfTwoBlockMissesSlowsWriterOnlyWithNewestCache) {
+TEST_F(MissQueueTest, BacklogOfTwoBlockMissesDoesNotSlowWriter) {
   MissQueue queue(runtime);
   for (size_t count = 0; count < kMissCount; ++count) queue.record_miss(2);
   std::list<MissQueue::Ticket> tickets;
@@ -230,8 +230,7 @@ TEST_F(MissQueueTest, BacklogOfTwoBlockMissesSlowsWriterOnlyWithNewestCache) {
   run_for(100ms);
   tickets.clear();
   ASSERT_TRUE(cluster.simulator.run_until([&] { return turn.is_ready(); }));
-  EXPECT_EQ(queue.get_pressure(/*has_newest_cache=*/false), 0);
-  EXPECT_GT(queue.get_pressure(/*has_newest_cache=*/true), 0.5);
+  EXPECT_EQ(queue.get_pressure(), 0);
 }
 
 TEST(DeviceReadBudgetTest, DelaysOnlyTheReadsBeyondItsBurst) {

@@ -31,7 +31,7 @@ std::string find_piece_source(const Piece& piece, const Chain& chain,
 
 Result<std::string> find_barrier_source(const Barrier& barrier, const LayerSet& layers,
                                         const PageKey& key) {
-  for (const StoredLayerEntry& entry : layers.layers) {
+  for (const StoredLayerEntry& entry : layers.select_live_layers()) {
     std::optional<Barrier> found;
     RETURN_IF_ERROR(entry.layer->barriers->find_newest(key, barrier.lsn - 1, barrier.lsn, found));
     if (found) return entry.layer->info.get_name();

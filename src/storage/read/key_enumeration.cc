@@ -74,7 +74,9 @@ Result<std::vector<Piece>> find_last_pieces(const Buffer& blocks, KeySelection s
 PieceScanner::PieceScanner(ReadContext& context, const LayerSet& layers, KeySelection selection,
                            Lsn after_lsn, Lsn lsn)
     : scheduler_(context.runtime), selection_(selection), after_lsn_(after_lsn), lsn_(lsn) {
-  for (const StoredLayerEntry& entry : layers.layers) {
+  // LSN 0 excludes the summaries, which lack the pages that were dropped in (after_lsn, lsn].
+  for (const StoredLayerEntry& entry :
+       layers.select_layers(std::min(selection.last_class, KeyClass::kPage), Lsn{})) {
     const LayerInfo& info = entry.layer->info;
     if (info.max_lsn > after_lsn && info.min_lsn <= lsn) {
       scanners_.emplace_back(context, entry.layer, selection);
@@ -85,9 +87,9 @@ PieceScanner::PieceScanner(ReadContext& context, const LayerSet& layers, KeySele
 Task<Result<std::vector<Piece>>> PieceScanner::read_next_pieces() {
   std::vector<Piece> pieces;
   while (pieces.empty() && !scanners_.empty()) {
-    CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners_.back().read_next_blocks());
+    CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners_.front().read_next_blocks());
     if (blocks.empty()) {
-      scanners_.pop_back();
+      scanners_.pop_front();
       continue;
     }
     // One read holds tens of thousands of FSM candidates.

@@ -1,6 +1,8 @@
 // Finding keys without knowing their names.
 #pragma once
 
+#include <deque>
+
 #include "storage/read/layer_reader.h"
 #include "storage/shard_store.h"
 
@@ -21,7 +23,7 @@ class PieceScanner {
   KeySelection selection_;
   Lsn after_lsn_;
   Lsn lsn_;
-  std::vector<LayerScanner> scanners_;
+  std::deque<LayerScanner> scanners_;  // Newest layer first.
 };
 
 // Returns, in ascending order, a superset of the forks that exist at lsn and whose size key is in

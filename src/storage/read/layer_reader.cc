@@ -304,8 +304,7 @@ Task<Status> LayerScanner::prefetch_blocks() {
 Task<Status> prefetch_layer_set(ReadContext& context, std::vector<StoredLayerEntry> layers,
                                 HashRange range) {
   const Semaphore::Permit permit = co_await context.prefetch_permits.acquire();
-  // Newest first, because the disk budget can end the prefetch.
-  for (auto entry = layers.rbegin(); entry != layers.rend(); ++entry) {
+  for (auto entry = layers.begin(); entry != layers.end(); ++entry) {
     // A secondary prefetches after each publication, and would evict the leaves that reads use.
     if (context.index_cache.is_nearly_full() && is_layer_local(context.disk_cache, *entry->layer)) {
       continue;

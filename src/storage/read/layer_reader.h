@@ -125,7 +125,8 @@ class LayerScanner {
   std::span<const IndexEntry> remaining_blocks_;
 };
 
-// Brings the indexes and the blocks of range into the caches, within the disk budget.
+// Brings the indexes and the blocks of range into the caches, until the disk budget ends.
+// `layers` are newest first.
 Task<Status> prefetch_layer_set(ReadContext& context, std::vector<StoredLayerEntry> layers,
                                 HashRange range);
 

@@ -71,8 +71,8 @@ Duration MissQueue::get_recent_delay(TimePoint now) const {
                                               std::exp((peak_time_ - now) / kDelayDecayDuration));
 }
 
-double MissQueue::get_pressure(bool has_newest_cache) const {
-  const bool has_deltas = has_newest_cache || reads_per_miss_ >= kMinPressuredReadsPerMiss;
+double MissQueue::get_pressure() const {
+  const bool has_deltas = reads_per_miss_ >= kMinPressuredReadsPerMiss;
   if (peak_delay_ < kMinPressuredDelay || !has_deltas) return 0;
   const std::chrono::duration<double> excess =
       get_recent_delay(scheduler_.get_time()) - kMinPressuredDelay;

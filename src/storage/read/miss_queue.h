@@ -47,9 +47,8 @@ class MissQueue {
   // A miss has waited from arrival_time until now, in this queue or another.
   void record_wait(TimePoint arrival_time);
   // Returns a value from 0 to 1 that grows with the recent waits, if most device reads are of
-  // deltas. A slower writer then makes reads cheaper. has_newest_cache implies such deltas,
-  // although that cache limits a miss to about two device reads.
-  [[nodiscard]] double get_pressure(bool has_newest_cache) const;
+  // deltas. A slower writer then makes reads cheaper.
+  [[nodiscard]] double get_pressure() const;
 
  private:
   [[nodiscard]] Duration get_recent_delay(TimePoint now) const;

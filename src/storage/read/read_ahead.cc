@@ -89,15 +89,28 @@ Task<> BlockRuns::plan_runs() {
   std::ranges::sort(sorted_indexes, {}, [&](size_t index) {
     return std::tie(queries_[index].key, queries_[index].lsn);
   });
+  const auto first_page = std::ranges::partition_point(sorted_indexes, [&](size_t index) {
+    return queries_[index].key.get_class() < KeyClass::kPage;
+  });
+  const std::array<std::span<const size_t>, 2> groups{
+      {{sorted_indexes.begin(), first_page}, {first_page, sorted_indexes.end()}}};
+  Lsn min_lsn = kMaxLsn;
+  for (const KeyQuery& query : queries_) {
+    if (query.after_lsn < query.lsn) min_lsn = std::min(min_lsn, query.lsn);
+  }
   for (int depth = 0;; ++depth) {
     runs_.clear();
     plans_.clear();
     plans_.reserve(queries_.size());
     for (const KeyQuery& query : queries_) plans_.push_back({.after_lsn = query.after_lsn});
     MissingIndexes missing_indexes;
-    for (size_t index = layers_->layers.size(); index-- > 0;) {
-      if (is_background_) co_await context_.background_slicer.wait_for_turn();
-      plan_layer(layers_->layers[index], sorted_indexes, missing_indexes);
+    for (const std::span<const size_t> indexes : groups) {
+      if (indexes.empty()) continue;
+      const KeyClass key_class = queries_[indexes.front()].key.get_class();
+      for (const StoredLayerEntry& entry : layers_->select_layers(key_class, min_lsn)) {
+        if (is_background_) co_await context_.background_slicer.wait_for_turn();
+        plan_layer(entry, indexes, missing_indexes);
+      }
     }
     if (missing_indexes.empty() || depth == kIndexDepth) break;
     (void)co_await run_concurrently(context_.runtime, missing_indexes.size(),

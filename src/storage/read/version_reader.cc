@@ -78,9 +78,9 @@ std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key,
   for (const MemoryLayerEntry& entry : layers.memory_layers) {
     const std::optional<Piece> piece = entry.layer->find_next_piece(key, key_hash, lsn);
     if (!piece) continue;
-    const bool is_next = std::ranges::none_of(layers.layers, [&](const StoredLayerEntry& stored) {
-      return stored.layer->info.max_lsn > lsn;
-    });
+    const bool is_next = std::ranges::none_of(
+        layers.select_live_layers(),
+        [&](const StoredLayerEntry& stored) { return stored.layer->info.max_lsn > lsn; });
     return is_next && !layers.may_have_barrier(key, lsn, piece->lsn) ? piece : std::nullopt;
   }
   return std::nullopt;
@@ -128,7 +128,8 @@ VersionReader::VersionReader(ReadContext& context, ReadEventSink& events, Databa
       database_id_(database_id),
       stripe_size_pages_(stripe_size_pages),
       corrupts_cached_pages_(is_test_hook_active("fault.storage.corrupt_cached_pages")),
-      ignores_barriers_(is_test_hook_active("defect.storage.ignore_barriers")) {
+      ignores_barriers_(is_test_hook_active("defect.storage.ignore_barriers")),
+      ignores_summary_lsns_(is_test_hook_active("defect.storage.read_summary_at_old_lsn")) {
   set_cache_id(++context.last_cache_id);
 }
 
@@ -203,7 +204,7 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
                                          lsn)) {
       return nullptr;
     }
-    for (const StoredLayerEntry& entry : layers.layers) {
+    for (const StoredLayerEntry& entry : layers.select_layers(get_key_class(key), lsn)) {
       if (entry.overlaps(cached->last_lsn, lsn)) return nullptr;
     }
     if (layers.may_have_barrier(key, cached->last_lsn, lsn)) return nullptr;
@@ -234,7 +235,7 @@ std::optional<Chain> VersionReader::extend_cached_value(const LayerSet& layers, 
   if (cached == nullptr || layers.quarantine || cached->last_lsn < layers.oldest_lsn) return {};
   Chain chain{.max_piece_count = kStepPieceCount};
   if (cached->last_lsn >= lsn) return chain;
-  for (const StoredLayerEntry& entry : layers.layers) {
+  for (const StoredLayerEntry& entry : layers.select_layers(get_key_class(key), lsn)) {
     if (entry.overlaps(cached->last_lsn, lsn)) return {};
   }
   chain.set_base_value(cached->value, cached->last_lsn);
@@ -312,19 +313,9 @@ BlockRuns VersionReader::plan_read_ahead(LayerSetPtr layers, std::span<const Pag
     queries.push_back(make_query(key, lsn));
     context_.page_cache.prefetch_bucket(make_cache_key(key, queries.back().key_hash));
   }
-  const auto follows_previous_key = [&](size_t index) {
-    return index > 0 && index < keys.size() &&
-           queries[index].key.page == queries[index - 1].key.page + 1;
-  };
   for (size_t index = 0; index < keys.size(); ++index) {
     KeyQuery& query = queries[index];
     query.after_lsn = is_dependent(keys[index]) ? lsn : find_cached_lsn(*layers, keys[index], lsn);
-    // Only adjacent keys share the reads of layers. read_value takes the others from the source.
-    if (chain_source_ != nullptr && !follows_previous_key(index) &&
-        !follows_previous_key(index + 1) &&
-        chain_source_->get_covered_lsn(*layers, query) > query.after_lsn) {
-      query.after_lsn = lsn;
-    }
   }
   return {context_, std::move(layers), std::move(queries)};
 }
@@ -366,7 +357,8 @@ Status VersionReader::collect_from_memory(const LayerSet& layers, const PageKey&
 }
 
 Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, Lsn lsn,
-                                           Chain& chain, std::vector<const Layer*>* buffer_layers,
+                                           Lsn read_lsn, Chain& chain,
+                                           std::vector<const Layer*>* buffer_layers,
                                            bool is_metered) {
   CHECK(!layers.omits_memory_layers, "key={} lsn={}", key, lsn);
   ChainBudget::Account account(context_.chain_budget);
@@ -375,34 +367,17 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
   CO_RETURN_IF_ERROR(collect_from_memory(layers, key, query.key_hash, lsn, chain));
   uint32_t newer_cost_bytes = 0;  // The highest of the layers that have been read.
   size_t read_layer_count = 0;
-  ChainSource* const source = chain.accepts_source ? chain_source_ : nullptr;
-  bool has_read_source = false;
-  uint32_t source_read_count = 0;  // Of the device.
-  Lsn source_lsn;                  // The source replaces the layers that end at or below it.
+  const LayerSelection selection = layers.select_layers(
+      query.key.get_class(), is_defect_enabled(ignores_summary_lsns_) ? kMaxLsn : read_lsn);
   // Each round concurrently reads the layers down to the first that probably has a base.
-  for (size_t remaining_count = layers.layers.size(); remaining_count > 0;) {
+  for (auto next = selection.begin(); next != LayerSelection::end();) {
     std::vector<Task<Result<LayerVersions>>> reads;
     absl::InlinedVector<const Layer*, 8> read_layers;
-    if (source != nullptr && !has_read_source) {
-      query.after_lsn = chain.after_lsn;
-      source_lsn = source->get_covered_lsn(layers, query);
-      CHECK(source_lsn <= lsn, "source_lsn={} lsn={}", source_lsn, lsn);
-    }
     const size_t max_read_count = choose_round_layer_count(chain, read_layer_count);
     size_t probe_count = 0;
-    for (bool has_base = false; remaining_count > 0 && !has_base;) {
-      const StoredLayerEntry& entry = layers.layers[--remaining_count];
+    for (bool has_base = false; next != LayerSelection::end() && !has_base;) {
+      const StoredLayerEntry& entry = *next++;
       if (chain.after_lsn >= lsn || !entry.overlaps(chain.after_lsn, lsn)) continue;
-      if (entry.layer->info.max_lsn <= source_lsn) {
-        if (std::exchange(has_read_source, true)) continue;
-        KeyQuery source_query = limit_query(query, {}, chain);
-        source_query.lsn = source_lsn;
-        source_query.max_piece_count = 0;
-        source_query.miss_queue = &get_miss_queue();
-        reads.push_back(source->read_versions(source_query));
-        read_layers.push_back(nullptr);
-        continue;
-      }
       ++probe_count;
       const LeafLookup lookup = find_cached_leaf(context_, *entry.layer, query);
       if (!lookup.may_have_key(query)) continue;
@@ -427,40 +402,26 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       co_return {};
     }
     for (size_t index = 0; index < results.size(); ++index) {
-      const Layer* const layer = read_layers[index];  // Null for the source.
+      const Layer* const layer = read_layers[index];
       // A newer layer's base can make the failure of an older layer irrelevant.
-      if (layer != nullptr && layer->info.max_lsn <= chain.after_lsn) continue;
-      if (!results[index] && layer == nullptr) {
-        source_lsn = {};
-        remaining_count = layers.layers.size();
-        continue;
-      }
+      if (layer->info.max_lsn <= chain.after_lsn) continue;
       if (!results[index]) {
         co_return wrap_error(results[index].error(), "cannot read key={} at lsn={}: {}", key, lsn,
                              results[index].error().message);
       }
-      if (layer == nullptr) source_read_count = results[index]->device_read_count;
       chain.block_read_count += results[index]->block_read_count;
       chain.device_read_count += results[index]->device_read_count;
       if (const uint32_t saved_bytes = std::min(newer_cost_bytes, results[index]->cost_bytes);
-          saved_bytes > 0 && layer != nullptr) {
+          saved_bytes > 0) {
         events_.report_event(MergeSavingsEvent{layer, saved_bytes});
       }
       newer_cost_bytes = std::max(newer_cost_bytes, results[index]->cost_bytes);
-      // A step must not end at a piece of the source: retention can have dropped that version from
-      // the layers, which the next step would read.
-      const size_t max_piece_count = chain.max_piece_count;
-      if (layer == nullptr) chain.max_piece_count = SIZE_MAX;
       for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
-      chain.max_piece_count = max_piece_count;
       for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
       if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), layer);
     }
   }
   if (chain.device_read_count > 0) miss_queue->record_miss(chain.device_read_count);
-  if (source != nullptr && chain.device_read_count > source_read_count) {
-    source->record_miss(query, chain.device_read_count - source_read_count);
-  }
   finish_chain(chain);
   if (layers.quarantine) co_return check_lost_ranges(layers, query.key, lsn, chain);
   co_return {};
@@ -476,7 +437,7 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
       co_await (is_dependent(key) ? yield_to_io : yield_in_foreground)(context_.runtime);
     Chain& part = parts.emplace_back(chain);
     part.max_piece_count = context_.options.chain_step_piece_count;
-    if (const Status status = co_await complete_chain(layers, key, step_lsn, part, nullptr);
+    if (const Status status = co_await complete_chain(layers, key, step_lsn, lsn, part, nullptr);
         !status) {
       if (step_lsn == lsn) co_return status;
       co_return wrap_error(status.error(), "cannot read key={} at lsn={}: {}", key, lsn,
@@ -507,7 +468,7 @@ Task<Result<Chain>> VersionReader::gather_chain(const LayerSet& layers, PageKey 
   Chain chain;
   CO_RETURN_IF_ERROR(co_await (is_dependent(key) && buffer_layers == nullptr
                                    ? complete_chain_in_steps(layers, key, lsn, chain)
-                                   : complete_chain(layers, key, lsn, chain, buffer_layers)));
+                                   : complete_chain(layers, key, lsn, lsn, chain, buffer_layers)));
   if (buffer_layers == nullptr) release_sparse_blocks(chain);
   co_return chain;
 }
@@ -545,7 +506,7 @@ Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey ke
   Chain chain = start_chain(layers, key, lsn, cached);
   chain.max_piece_count = SIZE_MAX;
   CO_RETURN_IF_ERROR(
-      co_await complete_chain(layers, key, lsn, chain, nullptr, /*is_metered=*/true));
+      co_await complete_chain(layers, key, lsn, lsn, chain, nullptr, /*is_metered=*/true));
   if (chain.is_partial) [[unlikely]] {
     const auto permit = co_await context_.chain_budget.acquire_permit();
     chain = start_chain(layers, key, lsn, cached);
@@ -563,8 +524,7 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
       find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
   cached = entry != nullptr ? *entry : CachedValue{};
   // A dependent piece is small, and its key is imaged only at the end of a batch.
-  Chain chain{.max_piece_count = kStepPieceCount * (is_dependent(key) ? 4 : 1),
-              .accepts_source = !is_dependent(key)};
+  Chain chain{.max_piece_count = kStepPieceCount * (is_dependent(key) ? 4 : 1)};
   if (cached.value) chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
   return chain;
 }
@@ -592,10 +552,11 @@ Task<Status> VersionReader::gather_versions(const LayerSet& layers, bool is_long
                                             VersionRead& read) {
   read.chain = start_chain(layers, read.key, read.lsn, read.cached);
   if (is_long) return complete_chain_in_steps(layers, read.key, read.lsn, read.chain);
-  if (read.chain.accepts_source) {
+  if (!is_dependent(read.key)) {
     read.chain.max_piece_count = context_.options.first_attempt_piece_count;
   }
-  return complete_chain(layers, read.key, read.lsn, read.chain, nullptr, /*is_metered=*/true);
+  return complete_chain(layers, read.key, read.lsn, read.lsn, read.chain, nullptr,
+                        /*is_metered=*/true);
 }
 
 ValuePtr VersionReader::prepare_replay(const LayerSet& layers, VersionRead& read) {
@@ -689,7 +650,7 @@ Task<Status> VersionReader::gather_at_once(const LayerSet& layers, VersionRead& 
   const absl::Cleanup remove_hedge = [this] { --context_.hedged_chain_count; };
   read.chain = start_chain(layers, read.key, read.lsn, read.cached);
   read.chain.max_piece_count = SIZE_MAX;
-  co_return co_await complete_chain(layers, read.key, read.lsn, read.chain, nullptr,
+  co_return co_await complete_chain(layers, read.key, read.lsn, read.lsn, read.chain, nullptr,
                                     /*is_metered=*/true);
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "storage/read/cache_roller.h"
-#include "storage/read/chain_source.h"
 #include "storage/read/copy_resolver.h"
 #include "storage/read/read_ahead.h"
 #include "storage/read/read_event.h"
@@ -49,9 +48,6 @@ class VersionReader final : public CopySourceReader {
   // Takes over the pages that parent had cached before its first call of this. parent starts with
   // an empty cache, so that each cached page has one store, which knows its quarantine.
   void inherit_cache(VersionReader& parent);
-
-  // source outlives the reads. read_value and load_chain use it, and gather_chain never does.
-  void set_chain_source(ChainSource& source) { chain_source_ = &source; }
 
   // As ShardStore::prefetch_value.
   void prefetch_value(const LayerSet& layers, const PageKey& key, size_t distance);
@@ -136,8 +132,10 @@ class VersionReader final : public CopySourceReader {
                              Chain& chain) const;
   // Adds every version above chain.after_lsn, and finishes the chain. With is_metered, it
   // instead sets chain.is_partial if the ChainBudget refuses, and the caller must start again.
-  Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,
-                              std::vector<const Layer*>* buffer_layers, bool is_metered = false);
+  // read_lsn is the LSN of the whole read, which exceeds lsn in its later steps.
+  Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Lsn read_lsn,
+                              Chain& chain, std::vector<const Layer*>* buffer_layers,
+                              bool is_metered = false);
   // As complete_chain in short steps, for a chain of any length.
   Task<Status> complete_chain_in_steps(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
   // Follows a first attempt that has left read.chain partial. Runs gather_in_turn, and if that is
@@ -161,11 +159,11 @@ class VersionReader final : public CopySourceReader {
 
   ReadContext& context_;
   ReadEventSink& events_;
-  ChainSource* chain_source_ = nullptr;
   DatabaseId database_id_;
   uint32_t stripe_size_pages_;
   bool corrupts_cached_pages_;
   bool ignores_barriers_;
+  bool ignores_summary_lsns_;
   uint64_t cache_id_ = 0;
   uint64_t cache_hash_ = 0;
   uint64_t child_cache_id_ = 0;  // 0 until a child inherits the cache.

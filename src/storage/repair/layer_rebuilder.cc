@@ -266,6 +266,7 @@ Task<Status> LayerRebuilder::find_lost_images(LayerPtr layer, std::vector<LostRa
   }
   if (rebuilt.lost_ranges.empty()) co_return {};
   LayerSet layers = *state_.get_layers();
+  set_summaries(layers, {});  // They can have the images that the repaired layer lacks.
   const auto entry = std::ranges::find(
       layers.layers, layer->info.get_name(),
       [](const StoredLayerEntry& candidate) { return candidate.layer->info.get_name(); });

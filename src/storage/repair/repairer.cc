@@ -273,6 +273,7 @@ Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, Saved
 }
 
 Task<Result<LayerSet>> Repairer::recover_listed_layers(Manifest manifest) {
+  manifest.summaries->clear();  // Those of an earlier manifest can have been collected.
   auto recovered = std::make_shared<LayerSet>();
   const std::vector<LayerInfo>& infos = manifest.layers;
   for (size_t index = 0; index < infos.size(); ++index) {

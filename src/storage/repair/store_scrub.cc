@@ -29,6 +29,34 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
   co_return {};
 }
 
+bool has_summary(const StoreState& state, const LayerPtr& layer) {
+  return std::ranges::count(list_summaries(*state.get_layers()), layer, &Summary::layer) > 0;
+}
+
+// The repair of a summary is its removal, after which a compaction writes another one.
+Task<Status> scrub_summary(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
+  std::vector<FileInfo> infos;
+  layer->info.visit_files([&](const FileInfo& info) { infos.push_back(info); });
+  for (size_t index = 0; index < infos.size() && has_summary(state, layer); ++index) {
+    LayerFile& file = *layer->files[index];
+    if (!state.versions.is_primary() && !file.has_local_bytes()) continue;
+    const Status status =
+        co_await verify_stored_file(state.context, file, infos[index], pacer, FileCheck::kScrub);
+    if (status) continue;
+    if (!is_damage(status.error())) co_return status;
+    // The objects of a primary that has been replaced without its knowledge can be collected.
+    CO_RETURN_IF_ERROR(co_await state.refresh_pointer());
+    if (!has_summary(state, layer)) break;
+    state.context.disk_cache.mark_damaged(file, status.error());
+    state.check_damage();
+    if (!state.versions.is_primary()) break;
+    state.context.findings.report_repaired_damage(FindingTarget::kStoredLayer,
+                                                  state.identity.database_id, file.get_name(),
+                                                  status.error().message, "layers");
+  }
+  co_return {};
+}
+
 Task<Status> scrub_duplicate(StoreState& state, ManifestPointer pointer) {
   const auto duplicate = co_await load_manifest(state.context.runtime, state.context.object_store,
                                                 make_duplicate_pointer(std::move(pointer)));
@@ -138,12 +166,14 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
   if (!status) CO_RETURN_IF_ERROR(co_await state.load_layers());
   // Weak, so that a slow pass keeps no replaced layer on the disk.
   std::vector<std::weak_ptr<const Layer>> layers;
-  for (const StoredLayerEntry& entry : state.get_layers()->layers) layers.push_back(entry.layer);
+  state.get_layers()->visit_layers_and_summaries(
+      [&](const StoredLayerEntry& entry) { layers.push_back(entry.layer); });
   ++state.running_job_count;
   const std::shared_ptr<void> job_guard(nullptr, [&state](void*) { --state.running_job_count; });
   for (const std::weak_ptr<const Layer>& reference : layers) {
-    if (LayerPtr layer = reference.lock()) {
-      CO_RETURN_IF_ERROR(co_await scrub_layer(state, std::move(layer), pacer));
+    if (const LayerPtr layer = reference.lock()) {
+      CO_RETURN_IF_ERROR(
+          co_await (layer->is_summary ? scrub_summary : scrub_layer)(state, layer, pacer));
     }
   }
   // Another shard of the worker can have marked a shared file, and then restored its object.

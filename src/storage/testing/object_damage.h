@@ -20,11 +20,19 @@ class ObjectDamage {
   void damage_random_object() {
     const TestCluster::ShardRecord& shard =
         std::next(cluster_.shards.begin(), random_.draw_below(cluster_.shards.size()))->second;
-    const std::vector<LayerInfo> layers = list_layers(shard.pointer);
+    const std::vector<LayerInfo> layers = read_manifest(shard.pointer).layers;
     if (layers.empty()) return;
     if (random_.draw_boolean(0.2)) {
       if (allows_loss_ || shard.saved_manifest) damage_object(shard.pointer.object_name);
       return;
+    }
+    // A summary can be lost at any time.
+    if (const std::vector<SummaryInfo> summaries = *read_manifest(shard.pointer).summaries;
+        !summaries.empty() && random_.draw_boolean(0.3)) {
+      std::vector<std::string> names;
+      random_.draw_element(summaries).layer.visit_files(
+          [&](const FileInfo& file) { names.push_back(file.name); });
+      return damage_object(random_.draw_element(names));
     }
     const LayerInfo& layer = layers[random_.draw_below(layers.size())];
     std::vector<std::string> names;
@@ -48,24 +56,22 @@ class ObjectDamage {
     std::string name;
     for (const auto& [shard_id, shard] : cluster_.shards) {
       if (damaged_names_.contains(shard.pointer.object_name)) name = shard.pointer.object_name;
-      for (const LayerInfo& layer : list_layers(shard.pointer)) {
-        layer.visit_files([&](const FileInfo& file) {
-          // A repair from a copy also restores the object, and its own manifest can be lost.
-          const auto object = objects_.find(file.name);
-          if (object == objects_.end() || compute_crc32c(object->second) != file.crc) {
-            name = file.name;
-          }
-        });
-      }
+      read_manifest(shard.pointer).visit_files([&](const FileInfo& file) {
+        // A repair from a copy also restores the object, and its own manifest can be lost.
+        const auto object = objects_.find(file.name);
+        if (object == objects_.end() || compute_crc32c(object->second) != file.crc) {
+          name = file.name;
+        }
+      });
     }
     return name;
   }
 
  private:
   // Returns nothing if the manifest is damaged.
-  [[nodiscard]] std::vector<LayerInfo> list_layers(const ManifestPointer& pointer) const {
+  [[nodiscard]] Manifest read_manifest(const ManifestPointer& pointer) const {
     if (pointer.object_name.empty() || damaged_names_.contains(pointer.object_name)) return {};
-    return decode_manifest(objects_.at(pointer.object_name)).value().layers;
+    return decode_manifest(objects_.at(pointer.object_name)).value();
   }
 
   void damage_object(const std::string& name) {

@@ -272,7 +272,6 @@ inline void TestReplica::start() {
   }
   if (!engine) {
     StorageOptions options = cluster_.options;
-    options.metadata_store = &node.get_metadata_store();
     engine = StorageEngine::create(node.get_runtime(), node.get_object_store(), options);
   }
   store = engine->open_store(identity, cluster_.shards[identity.shard_id].pointer, *this);

@@ -26,7 +26,6 @@ struct Chain {
   // to after_lsn remain to be gathered.
   size_t max_piece_count = SIZE_MAX;
   bool is_partial = false;
-  bool accepts_source = false;     // A ChainSource may replace stored layers.
   uint32_t block_read_count = 0;   // Reads of layer files that have gathered it.
   uint32_t device_read_count = 0;  // Those that the kernel's cache has not answered.
 

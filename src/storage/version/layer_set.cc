@@ -1,19 +1,22 @@
 #include "storage/version/layer_set.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "runtime/concurrency.h"
+#include "storage/version/summaries.h"
 
 namespace pagestore::storage {
 namespace {
 
-Task<Result<LayerPtr>> open_layer(CacheContext& context, LayerInfo info, LayerSetPtr previous) {
-  const std::shared_ptr<Layer> layer = make_unopened_layer(context, std::move(info));
-  for (const StoredLayerEntry& entry : previous->layers) {
-    if (entry.layer->info.get_name() == layer->info.get_name() &&
-        !entry.layer->barriers->has_lost_segment()) {
-      co_return entry.layer;
-    }
+using LayersByName = absl::flat_hash_map<std::string_view, LayerPtr>;
+
+Task<Result<LayerPtr>> open_layer(CacheContext& context, std::shared_ptr<Layer> layer,
+                                  const LayersByName& open_layers) {
+  if (const auto entry = open_layers.find(layer->info.get_name());
+      entry != open_layers.end() && !entry->second->barriers->has_lost_segment()) {
+    co_return entry->second;
   }
   if (!layer->info.barrier_file) {
     layer->barriers = std::make_shared<BarrierSet>();
@@ -75,10 +78,11 @@ Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes,
                     bytes.size());
 }
 
-std::shared_ptr<Layer> make_unopened_layer(CacheContext& context, LayerInfo info) {
-  auto layer = std::make_shared<Layer>(Layer{std::move(info)});
+std::shared_ptr<Layer> make_unopened_layer(CacheContext& context, LayerInfo info, bool is_summary) {
+  auto layer = std::make_shared<Layer>(Layer{.info = std::move(info), .is_summary = is_summary});
   layer->info.visit_files([&](const FileInfo& file) {
     layer->files.push_back(context.disk_cache.get_file(file.name, file.byte_count));
+    if (is_summary) layer->files.back()->mark_as_summary();
   });
   return layer;
 }
@@ -176,10 +180,23 @@ Task<Result<LayerSet>> load_layer_set(CacheContext& context, ManifestPointer poi
 
 Task<Result<LayerSet>> open_layer_set(CacheContext& context, Manifest manifest,
                                       LayerSetPtr previous) {
+  LayersByName open_layers;
+  if (previous) {
+    previous->visit_layers_and_summaries([&](const StoredLayerEntry& entry) {
+      open_layers[entry.layer->info.get_name()] = entry.layer;
+    });
+  }
   std::vector<Task<Result<LayerPtr>>> tasks;
-  tasks.reserve(manifest.layers.size());
+  tasks.reserve(manifest.layers.size() + manifest.summaries->size());
   for (LayerInfo& info : manifest.layers) {
-    tasks.push_back(open_layer(context, std::move(info), previous));
+    tasks.push_back(
+        open_layer(context, make_unopened_layer(context, std::move(info)), open_layers));
+  }
+  std::vector<Summary> summaries;
+  for (auto& [info, begin_index, end_index] : *manifest.summaries) {
+    const auto layer = make_unopened_layer(context, std::move(info), /*is_summary=*/true);
+    summaries.push_back({layer, begin_index, end_index});
+    tasks.push_back(open_layer(context, layer, open_layers));
   }
   std::ranges::sort(manifest.materialized_copies, {}, &MaterializedCopy::copy_lsn);
   LayerSet set{.is_loaded = true,
@@ -189,7 +206,8 @@ Task<Result<LayerSet>> open_layer_set(CacheContext& context, Manifest manifest,
                .verified_lsn = manifest.verified_lsn,
                .expired_copies = std::move(manifest.expired_copies),
                .released_failures = share_quarantine(std::move(manifest.released_failures))};
-  for (Result<LayerPtr>& layer : co_await wait_for_all(context.runtime, std::move(tasks))) {
+  std::vector<Result<LayerPtr>> results = co_await wait_for_all(context.runtime, std::move(tasks));
+  for (Result<LayerPtr>& layer : std::span(results).first(manifest.layers.size())) {
     if (!layer) co_return Failure(layer.error());
     for (const LayerFilePtr& file : (*layer)->files) {
       const auto damage =
@@ -199,6 +217,13 @@ Task<Result<LayerSet>> open_layer_set(CacheContext& context, Manifest manifest,
     }
     set.layers.push_back({std::move(*layer)});
   }
+  for (size_t index = manifest.layers.size(); Summary & summary : summaries) {
+    const Result<LayerPtr>& layer = results[index++];
+    if (!layer && !summary.layer->is_damaged()) co_return Failure(layer.error());
+    summary.layer = summary.layer->is_damaged() ? nullptr : *layer;
+  }
+  std::erase_if(summaries, [](const Summary& summary) { return !summary.layer; });
+  set_summaries(set, std::move(summaries));
   co_return set;
 }
 
@@ -215,6 +240,9 @@ Manifest make_manifest(const LayerSet& layers) {
                     .expired_copies = layers.expired_copies,
                     .released_failures = copy_quarantine(layers.released_failures)};
   for (const StoredLayerEntry& entry : layers.layers) manifest.layers.push_back(entry.layer->info);
+  for (const auto& [layer, begin_index, end_index] : list_summaries(layers)) {
+    manifest.summaries->push_back({layer->info, begin_index, end_index});
+  }
   return manifest;
 }
 

@@ -56,18 +56,26 @@ bool changes_manifest(const VersionEdit& edit) {
 
 // Returns false, having changed nothing, if `layers` no longer has the inputs of edit.
 bool replace_inputs(LayerSet& layers, const VersionEdit& edit, bool is_orphan = false) {
-  auto cursor = layers.layers.end();
-  if (edit.flushed_layer) {
-    std::vector<MemoryLayerEntry>& entries = layers.memory_layers;
-    if (entries.empty() || entries.front().layer != edit.flushed_layer) return false;
-    entries.erase(entries.begin());
-  } else if (!edit.replaced_layers.empty()) {
-    const auto match = std::ranges::search(layers.layers, edit.replaced_layers, {},
-                                           &StoredLayerEntry::layer, &StoredLayerEntry::layer);
-    if (match.empty()) return false;
-    cursor = layers.layers.erase(match.begin(), match.end());
+  StoredLayerEntry output{.layer = edit.output, .is_orphan = is_orphan};
+  if (edit.replaced_layers.empty()) {
+    if (edit.flushed_layer) {
+      std::vector<MemoryLayerEntry>& entries = layers.memory_layers;
+      if (entries.empty() || entries.front().layer != edit.flushed_layer) return false;
+      entries.erase(entries.begin());
+    }
+    if (output.layer) layers.layers.push_back(std::move(output));
+    return true;
   }
-  if (edit.output) layers.layers.insert(cursor, {.layer = edit.output, .is_orphan = is_orphan});
+  const auto match = std::ranges::search(layers.layers, edit.replaced_layers, {},
+                                         &StoredLayerEntry::layer, &StoredLayerEntry::layer);
+  if (match.empty()) return false;
+  const size_t begin_index = match.begin() - layers.layers.begin();
+  const size_t end_index = begin_index + match.size();
+  if (edit.output && edit.output->is_summary) {
+    add_summary(layers, {edit.output, begin_index, end_index});
+  } else {
+    replace_layers(layers, begin_index, end_index, std::move(output), edit.keeps_summaries);
+  }
   return true;
 }
 
@@ -244,6 +252,20 @@ Status ShardVersionSet::apply_orphan_edit(uint32_t generation, const VersionEdit
   if (edit.output) check_coverage(layers);
   set_layers(std::move(layers));
   return {};
+}
+
+std::vector<Summary> ShardVersionSet::remove_unreadable_summaries() {
+  std::vector<Summary> readable;
+  std::vector<Summary> unreadable;
+  for (Summary& summary : list_summaries(*layers_)) {
+    (is_unreadable(summary) ? unreadable : readable).push_back(std::move(summary));
+  }
+  if (unreadable.empty()) return {};
+  LayerSet layers = *layers_;
+  set_summaries(layers, std::move(readable));
+  is_new_manifest_requested_ |= is_primary_;
+  set_layers(std::move(layers));
+  return unreadable;
 }
 
 void ShardVersionSet::add_failure(const FailedKey& failure) {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "storage/version/layer_set.h"
+#include "storage/version/summaries.h"
 
 namespace pagestore::storage {
 
@@ -15,7 +15,7 @@ struct VersionEdit {
   };
 
   // `output` replaces either the oldest in-memory layer or adjacent stored layers. It is null if
-  // nothing remains of them.
+  // nothing remains of them. A summary layer covers replaced_layers instead, and they stay.
   std::shared_ptr<const MemoryLayer> flushed_layer;
   std::vector<StoredLayerEntry> replaced_layers;
   LayerPtr output;
@@ -24,6 +24,7 @@ struct VersionEdit {
   std::vector<MaterializedCopy> materialized_copies;
   std::vector<LostRange> lost_ranges;
   std::vector<KeyRebuild> key_rebuilds;
+  bool keeps_summaries = false;    // See replace_layers.
   bool rewrites_manifest = false;  // Even if its content is unchanged.
   // Reported for the damaged files among replaced_layers.
   std::string repair_source = "compaction";
@@ -98,6 +99,8 @@ class ShardVersionSet {
   // term nor the manifest. Returns kNotLeader if `generation` has ended or an input has been
   // replaced.
   Status apply_orphan_edit(uint32_t generation, const VersionEdit& edit);
+  // Removes the summaries that are unreadable, and returns them. This needs no writer term.
+  std::vector<Summary> remove_unreadable_summaries();
   // Every later set of layers quarantines failure, until a published manifest has it.
   void add_failure(const FailedKey& failure);
   // The same for the failed keys and failed ranges of `failures`.
