@@ -24,6 +24,14 @@ bool is_on_tmpfs(int descriptor) {
   return ::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
 }
 
+// Linux reports the alignment of direct I/O from version 6.1 on.
+size_t get_sector_bytes(int descriptor) {
+  struct statx attributes{};
+  ::statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes);
+  return attributes.stx_dio_offset_align != 0 ? attributes.stx_dio_offset_align
+                                              : kDirectIoAlignment;
+}
+
 }  // namespace
 
 Failure make_io_error(std::string_view operation, const std::string& path, int error_number) {
@@ -75,6 +83,7 @@ FileHandle::FileHandle(int descriptor, std::string path, OpenOptions options, De
     : descriptor_(descriptor),
       path_(std::move(path)),
       is_direct_(options.is_direct),
+      read_alignment_(options.is_direct ? get_sector_bytes(descriptor) : 1),
       is_in_memory_(is_on_tmpfs(descriptor)),
       writes_through_(options.writes_through && !options.is_direct),
       paces_writes_(options.paces_writes || options.writes_through),
@@ -84,7 +93,22 @@ FileHandle::~FileHandle() {
   close_pool_->submit([descriptor = descriptor_] { close_and_reclaim(descriptor); });
 }
 
+FileRange FileHandle::align_read(FileRange range) const {
+  const size_t skipped_bytes = range.offset % read_alignment_;
+  const size_t byte_count = skipped_bytes + range.byte_count;
+  return {range.offset - skipped_bytes, byte_count + -byte_count % read_alignment_};
+}
+
 Result<Buffer> FileHandle::read(uint64_t offset, size_t byte_count) const {
+  if (!is_direct_) return read_aligned(offset, byte_count);
+  // No file is as large, and the sum in align_read cannot overflow.
+  const FileRange range = align_read({offset, std::min(byte_count, SIZE_MAX / 2)});
+  ASSIGN_OR_RETURN(const Buffer bytes, read_aligned(range.offset, range.byte_count));
+  const size_t start = std::min(offset - range.offset, bytes.size());
+  return bytes.get_slice(start, std::min(byte_count, bytes.size() - start));
+}
+
+Result<Buffer> FileHandle::read_aligned(uint64_t offset, size_t byte_count) const {
   ASSIGN_OR_RETURN(const uint64_t file_size, get_size());
   if (offset >= file_size) return Buffer();
   const uint64_t available_bytes = file_size - offset;

@@ -48,6 +48,11 @@ class FileHandle {
   [[nodiscard]] bool paces_writes() const { return paces_writes_; }
   [[nodiscard]] DeviceBudget& get_budget() const { return budget_; }
 
+  // Returns the smallest range that contains `range` and that the device can read: whole sectors if
+  // the file is direct.
+  [[nodiscard]] FileRange align_read(FileRange range) const;
+
+  // Accepts any range, also of a direct file.
   Result<Buffer> read(uint64_t offset, size_t byte_count) const;
   Status write(uint64_t offset, std::vector<Buffer> buffers) const;
   // Like write, in steps of the device's budget while a journal is active on it.
@@ -59,9 +64,12 @@ class FileHandle {
   Result<uint64_t> find_first_hole() const;
 
  private:
+  Result<Buffer> read_aligned(uint64_t offset, size_t byte_count) const;
+
   const int descriptor_;
   const std::string path_;
   const bool is_direct_;
+  const size_t read_alignment_;
   const bool is_in_memory_;
   const bool writes_through_;
   const bool paces_writes_;

@@ -66,23 +66,25 @@ class SystemFile final : public File {
       return file->read(offset, byte_count);
     };
     if (byte_count > kMaxInlineBytes) return runner_.run_blocking(std::move(read_blocking));
-    IoBuffer buffer(byte_count, file_->is_direct());
+    const FileRange range = file_->align_read({offset, byte_count});
+    IoBuffer buffer(range.byte_count, file_->is_direct());
     if (const std::optional<size_t> read_bytes = read_cached_bytes(*file_, offset, buffer.bytes)) {
       return make_ready_future<Result<Buffer>>(buffer.get_prefix(*read_bytes));
     }
     if (ring_ == nullptr) return runner_.run_blocking(std::move(read_blocking));
 
     const Promise<Result<Buffer>> promise(runner_.get_scheduler());
-    auto on_complete = [&runner = runner_, promise, buffer, read_blocking](int result) {
+    auto on_complete = [&runner = runner_, promise, buffer, read_blocking,
+                        start = offset - range.offset, byte_count](int result) {
       if (std::cmp_equal(result, buffer.bytes.size())) {
-        return promise.set_value(buffer.get_prefix(result));
+        return promise.set_value(Buffer(buffer.storage, buffer.bytes.subspan(start, byte_count)));
       }
       runner.run_blocking(promise, read_blocking);  // Tells the end of the file from an error.
     };
     ring_->enqueue({OperationKind::kRead,
                     file_->get_descriptor(),
-                    offset,
-                    {{buffer.bytes.data(), byte_count}},
+                    range.offset,
+                    {{buffer.bytes.data(), range.byte_count}},
                     std::move(on_complete)});
     return promise.get_future();
   }

@@ -141,6 +141,22 @@ TEST_F(SystemRuntimeTest, DestructionWaitsForRunningOperations) {
   EXPECT_EQ(std::filesystem::file_size(get_path("file")), kMiB + kKiB);
 }
 
+TEST_F(SystemRuntimeTest, DirectFileReadsAnyRange) {
+  Bytes content(2 * kDirectIoAlignment);
+  for (size_t index = 0; index < content.size(); ++index) content.data()[index] = index % 251;
+  const Buffer expected = Buffer::copy_from(content);
+  const auto file =
+      wait_for(disk_.open(get_path("direct"), {.creates_file = true, .is_direct = true})).value();
+  ASSERT_TRUE(wait_for(file->write(0, {expected})));
+  for (const auto [offset, byte_count] :
+       {FileRange{0, 1}, {511, 2}, {700, 5000}, {8000, 192}, {8000, 1000}, {100, kMiB}}) {
+    EXPECT_EQ(to_text(wait_for(file->read(offset, byte_count)).value()),
+              to_text(expected).substr(offset, byte_count))
+        << "offset=" << offset;
+  }
+  EXPECT_TRUE(wait_for(file->read(content.size() + 1, 10)).value().empty());
+}
+
 TEST_F(SystemRuntimeTest, DirectoryOperationsFollowTheContract) {
   ASSERT_TRUE(wait_for(disk_.create_directories(get_path("a/b"))));
   create_file("a/z");

@@ -53,7 +53,6 @@ class SimulatedDisk::OpenFile final : public File {
       : disk_(disk), path_(std::move(path)), inode_(std::move(inode)), is_direct_(is_direct) {}
 
   Future<Result<Buffer>> read(uint64_t offset, size_t byte_count) override {
-    check_alignment(offset, byte_count);
     auto action = [inode = inode_, offset, byte_count]() -> Result<Buffer> {
       return inode->get_content().read(offset, byte_count);
     };

@@ -215,27 +215,17 @@ Duration DiskCache::get_pending_io_duration() const {
   return io_start_times_.empty() ? Duration() : runtime_.get_time() - io_start_times_.front();
 }
 
-DiskCache::Extent DiskCache::align_read(Extent extent) const {
-  return options_.uses_direct_io ? align_extent(extent, kDirectIoAlignment) : extent;
-}
-
 Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
                                                        std::vector<BlockExtent> extents) {
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> handle, co_await open_file(file));
   std::vector<FileRange> ranges;
   for (const BlockExtent& extent : extents) {
-    const Extent aligned = align_read({extent.offset, extent.get_end()});
-    ranges.push_back({aligned.offset, aligned.end - aligned.offset});
+    ranges.push_back({extent.offset, extent.byte_count});
     batch_read_bytes.Increment(ranges.back().byte_count);
     batch_reads.Increment();
   }
   CO_ASSIGN_OR_RETURN(RangeContents contents, co_await handle->read_in_background(ranges));
-  for (size_t index = 0; index < extents.size(); ++index) {
-    Buffer& bytes = contents.buffers[index];
-    bytes = get_available_slice(bytes, extents[index].offset - ranges[index].offset,
-                                extents[index].byte_count);
-  }
   if (options_.uses_direct_io) contents.device_read_count = extents.size();
   co_return contents;
 }
@@ -251,10 +241,7 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool 
   if (file.recency_entry_ && counts_as_use) {
     local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
   }
-  const Extent aligned = align_read(extent);
-  CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await handle->read(aligned.offset, aligned.end - aligned.offset));
-  co_return get_available_slice(bytes, extent.offset - aligned.offset, extent.end - extent.offset);
+  co_return co_await handle->read(extent.offset, extent.end - extent.offset);
 }
 
 Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent) {
@@ -283,9 +270,8 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
   bool is_unreadable = false;
   bool is_reported = false;
   if (file.is_from_previous_run_ || has_blocks(file, blocks)) {
-    const Extent aligned = align_read(get_extent(blocks));
     (pattern == ReadPattern::kScan ? scan_read_bytes : point_read_bytes)
-        .Increment(aligned.end - aligned.offset);
+        .Increment(get_block_extent(blocks).byte_count);
     (pattern == ReadPattern::kScan ? scan_reads : point_reads).Increment();
     Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
     if (!bytes && !file.is_uploaded_) bytes = co_await read_sole_copy(file, get_extent(blocks));

@@ -223,7 +223,6 @@ class DiskCache {
   Task<Result<std::shared_ptr<File>>> open_file(LayerFile& file);
   Task<Result<std::shared_ptr<File>>> open_local_file(std::string path);
   void close_file(LayerFile& file);
-  [[nodiscard]] Extent align_read(Extent extent) const;
   Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
   // For a file that is not uploaded. Marks it as lost if the read keeps failing.
   Task<Result<Buffer>> read_sole_copy(LayerFile& file, Extent extent);
