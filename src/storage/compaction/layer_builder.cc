@@ -324,6 +324,7 @@ class LayerBuilder {
   Task<> load_next_bases(BaseLoad& load) {
     while (load.started_count < load.requests.size()) {
       const size_t index = load.started_count++;
+      if (load.bases[index]) continue;
       {
         // At most one load starts in each iteration of the event loop.
         const Semaphore::Permit permit = co_await load.start_mutex.acquire();
@@ -338,6 +339,17 @@ class LayerBuilder {
       if (chain) load.bases[index] = std::move(*chain);
       load.progress.notify_all();
     }
+  }
+
+  // Decodes the blocks on the thread pool. Omits the bases that load_chains leaves to load_chain.
+  Task<Bases> load_local_bases(std::span<const BaseRequest> requests) {
+    std::vector<PageVersion> versions;
+    versions.reserve(requests.size());
+    for (const auto& [key, lsn] : requests) versions.push_back({key, lsn});
+    if (!shared_layers_) shared_layers_ = std::make_shared<LayerSet>(layers_);
+    co_return (
+        co_await state_.reader.load_chains(shared_layers_, versions, /*uses_page_cache=*/true))
+        .chains;
   }
 
   // Returns false if a flush should go on without the remaining bases.
@@ -356,6 +368,8 @@ class LayerBuilder {
   Task<Bases> load_bases(std::span<const BaseRequest> requests) {
     BaseLoad load{requests, Bases(requests.size()), Signal(context_.runtime),
                   Semaphore(context_.runtime, 1)};
+    if (job_.is_compaction && !job_.get_base_layers)
+      load.bases = co_await load_local_bases(requests);
     TaskGroup loaders;
     for (size_t index = 0; index < kConcurrentBaseCount && !skips_bases_; ++index) {
       loaders.spawn(load_next_bases(load));
@@ -466,6 +480,7 @@ class LayerBuilder {
   StorageContext& context_;
   MergeJob job_;
   LayerSet layers_;
+  LayerSetPtr shared_layers_;  // A copy for jobs on the thread pool, which can outlast the builder.
   std::vector<StoredLayerEntry> sources_;  // The stored inputs, or summaries in their place.
   std::vector<LayerScanner> scanners_;
   std::vector<std::optional<Future<Result<Buffer>>>> next_reads_;  // One for each scanner.
