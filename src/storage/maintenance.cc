@@ -408,9 +408,10 @@ Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, u
   CO_ASSIGN_OR_RETURN(const LayerPtr layer, co_await build_layer(state_, std::move(job)));
   // The output can have a new image of a copied key, on which its materialization would rely.
   const bool has_unmaterialized_copy =
-      layer && !std::ranges::all_of(layer->barriers->get_copies(), [&](const Barrier& copy) {
-        return state_.get_layers()->is_materialized(copy, cutoff_lsn);
-      });
+      layer && !std::ranges::all_of(state_.get_layers()->get_copies(layer->info.max_lsn),
+                                    [&](const Barrier& copy) {
+                                      return state_.get_layers()->is_materialized(copy, cutoff_lsn);
+                                    });
   const VersionEdit edit{.replaced_layers = inputs,
                          .output = layer,
                          .oldest_lsn = layer && layer->is_summary ? Lsn{} : cutoff_lsn,

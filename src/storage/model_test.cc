@@ -64,6 +64,7 @@ StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
     options.write_buffer_bytes = random.draw_between(20, 100) * kKiB;
   if (level == FaultLevel::kObjectLoss) options.repair_timeout = random.draw_duration(200ms, 5s);
   options.max_plain_merge_flush_count = seed % 8 == 0 ? 1000 : random.draw_below(3) / 2;
+  options.max_layer_count = random.draw_between(2, 6);
   options.chain_step_piece_count = random.draw_between(1, 12);
   options.first_attempt_piece_count = 2 * options.chain_step_piece_count;
   return options;

@@ -118,6 +118,15 @@ TEST_F(SummaryTest, RetentionFreesLayersAndKeepsLaterSummaries) {
   expect_history(replica, 48);
 }
 
+TEST_F(SummaryTest, BoundsTheLayersOfTheManifest) {
+  cluster.options.max_layer_count = 6;
+  restart(replica);
+  write_layers(128);
+  EXPECT_LE(get_manifest().layers.size(), 8 * 6);
+  EXPECT_LE(count_blocks_per_read(flushed_lsns.back()), 5);
+  expect_history(replica);
+}
+
 TEST_F(SummaryTest, Version8StoresNoSummary) {
   set_active_version(8);
   write_layers(16);

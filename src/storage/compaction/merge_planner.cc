@@ -1,6 +1,7 @@
 #include "storage/compaction/merge_planner.h"
 
 #include "storage/read/layer_reader.h"
+#include "storage/version/summaries.h"
 
 namespace pagestore::storage {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 // The fixed cost of a merge, in device reads: two objects and an etcd transaction.
 constexpr double kReadsPerPublication = 256;
 constexpr size_t kMaxWindowLength = 32;
+// Times max_layer_count. Each flush writes the list of all layers, the covered ones included.
+constexpr size_t kCoveredLayerCountFactor = 8;
 
 // Returns the newest, and then longest, window whose merge costs less than reads have spent on its
 // layers being separate.
@@ -45,6 +48,41 @@ std::optional<MergeWindow> choose_base_window(std::span<const LayerStatistics> l
     return std::nullopt;
   }
   return MergeWindow{0, end_index};
+}
+
+// Returns the covered layers whose merge removes the most layers for each byte. No summary starts
+// or ends between them, and a live summary covers more than them, so recent reads are unaffected.
+std::optional<Compaction> choose_covered_window(const LayerSet& layers,
+                                                std::span<const LayerStatistics> statistics,
+                                                const MergeLimits& limits) {
+  if (statistics.size() <= kCoveredLayerCountFactor * limits.max_layer_count) return std::nullopt;
+  std::vector<bool> is_boundary(statistics.size() + 1);
+  for (const Summary& summary : list_summaries(layers)) {
+    is_boundary[summary.begin_index] = is_boundary[summary.end_index] = true;
+  }
+  std::optional<Compaction> best;
+  double min_cost_bytes = std::numeric_limits<double>::infinity();
+  size_t index = statistics.size();
+  for (const StoredLayerEntry& live : layers.select_live_layers()) {
+    Compaction candidate{{index, index}};
+    bool is_available = true;
+    for (const size_t begin_index = index - live.layer_count; index > begin_index;) {
+      candidate.window.begin_index = --index;
+      candidate.byte_count += statistics[index].get_byte_count();
+      is_available &= statistics[index].is_available;
+      if (!is_boundary[index]) continue;
+      const size_t length = candidate.window.end_index - index;
+      if (is_available && length > 1 && length < live.layer_count &&
+          candidate.byte_count <= limits.max_merge_bytes &&
+          candidate.byte_count / (length - 1) < min_cost_bytes) {
+        min_cost_bytes = candidate.byte_count / (length - 1);
+        best = candidate;
+      }
+      candidate = {{index, index}};
+      is_available = true;
+    }
+  }
+  return best;
 }
 
 // A LayerSelection, oldest first.
@@ -126,7 +164,7 @@ std::optional<Compaction> MergePlanner::take_compaction(const LayerSet& layers,
   }
   std::optional<MergeWindow> window = choose_base_window(sources, limits);
   if (!window) window = take_window(sources, limits);
-  if (!window) return std::nullopt;
+  if (!window) return choose_covered_window(layers, statistics, limits);
   Compaction compaction = live.make_compaction(*window, range);
   compaction.is_summary |=
       window->end_index - window->begin_index > 1 && compaction.byte_count > limits.max_plain_bytes;
