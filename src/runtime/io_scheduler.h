@@ -43,6 +43,11 @@ class IoScheduler {
   // the resource, so callers divide it. A task that holds a permit must not wait for another.
   Future<Permit> acquire_bytes(IoClass io_class, size_t byte_count);
 
+  // For an operation that another queue has admitted. It starts at once, and the lower classes yield.
+  Permit add_admitted_bytes(IoClass io_class, size_t byte_count) {
+    return {*this, io_class, std::max(byte_count, window_.get_options().min_operation_bytes)};
+  }
+
   [[nodiscard]] size_t get_window_bytes() const { return window_.get_byte_count(); }
   [[nodiscard]] size_t get_active_bytes(IoClass io_class) const {
     return queues_[static_cast<size_t>(io_class)].active_bytes;

@@ -19,7 +19,6 @@ struct JobBudgets {
   // Separate, so that merges of many gigabytes never delay those of new layers.
   Semaphore small_merge_permits{runtime, 2};
   Semaphore large_merge_permits{runtime, 2};
-  size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
   // For unpublished layers. In an outage, compactions hold their permits while they wait to upload.
   Semaphore local_merge_permits{runtime, 2};
   Semaphore orphan_rewrite_permits{runtime, 2};

@@ -88,8 +88,6 @@ struct StorageOptions {
   // A merge of more pieces than this many times flush_threshold_bytes writes a summary layer, and
   // keeps its inputs. See journal/summary-layers.md.
   size_t max_plain_merge_flush_count = 8;
-  // A merge is spread over a quarter of the age of its oldest input, but reads at least this fast.
-  size_t min_merge_bytes_per_second = 48 * kMiB;
   // The longest time for which the pages of dropped relations outlast the retention LSN.
   Duration barrier_reclaim_interval = 24h;
 

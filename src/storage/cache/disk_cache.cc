@@ -230,7 +230,14 @@ Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
   co_return contents;
 }
 
-Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool counts_as_use) {
+Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, IoClass io_class, bool counts_as_use) {
+  const size_t byte_count = extent.end - extent.offset;
+  std::optional<IoScheduler::Permit> permit;
+  if (io_class == IoClass::kRead) {  // MissQueue bounds these.
+    permit.emplace(device_.add_admitted_bytes(io_class, byte_count));
+  } else {
+    permit.emplace(co_await device_.acquire_bytes(io_class, byte_count));
+  }
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
   std::shared_ptr<File> handle = file.handle_;
   if (handle) {
@@ -241,13 +248,18 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool 
   if (file.recency_entry_ && counts_as_use) {
     local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
   }
-  co_return co_await handle->read(extent.offset, extent.end - extent.offset);
+  Future<Result<Buffer>> read = handle->read(extent.offset, byte_count);
+  // A large read runs on a thread, also if the kernel's cache has the bytes.
+  const bool measures_device = options_.uses_direct_io || (!read.is_ready() && io_class == IoClass::kRead);
+  Result<Buffer> bytes = co_await read;
+  if (bytes && measures_device) permit->record_completion();
+  co_return bytes;
 }
 
-Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent) {
+Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent, IoClass io_class) {
   Backoff backoff(runtime_, 10ms, 100ms);
   for (int read_count = 1;; ++read_count) {
-    Result<Buffer> bytes = co_await read_local(file, extent);
+    Result<Buffer> bytes = co_await read_local(file, extent, io_class);
     if (bytes) co_return bytes;
     if (read_count == kSoleCopyReadCount) {
       file.is_lost_ |= file.is_pinned_ && !file.is_uploaded_;
@@ -273,8 +285,9 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
     (pattern == ReadPattern::kScan ? scan_read_bytes : point_read_bytes)
         .Increment(get_block_extent(blocks).byte_count);
     (pattern == ReadPattern::kScan ? scan_reads : point_reads).Increment();
-    Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
-    if (!bytes && !file.is_uploaded_) bytes = co_await read_sole_copy(file, get_extent(blocks));
+    const IoClass io_class = pattern == ReadPattern::kPoint ? IoClass::kRead : IoClass::kBackground;
+    Result<Buffer> bytes = co_await read_local(file, get_extent(blocks), io_class);
+    if (!bytes && !file.is_uploaded_) bytes = co_await read_sole_copy(file, get_extent(blocks), io_class);
     if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
       co_return bytes;
     is_corrupt = bytes.has_value();
@@ -435,10 +448,12 @@ Task<> DiskCache::store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer
   if (pending_store_count_ >= kMaxPendingStoreCount) co_return;
   ++pending_store_count_;
   const std::shared_ptr<void> counter_guard(nullptr, [this](void*) { --pending_store_count_; });
-  (void)co_await write_local(*file, offset, std::move(bytes));
+  (void)co_await write_local(*file, offset, std::move(bytes), IoClass::kRecovery);
 }
 
-Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes) {
+Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes, IoClass io_class) {
+  // Its duration is no measure of the device, because DeviceBudget spaces the writes beside a journal.
+  const IoScheduler::Permit permit = co_await device_.acquire_bytes(io_class, bytes.size());
   const uint64_t eviction_count = file.eviction_count_;
   const Extent extent = align_extent({offset, offset + bytes.size()}, options_.fetch_chunk_bytes);
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
@@ -472,11 +487,11 @@ Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer byt
   co_return status;
 }
 
-Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc) {
+Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc, IoClass io_class) {
   make_space(bytes.size());
   const uint64_t offset = std::exchange(file.byte_count_, file.byte_count_ + bytes.size());
   file.crc_ = file_crc;
-  const Status status = co_await write_local(file, offset, std::move(bytes));
+  const Status status = co_await write_local(file, offset, std::move(bytes), io_class);
   if (!status) ++append_failure_count_;
   co_return status;
 }
@@ -515,7 +530,7 @@ Task<Status> DiskCache::verify_local_file(LayerFile& file) {
   uint32_t crc = 0;
   for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
     const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);
-    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_sole_copy(file, {offset, end}));
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_sole_copy(file, {offset, end}, IoClass::kFlush));
     crc = co_await run_offloaded(runtime_, [bytes, crc] { return compute_crc32c(bytes, crc); });
   }
   if (crc == file.crc_) co_return {};

@@ -14,6 +14,7 @@
 #include "object_store/object_store.h"
 #include "protocol/manifest_copy_messages.h"
 #include "protocol/shard_messages.h"
+#include "runtime/io_scheduler.h"
 #include "runtime/synchronization.h"
 #include "storage/cache/peer_source.h"
 #include "storage/format/layer_format.h"
@@ -168,7 +169,7 @@ class DiskCache {
   // Returns a new empty file. It is pinned: it stays on the disk while it has a reference.
   [[nodiscard]] LayerFilePtr create_file(const std::string& name);
   // file_crc covers the whole file, bytes included.
-  Task<Status> append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc);
+  Task<Status> append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc, IoClass io_class);
   // Stores the file in the object store, and checks that the local copy was intact.
   // is_provisional selects ObjectStore::put_provisional_file.
   Task<Status> upload_file(LayerFile& file, bool is_provisional = false);
@@ -223,9 +224,9 @@ class DiskCache {
   Task<Result<std::shared_ptr<File>>> open_file(LayerFile& file);
   Task<Result<std::shared_ptr<File>>> open_local_file(std::string path);
   void close_file(LayerFile& file);
-  Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
+  Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, IoClass io_class, bool counts_as_use = true);
   // For a file that is not uploaded. Marks it as lost if the read keeps failing.
-  Task<Result<Buffer>> read_sole_copy(LayerFile& file, Extent extent);
+  Task<Result<Buffer>> read_sole_copy(LayerFile& file, Extent extent, IoClass io_class);
   Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                     ReadPattern pattern);
   // Returns null if a point read needs another fetch, and max_fetch_count are in progress.
@@ -237,7 +238,7 @@ class DiskCache {
   Task<> run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch, uint64_t required_end,
                    ReadPattern pattern);
   Task<> store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes);
-  Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes);
+  Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes, IoClass io_class);
   // bytes start at a chunk, or continue the previous write.
   void update_chunk_crcs(LayerFile& file, uint64_t offset, ByteSpan bytes) const;
   Task<Status> verify_local_file(LayerFile& file);
@@ -261,6 +262,8 @@ class DiskCache {
   const StorageOptions& options_;
   StorageMetrics& metrics_;
   FindingLog& findings_;
+  // A busy event loop has the minimum window, of which merges get at least a sixteenth.
+  IoScheduler device_{runtime_, {.min_window_bytes = 2 * kMiB}};
   PeerSource* peers_ = nullptr;
   std::map<std::string, LayerFilePtr> files_;  // By path.
   std::set<std::string> released_paths_;       // The candidates of remove_unused_files.

@@ -116,9 +116,6 @@ class LayerBuilder {
       CO_ASSIGN_OR_RETURN(std::vector<FileChunk> chunks, co_await run_step());
       CO_RETURN_IF_ERROR(co_await previous_write);
       previous_write = start_task(context_.runtime, write_group, write_chunks(std::move(chunks)));
-      if (!job_.get_pause || merger_->is_finished()) continue;
-      const Duration pause = job_.get_pause(merger_->get_statistics().input_bytes);
-      if (pause > 0s) co_await sleep_for(context_.runtime, pause);
     } while (!merger_->is_finished());
     CO_RETURN_IF_ERROR(co_await previous_write);
     if (roll_group.get_task_count() > 0) {
@@ -419,7 +416,7 @@ class LayerBuilder {
       if (job_.is_summary) open_file->mark_as_summary();
       get_written_bytes_counter().Increment(chunk.bytes.size());
       CO_RETURN_IF_ERROR(
-          co_await disk_cache.append_to_file(*open_file, std::move(chunk.bytes), chunk.file_crc));
+          co_await disk_cache.append_to_file(*open_file, std::move(chunk.bytes), chunk.file_crc, job_.is_deferrable ? IoClass::kBackground : IoClass::kFlush));
       if (chunk.is_duplicate) chunk.indexes.clear();
       // The first reads would otherwise wait for the root, a leaf and a data block in turn.
       for (auto& [block, index] : chunk.indexes) {
