@@ -7,6 +7,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 
 - [Baseline](baseline.md)
 - [Benchmark runs](benchmark-runs.md)
+- [First timed runs of version 9](first-timed-runs-of-version-9.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
 - [The main job after one durable write, cheaper reads and partitions](main-job-steps.md)
 - [Read latency in the main job](read-latency.md)

@@ -16,6 +16,7 @@ the images saturated the cluster's CPUs. `wal_compression = lz4` gave 0.41. They
 
 The second column also has [hints](compute-page-patches.md), which affect `VACUUM` but not the update, whose table has been vacuumed. Single runs of 3 s with `--workload transactions --scale 15`, in the same order of columns, gave
 1,115, 1,731 and 949 transactions a second for `tpcb-like` with 32 clients, and 449, 275 and 183 with one. That is too noisy for a ratio.
+[On an idle machine](first-timed-runs-of-version-9.md#compute), 32 clients reached 0.67 to 0.73 times the rate of stock PostgreSQL with a standby, against 0.45 to 0.55 in release 0.4.0. A base backup took 0.5 s longer.
 
 ## Stock servers
 

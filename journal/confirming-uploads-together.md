@@ -68,6 +68,8 @@ The store is a model on loopback: 20 to 50 ms, 1% of requests at 100 to 300 ms, 
 
 Of the remaining $0.0019, about two thirds are publications: a layer, a manifest and a pointer copy go one after another, so each has a round of its own.
 
+[On an idle machine](first-timed-runs-of-version-9.md#archive-of-one-log), one log archived 384 to 395 MB/s, against 52 to 120 before.
+
 ## The archive and the cleaner
 
 - **Memory is held until the PUT returns,** and is counted in bytes: those of 8 whole objects, as before. So hundreds of small tails upload at once. This replaces the 6 slots of a log, the 8 of a worker, the

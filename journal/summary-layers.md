@@ -53,7 +53,8 @@ flush is a layer of the manifest, and a long run pays for the merges of covered 
 ## Times, and a scheduler in place of the merge pacer
 
 Three alternating runs of each variant on an idle 32-core EPYC VM with one shared disk, before the rules on small, imported and evicted layers below. No read failed or was wrong.
-The cache was not timed in these runs. The second variant sends the scans and writes of `DiskCache` through an `IoScheduler` with a minimum window of 2 MiB, counts point reads
+The cache was not timed in these runs; [later ones](first-timed-runs-of-version-9.md#data-larger-than-memory) gave it 49 to 60 MB/s, against 31 to 52 with summaries, and once reads that waited for 17 s with summaries.
+The second variant sends the scans and writes of `DiskCache` through an `IoScheduler` with a minimum window of 2 MiB, counts point reads
 against that window without delaying them, and deletes the pacer of merges.
 
 | | With the pacer | With the scheduler |
