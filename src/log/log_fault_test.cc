@@ -4,6 +4,7 @@
 #include "log/journal/journal_end_record.h"
 #include "log/testing/appointer.h"
 #include "log/testing/log_workload.h"
+#include "log/testing/loop_utilization.h"
 #include "tests/hooks/hooks.h"
 
 namespace pagestore::log_testing {
@@ -255,6 +256,11 @@ void check_seeds(uint64_t default_seed_count, const LinkLimitOptions& link_limit
 }
 
 TEST(LogFaultTest, AcknowledgedEntriesSurviveAndReplicasAgree) { check_seeds(200, {}); }
+
+TEST(LogFaultTest, EntriesSurviveWhileLogsShareFrames) {
+  const ScopedLoopUtilization utilization(100);
+  check_seeds(60, {});
+}
 
 TEST(LogFaultTest, EntriesSurviveWhileCompressionAndDelegationStartAndEnd) {
   check_seeds(60, {.window_duration = 20ms,

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/trace.h"
+#include "net/step_monitor.h"
 
 namespace pagestore {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 Counter& failures = get_counter("log_journal_failures_total", "Journal writes that failed.");
 Counter& written_bytes =
     get_counter("log_journal_written_bytes_total", "Bytes written to journals, with padding.");
+Counter& written_frames = get_counter("log_journal_frames_total", "Frames written to journals.");
 
 // Keeps the buffers of one write below the kernel's limit of 1,024.
 constexpr size_t kMaxFrameRecordCount = 512;
@@ -19,6 +21,20 @@ constexpr size_t kMaxFrameRecordCount = 512;
 constexpr Duration kMaxSpaceWait = 1s;
 // Frames wait for a longer write of the end, which bounds the acknowledged frames above it.
 constexpr Duration kMaxEndWriteDuration = 100ms;
+// The fixed cost of a write is a small part of the cost of more bytes.
+constexpr size_t kMaxGroupBytes = 64 * kKiB;
+// The minimum interval between frames grows from 0 to its limit between these utilizations.
+constexpr uint32_t kMinGroupUtilizationPercent = 35;
+constexpr uint32_t kMaxGroupUtilizationPercent = 65;
+constexpr Duration kMaxGroupInterval = 2ms;
+
+Duration compute_group_interval(uint32_t utilization_percent) {
+  return kMaxGroupInterval *
+         (std::clamp(utilization_percent, kMinGroupUtilizationPercent,
+                     kMaxGroupUtilizationPercent) -
+          kMinGroupUtilizationPercent) /
+         (kMaxGroupUtilizationPercent - kMinGroupUtilizationPercent);
+}
 
 }  // namespace
 
@@ -41,12 +57,34 @@ Journal::Journal(Runtime& runtime, std::string directory, std::string_view disk_
 Journal::Ticket Journal::append(uint64_t key, Buffer metadata, Buffer payload,
                                 SyncHandler on_synced) {
   if (pending_.empty()) progress_time_ = runtime_.get_time();
+  add_to_group(key, payload.size());
   unsynced_bytes_ += sizeof(PendingRecord) + metadata.size() + payload.size();
   pending_.push_back({.record = {key, std::move(metadata)},
                       .payload = std::move(payload),
                       .on_synced = std::move(on_synced)});
   append_signal_.notify_all();
   return get_last_ticket();
+}
+
+// A fast disk is idle at most arrivals, so without a wait each record would cost the loop two
+// submissions and two wake-ups. Consecutive records of one key never start a wait, because their
+// writer may be waiting for each. See journal/small-appends.md.
+void Journal::add_to_group(uint64_t key, size_t byte_count) {
+  if (std::exchange(last_key_, key) != key && !group_bytes_ &&
+      framed_record_count_ == pending_.size()) {
+    const TimePoint now = runtime_.get_time();
+    const TimePoint end_time = frame_time_ + compute_group_interval(get_loop_utilization_percent());
+    if (now >= end_time) return;
+    group_bytes_ = 0;
+    group_timer_.start(end_time - now, [this] { end_group(); });
+  }
+  if (group_bytes_ && (*group_bytes_ += byte_count) >= kMaxGroupBytes) end_group();
+}
+
+void Journal::end_group() {
+  group_bytes_.reset();
+  group_timer_.cancel();
+  append_signal_.notify_all();
 }
 
 void Journal::flush() {
@@ -96,7 +134,7 @@ bool Journal::has_unwritten_data() const {
   const bool needs_successor = !segments_.empty() && frames_.empty() &&
                                segments_.begin()->first <= ended_sequence_ &&
                                synced_end_.sequence <= ended_sequence_;
-  return needs_successor || framed_record_count_ < pending_.size() ||
+  return needs_successor || (framed_record_count_ < pending_.size() && !group_bytes_) ||
          (!released_segments_.empty() && written_first_live_sequence_ < first_live_sequence_);
 }
 
@@ -213,9 +251,10 @@ void Journal::write_frame() {
   std::vector<Buffer> parts = encode_frame(header, crc_seed_, payloads, records);
   write_offset_ += header.get_frame_bytes();
   written_first_live_sequence_ = first_live_sequence_;
+  frame_time_ = runtime_.get_time();
   frames_.push_back({file_->write_durably(header.offset, std::move(parts)), write_offset_,
-                     record_count, first_live_sequence_, header.payload_bytes,
-                     runtime_.get_time()});
+                     record_count, first_live_sequence_, header.payload_bytes, frame_time_});
+  written_frames.Increment();
   written_bytes.Increment(static_cast<double>(header.get_frame_bytes()));
 }
 

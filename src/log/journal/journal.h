@@ -63,7 +63,8 @@ class Journal {
   // for the checkpoints of a release. The caller appends before it suspends. Calls complete in
   // order. Returns kOverloaded if the space cannot be allocated.
   Task<Status> reserve_space(size_t byte_count);
-  // The write starts at flush, or before the loop polls. on_synced is called from the event loop.
+  // The write starts at flush, or before the loop polls. On a busy loop, small records of several
+  // keys wait briefly for each other instead. on_synced is called from the event loop.
   Ticket append(uint64_t key, Buffer metadata, Buffer payload, SyncHandler on_synced);
   void flush();
   Future<bool> wait_until_synced(Ticket ticket);
@@ -196,6 +197,8 @@ class Journal {
   [[nodiscard]] bool is_end_write_stalled(Duration timeout) const;
 
   // journal.cc
+  void add_to_group(uint64_t key, size_t byte_count);
+  void end_group();
   Task<> start_writes();
   Task<> complete_writes();
   Task<Status> start_segment();
@@ -248,6 +251,11 @@ class Journal {
   size_t unsynced_bytes_ = 0;
   Ticket synced_ticket_ = 0;
   PositionWaiters<Ticket> sync_waiters_{runtime_};
+
+  uint64_t last_key_ = 0;
+  TimePoint frame_time_ = TimePoint::min();  // The start of the last write.
+  std::optional<size_t> group_bytes_;        // Set while the unframed records wait for others.
+  Timer group_timer_{runtime_};
 
   Semaphore reservation_mutex_{runtime_, 1};
   size_t reserving_call_count_ = 0;

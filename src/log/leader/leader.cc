@@ -153,10 +153,7 @@ void Leader::schedule_streams() {
 void Leader::send_entries() {
   const std::vector<Buffer> payloads = std::exchange(unsent_payloads_, {});
   if (payloads.empty() || is_stopped_) return;
-  for (const auto& stream : streams_) {
-    stream->schedule();
-    stream->get_link().send_now();
-  }
+  for (const auto& stream : streams_) stream->send_now();
   environment_.journal.flush();
   for (const Buffer& payload : payloads) replica_->announce_entry(payload);
 }

@@ -72,6 +72,9 @@ ReplicateRequest::Reply make_reply(Replica* replica, const ReplicateRequest::Ite
   reply.is_recovering = replica->is_recovering();
   reply.has_journal_space = !exceeds_journal_limits(replica->get_environment(), /*percent=*/75);
   reply.archived_index = replica->get_archived_index();
+  LogObserver* observer = replica->get_environment().observer;
+  reply.accepts_late_commit_index =
+      observer == nullptr || !observer->needs_entries(item.database_id);
   return reply;
 }
 

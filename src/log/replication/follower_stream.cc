@@ -30,10 +30,28 @@ void FollowerStream::restart() {
   link_->send_soon();
 }
 
+bool FollowerStream::join_queue() {
+  if (is_queued_) return false;
+  if (has_work()) return is_queued_ = true;
+  if (has_unsent_indexes() && !deferral_period_number_) {
+    deferral_period_number_ = link_->get_links().defer_stream(weak_from_this());
+  }
+  return false;
+}
+
 void FollowerStream::schedule() {
-  if (is_queued_ || !has_work()) return;
-  is_queued_ = true;
-  link_->enqueue(shared_from_this());
+  if (join_queue()) link_->enqueue(shared_from_this());
+}
+
+void FollowerStream::send_now() { link_->send_now(join_queue() ? shared_from_this() : nullptr); }
+
+void FollowerStream::end_deferral(uint64_t period_number) {
+  if (deferral_period_number_ != period_number) return;
+  deferral_period_number_.reset();
+  if (!has_unsent_indexes()) return;
+  is_item_due_ = true;
+  schedule();
+  link_->send_soon();
 }
 
 void FollowerStream::handle_handshake_request(InstanceId instance_id) {
@@ -57,9 +75,14 @@ bool FollowerStream::is_caught_up() const {
 bool FollowerStream::has_work() const {
   if (phase_ != Phase::kStreaming) return phase_ == Phase::kNeedsHandshake;
   return is_item_due_ || sent_index_ < replica_->get_last_index() ||
-         sent_commit_index_ < replica_->get_commit_index() ||
-         sent_archived_index_ < replica_->get_archived_index() ||
+         (has_unsent_indexes() &&
+          (!accepts_late_commit_index_ || replica_->get_delegation().has_delegate())) ||
          sent_round_ < owner_.get_confirmation_round() || should_request_durable_end();
+}
+
+bool FollowerStream::has_unsent_indexes() const {
+  return phase_ == Phase::kStreaming && (sent_commit_index_ < replica_->get_commit_index() ||
+                                         sent_archived_index_ < replica_->get_archived_index());
 }
 
 bool FollowerStream::should_request_durable_end() const {
@@ -110,6 +133,7 @@ Task<std::optional<ReplicateRequest::Item>> FollowerStream::load_item(size_t max
 ReplicateRequest::Item FollowerStream::make_item(std::vector<StoredEntry> entries) {
   const LogPosition previous = replica_->get_state(sent_index_).tail.position;
   is_item_due_ = false;
+  deferral_period_number_.reset();
   sent_index_ += entries.size();
   sent_commit_index_ = replica_->get_commit_index();
   sent_archived_index_ = replica_->get_archived_index();
@@ -143,6 +167,7 @@ void FollowerStream::handle_reply(const ReplicateRequest::Reply& reply, uint64_t
   is_recovering_ = is_recovering_ && reply.is_recovering;
   if (!is_recovering_) confirmed_round_ = std::max(confirmed_round_, round);
   has_journal_space_ = reply.has_journal_space;
+  if (std::exchange(accepts_late_commit_index_, *reply.accepts_late_commit_index)) schedule();
   replica_->advance_archived_index(reply.archived_index);
   owner_.on_follower_progress();
 }

@@ -29,6 +29,8 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   void restart();
   // Queues the stream at its link if it has something to send.
   void schedule();
+  // The same, and the link sends its queue before this returns.
+  void send_now();
   // The follower has a recovering replica with instance_id.
   void handle_handshake_request(InstanceId instance_id);
 
@@ -49,6 +51,8 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   // Replies to items of earlier generations must be dropped.
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
   [[nodiscard]] uint64_t get_sent_round() const { return sent_round_; }
+  // Sends the commit index if it has been deferred since period_number.
+  void end_deferral(uint64_t period_number);
   // Returns true if the stream still has something to send.
   bool leave_queue();
   // Returns nothing if the next entry is not in memory; the link then calls load_item.
@@ -67,6 +71,9 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   };
 
   [[nodiscard]] bool has_work() const;
+  [[nodiscard]] bool has_unsent_indexes() const;
+  // Returns true if the caller has to put the stream into the link's queue.
+  bool join_queue();
   [[nodiscard]] bool should_request_durable_end() const;
   [[nodiscard]] ReplicateRequest::Item make_item(std::vector<StoredEntry> entries);
   void complete_handshake(const ReplicateRequest::Reply& reply);
@@ -86,6 +93,8 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   InstanceId instance_id_ = InstanceId::kNone;
   bool is_recovering_ = true;
   bool has_journal_space_ = false;
+  bool accepts_late_commit_index_ = false;
+  std::optional<uint64_t> deferral_period_number_;  // See PeerLinks::defer_stream.
   uint64_t recovery_index_ = 0;
   uint64_t match_index_ = 0;
   uint64_t durable_index_ = 0;

@@ -8,11 +8,16 @@
 namespace pagestore {
 namespace {
 
+Counter& request_counter =
+    get_counter("log_replication_requests_total", "Requests with entries or a commit index.");
+
 constexpr size_t kMaxBatchItemCount = 64;
 constexpr size_t kMaxUnansweredRequestCount = 256;
 constexpr size_t kItemOverheadBytes = 128;
 // A busy log announces its commit index with its next entry, well within this delay.
 constexpr Duration kCoalescingDelay = 1ms;
+// Two periods are shorter than the 50 ms after which SourceSelector calls a follower stalled.
+constexpr Duration kDeferralPeriod = 22ms;
 // Below the controller's suspicion timeout, because ping replies wait in the same queue.
 constexpr Duration kMaxLinkQueueDelay = 100ms;
 constexpr size_t kMinBatchesPerWindow = 4;
@@ -53,8 +58,9 @@ Task<> fail_when_silent(Scheduler& scheduler, RpcChannelPtr channel, Duration ti
 
 }  // namespace
 
-PeerLink::PeerLink(LogEnvironment& environment, LogMember peer)
+PeerLink::PeerLink(LogEnvironment& environment, PeerLinks& links, LogMember peer)
     : environment_(environment),
+      links_(links),
       peer_(std::move(peer)),
       backoff_(environment.runtime, 10ms, 200ms),
       sender_signal_(environment.runtime) {}
@@ -71,13 +77,16 @@ void PeerLink::enqueue(std::shared_ptr<FollowerStream> stream) {
   start_sender();
 }
 
-void PeerLink::send_now() {
+void PeerLink::send_now(std::shared_ptr<FollowerStream> stream) {
+  if (stream) queue_.push_back(std::move(stream));
   if (send_batch()) {
     const RpcChannelPtr channel = environment_.context.endpoint.get_channel(peer_.location.address);
     channel->allow_parallel_writes();
     channel->flush();
   }
-  if (!queue_.empty() && has_window()) send_soon();
+  if (queue_.empty()) return;
+  start_sender();
+  if (has_window()) send_soon();
 }
 
 void PeerLink::send_soon() {
@@ -206,6 +215,7 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
   batch.request.recipient = peer_;
   trace_event(TraceEvent::kEntriesSent, batch.sent_items.back().last_index, batch.byte_count);
   replicated_bytes.Increment(static_cast<double>(batch.byte_count));
+  request_counter.Increment();
   const TimePoint send_time = environment_.runtime.get_time();
   const uint64_t received_frame_count = channel->get_received_frame_count();
   const Duration timeout = environment_.get_peer_timeout(unanswered_bytes_);
@@ -300,9 +310,26 @@ std::shared_ptr<PeerLink> PeerLinks::get_link(const LogMember& peer) {
     if (auto link = known->second.lock()) return link;
   }
   std::erase_if(links_, [](const auto& item) { return item.second.expired(); });
-  auto link = std::make_shared<PeerLink>(environment_, peer);
+  auto link = std::make_shared<PeerLink>(environment_, *this, peer);
   links_[key] = link;
   return link;
+}
+
+uint64_t PeerLinks::defer_stream(std::weak_ptr<FollowerStream> stream) {
+  if (deferred_streams_.empty() && previous_streams_.empty()) {
+    period_timer_.start(kDeferralPeriod, [this] { end_period(); });
+  }
+  deferred_streams_.push_back(std::move(stream));
+  return period_number_;
+}
+
+void PeerLinks::end_period() {
+  const auto due_streams = std::exchange(previous_streams_, std::exchange(deferred_streams_, {}));
+  const uint64_t due_period_number = period_number_++ - 1;
+  if (!previous_streams_.empty()) period_timer_.start(kDeferralPeriod, [this] { end_period(); });
+  for (const auto& reference : due_streams) {
+    if (const auto stream = reference.lock()) stream->end_deferral(due_period_number);
+  }
 }
 
 }  // namespace pagestore

@@ -10,19 +10,20 @@
 namespace pagestore {
 
 class FollowerStream;
+class PeerLinks;
 
 // Carries the fences and entries of all logs from this worker to one peer. Batches them, bounds the
 // unanswered bytes, and after a failure retries with one request at a time.
 class PeerLink : public std::enable_shared_from_this<PeerLink> {
  public:
-  PeerLink(LogEnvironment& environment, LogMember peer);
+  PeerLink(LogEnvironment& environment, PeerLinks& links, LogMember peer);
 
   Future<Result<FenceRequest::Vote>> fence(FenceRequest::Item item);
 
   // Asks stream for an item when the window has room.
   void enqueue(std::shared_ptr<FollowerStream> stream);
-  // Sends what is queued before returning, instead of after a short delay.
-  void send_now();
+  // Sends what is queued, and stream if it is set, before returning instead of after a short delay.
+  void send_now(std::shared_ptr<FollowerStream> stream = nullptr);
   // Sends what is queued before the loop polls.
   void send_soon();
   // Ends the delay after a failure.
@@ -31,6 +32,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   // False from a failed request until the next answer, unless the peer is briefly slow or
   // overloaded.
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
+  [[nodiscard]] PeerLinks& get_links() const { return links_; }
 
  private:
   struct SentItem {
@@ -67,6 +69,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   void handle_failure(const Error& error, bool has_received_frames);
 
   LogEnvironment& environment_;
+  PeerLinks& links_;
   LogMember peer_;
   std::deque<std::shared_ptr<FollowerStream>> queue_;
   std::deque<PendingFence> fences_;
@@ -93,9 +96,18 @@ class PeerLinks {
   explicit PeerLinks(LogEnvironment& environment) : environment_(environment) {}
 
   [[nodiscard]] std::shared_ptr<PeerLink> get_link(const LogMember& peer);
+  // Calls end_deferral of stream with the returned number, at the end of the next period. Until
+  // then an entry can carry its commit index. All links share the periods, and so one wake-up.
+  uint64_t defer_stream(std::weak_ptr<FollowerStream> stream);
 
  private:
+  void end_period();
+
   LogEnvironment& environment_;
+  uint64_t period_number_ = 0;
+  std::vector<std::weak_ptr<FollowerStream>> deferred_streams_;  // In the current period.
+  std::vector<std::weak_ptr<FollowerStream>> previous_streams_;
+  Timer period_timer_{environment_.runtime};  // Runs unless both lists are empty.
   // By address, node name, worker index and disk UUID.
   std::map<std::tuple<Address, std::string, uint32_t, std::string>, std::weak_ptr<PeerLink>> links_;
 };

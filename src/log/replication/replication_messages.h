@@ -70,6 +70,8 @@ struct ReplicateRequest {
     uint64_t handling_us = 0;        // From the request's arrival to this reply.
     bool has_journal_space = false;  // It is a quarter below the limits of a leader.
     bool has_durable_end = false;    // It covers previous and the item's entries.
+    // Nothing at the follower waits for commits of this log.
+    Since<9, bool> accepts_late_commit_index;
   };
   using Response = std::vector<Reply>;
 

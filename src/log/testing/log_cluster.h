@@ -35,6 +35,7 @@ class CommitHistory : public LogObserver {
     for (const LogEntryPtr& entry : entries) add_entry(database_id, *entry);
   }
   void on_remove(DatabaseId /*database_id*/) override { ++removal_count; }
+  bool needs_entries(DatabaseId /*database_id*/) override { return has_subscribers; }
 
   void add_entry(DatabaseId database_id, const LogEntry& entry) {
     const auto [known, is_new] = logs[database_id].emplace(entry.position.index, entry);
@@ -50,6 +51,7 @@ class CommitHistory : public LogObserver {
   std::map<DatabaseId, std::map<uint64_t, LogEntry>> logs;
   std::string first_violation;
   size_t removal_count = 0;
+  bool has_subscribers = true;
 };
 
 class LogServer {
