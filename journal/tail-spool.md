@@ -48,9 +48,17 @@ It writes each piece of a slow shard once more; [commit-tail.md](commit-tail.md#
 - The first replay ended at a gap, and later frames were appended only beyond the file's end, so a gap lasted until the next flush.
 - Blocks were encoded and checked on the event loop, which the simulator's step budget caught.
 
+## Inactive tails
+
+With its memory half full, the spool dropped the tails that had no file and no frame for 5 s. If such a database resumed, all its frames followed a gap, and a planned stop flushed it.
+That was [the suspected cause](bugs/bug-dense-restart-fails-reads.md#why-a-stop-takes-15-s) of stops of 13 to 17 s, and `FullSpoolTest` confirms the mechanism: the stop flushed 32 of 40 shards. The spool now writes those tails, and the stop flushes none.
+
+Dropping only the tails of idle size would have saved files, but keeps the gap for a database that resumes before its shards close. The cost is one unsynced file for each inactive open shard while memory is short.
+A shard that closes with a short tail removes its file, so that 27,000 idle databases do not use up the spool's disk space.
+
 ## Open
 
-- A tail whose first frames were dropped for lack of memory is spooled in vain until the next flush or restart.
+- A tail whose frames were dropped because the spool's memory was full is spooled in vain until the next flush or restart.
 - Files are read, and the rest of each tail is replayed, in the order of the replicas' opening. Waiting reads get no priority.
 - The spool does not help another server. After a stop that outlasts the failover delay, the successors now replay the short tails that the stop used to flush.
 

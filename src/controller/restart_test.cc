@@ -51,7 +51,32 @@ class RestartTest : public ClusterFixture {
     std::unique_ptr<Database> database;
     PageKey key;
     Lsn end_lsn;
+    std::unique_ptr<Writer> writer;
+    std::unique_ptr<generator::Compute> compute;
   };
+
+  void append_chunks(IdleDatabase& idle, int append_count, size_t append_bytes) {
+    for (int count = 0; count < append_count; ++count) {
+      EXPECT_SUCCESS(simulator_.run_task(
+          idle.writer->append(idle.compute->generate_nonempty_append(append_bytes).chunk)));
+    }
+    idle.key = make_page_key(idle.compute->list_forks().front(), 0);
+    idle.end_lsn = idle.compute->get_cursor().end_lsn;
+  }
+
+  ShardStatus get_shard_status(const IdleDatabase& idle) {
+    const DatabaseRoute& route = idle.database->get_route();
+    const GetShardStatusRequest request{route.database_id, ShardId{1}};
+    return simulator_.run_task(endpoint_->call(route.shards[0].replicas[0].address, request, 1s))
+        .value();
+  }
+
+  size_t count_spool_files() {
+    return std::ranges::count_if(
+        get_server("s1").get_node().get_disk().get_file_paths(), [](const std::string& path) {
+          return path.find("tail-spool/") != std::string::npos && path.ends_with("-1");
+        });
+  }
 
   void read_page(const IdleDatabase& idle) {
     EXPECT_SUCCESS(simulator_.run_task(idle.database->get_page(idle.key, idle.end_lsn)));
@@ -62,18 +87,16 @@ class RestartTest : public ClusterFixture {
                                                   size_t append_bytes) {
     std::vector<IdleDatabase> databases;
     for (int index = 0; index < database_count; ++index) {
-      auto database =
+      IdleDatabase& idle = databases.emplace_back();
+      idle.database =
           simulator_.run_task(client_.create_database({0, fmt::format("idle{}", index), 1}))
               .value();
-      const auto writer = simulator_.run_task(database->open_writer()).value();
-      generator::Compute compute{{.page_count = 8}};
-      for (int count = 0; count < append_count; ++count) {
-        EXPECT_SUCCESS(simulator_.run_task(
-            writer->append(compute.generate_nonempty_append(append_bytes).chunk)));
-      }
-      read_page(databases.emplace_back(std::move(database),
-                                       make_page_key(compute.list_forks().front(), 0),
-                                       compute.get_cursor().end_lsn));
+      idle.writer = simulator_.run_task(idle.database->open_writer()).value();
+      idle.compute =
+          std::make_unique<generator::Compute>(generator::ComputeOptions{.page_count = 8});
+      append_chunks(idle, append_count, append_bytes);
+      read_page(idle);
+      if (!keeps_writers_) idle.writer = nullptr;
     }
     return databases;
   }
@@ -86,6 +109,7 @@ class RestartTest : public ClusterFixture {
   }
 
   std::optional<ScopedTestHook> hold_;
+  bool keeps_writers_ = false;
 };
 
 TEST_F(RestartTest, SecondaryAbandonsItsReplayWhenSlowFlushOfPrimaryEnds) {
@@ -242,14 +266,46 @@ TEST_F(RestartTest, PlannedStopFlushesNoTailThatClosedShardMayHave) {
   const std::vector<IdleDatabase> databases = create_idle_databases(40, 20, kKiB);
   simulator_.run_task(get_server("s1").prepare_for_stop(18s));
   for (const IdleDatabase& idle : databases) {
-    const DatabaseRoute& route = idle.database->get_route();
-    const GetShardStatusRequest request{route.database_id, ShardId{1}};
-    const ShardStatus status =
-        simulator_.run_task(endpoint_->call(route.shards[0].replicas[0].address, request, 1s))
-            .value();
+    const ShardStatus status = get_shard_status(idle);
     EXPECT_GE(status.position.index, 20);
     EXPECT_EQ(status.manifest.position.index, 0);
   }
+}
+
+// The unwritten frames of the idle databases exceed half of the spool's memory.
+class FullSpoolTest : public RestartTest {
+ protected:
+  FullSpoolTest() {
+    shard_worker_count_ = 1;
+    keeps_writers_ = true;
+    options_.shard.storage.write_buffer_bytes = 32 * kMiB;
+    start_cluster(3, 1);
+    databases_ = create_idle_databases(40, 8, 8 * kKiB);
+    simulator_.run_for(6s);
+    append_chunks(databases_.front(), 1, kKiB);
+    simulator_.run_for(2s);
+  }
+
+  std::vector<IdleDatabase> databases_;
+};
+
+TEST_F(FullSpoolTest, PlannedStopFlushesNoShardThatHasBeenInactive) {
+  for (IdleDatabase& idle : databases_) append_chunks(idle, 40, 256);
+  simulator_.run_task(get_server("s1").prepare_for_stop(18s));
+  const auto has_flushed = [&](const IdleDatabase& idle) {
+    return get_shard_status(idle).manifest.position.index != 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(databases_, has_flushed), 0);
+  kill_node("s1");
+  get_server("s1").start();
+  for (const IdleDatabase& idle : databases_) read_page(idle);
+}
+
+TEST_F(FullSpoolTest, FilesOfShortTailsAreRemovedWhenTheirShardsClose) {
+  EXPECT_GE(count_spool_files(), 39);
+  simulator_.run_for(60s);
+  EXPECT_EQ(count_spool_files(), 0);
+  for (const IdleDatabase& idle : databases_) read_page(idle);
 }
 
 class TailSpoolTest : public RestartTest {

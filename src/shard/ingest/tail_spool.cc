@@ -17,7 +17,7 @@ namespace {
 // An entry can be one read of the log server's disk.
 constexpr uint64_t kEntryCostBytes = 8 * kKiB;
 // The replay costs at which a shard gets a file, and a further block. The short tails of idle
-// databases get none.
+// databases get none while memory suffices.
 constexpr uint64_t kMinFileCostBytes = 512 * kKiB;
 constexpr uint64_t kMinBlockCostBytes = 256 * kKiB;
 constexpr uint64_t kMinUrgentBlockCostBytes = 32 * kKiB;
@@ -32,7 +32,8 @@ constexpr size_t kReplayedBytesPerYield = 32 * kKiB;
 constexpr size_t kMaxInspectionsPerSweep = 256;
 constexpr Duration kFullDiskSuspensionDuration = 5min;
 constexpr size_t kTailsPerYield = 256;
-// Such tails are dropped when memory is short, unless they have a file.
+// Such tails are written when memory is short, whatever their cost. Dropping one would leave a gap,
+// which makes all later frames of its shard useless.
 constexpr Duration kInactivityDuration = 5s;
 constexpr Duration kHistoryPollInterval = 125ms;
 constexpr Duration kHistoryTimeout = 1s;
@@ -78,6 +79,7 @@ void TailSpool::Tail::record_written_frames(const std::vector<Frame>& frames) {
     if (written_end.index == 0) first_index = frame.from.index;
     if (frame.from != written_end) contiguous_index = frame.from.index;
     written_end = frame.to;
+    written_cost_bytes += compute_replay_cost(frame.from, frame.to);
   }
 }
 
@@ -221,8 +223,14 @@ std::vector<TailSpool::Frame> TailSpool::take_unwritten_frames(Tail& tail, uint6
 void TailSpool::release_shard(const Key& key) {
   const auto entry = tails_.find(key);
   if (entry == tails_.end()) return;
-  take_unwritten_frames(entry->second);
-  if (!entry->second.has_file) tails_.erase(entry);
+  Tail& tail = entry->second;
+  take_unwritten_frames(tail);
+  if (!tail.has_file) {
+    tails_.erase(entry);
+  } else if (tail.file_bytes > 0 && tail.written_cost_bytes < kMinFileCostBytes) {
+    reset_file_state(tail);
+    tail.is_discarded = true;  // The next sweep removes the file.
+  }
 }
 
 void TailSpool::discard_shard(const Key& key) {
@@ -259,18 +267,13 @@ LogPosition TailSpool::get_written_end(const Key& key, const LogPosition& start)
 Task<> TailSpool::run_writes() {
   while (true) {
     while (!std::exchange(is_write_due_, false)) co_await write_signal_.wait();
-    const bool is_urgent = is_under_memory_pressure();
-    if (is_urgent) drop_inactive_tails();
-    co_await write_tails(kMinFileCostBytes,
-                         is_urgent ? kMinUrgentBlockCostBytes : kMinBlockCostBytes);
+    if (is_under_memory_pressure()) {
+      co_await write_tails(kMinFileCostBytes, kMinUrgentBlockCostBytes,
+                           context_.runtime.get_time() - kInactivityDuration);
+    } else {
+      co_await write_tails(kMinFileCostBytes, kMinBlockCostBytes);
+    }
     co_await sleep_for(context_.runtime, kWriteInterval);
-  }
-}
-
-void TailSpool::drop_inactive_tails() {
-  const TimePoint oldest_time = context_.runtime.get_time() - kInactivityDuration;
-  for (auto& [key, tail] : tails_) {
-    if (!tail.has_file && tail.last_frame_time < oldest_time) take_unwritten_frames(tail);
   }
 }
 
@@ -278,11 +281,13 @@ Task<> TailSpool::write_all_tails() {
   return write_tails(kMinBlockCostBytes, kMinUrgentBlockCostBytes);
 }
 
-Task<> TailSpool::write_tails(uint64_t min_file_cost_bytes, uint64_t min_block_cost_bytes) {
+Task<> TailSpool::write_tails(uint64_t min_file_cost_bytes, uint64_t min_block_cost_bytes,
+                              TimePoint inactivity_time) {
   const Semaphore::Permit permit = co_await write_mutex_.acquire();
   std::vector<std::pair<Key, uint64_t>> last_indexes;
   for (auto& [key, tail] : tails_) {
-    if (tail.reaches_cost(min_file_cost_bytes, min_block_cost_bytes)) {
+    if (tail.reaches_cost(min_file_cost_bytes, min_block_cost_bytes) ||
+        (!tail.unwritten_frames.empty() && tail.last_frame_time < inactivity_time)) {
       tail.selected_index = tail.unwritten_frames.back().to.index;
       last_indexes.emplace_back(key, tail.selected_index);
     }
@@ -297,6 +302,7 @@ Task<> TailSpool::write_tails(uint64_t min_file_cost_bytes, uint64_t min_block_c
 
 // Appends the frames up to last_index. Rewrites a file whose first frames have been published.
 Task<Status> TailSpool::write_tail(Key key, uint64_t last_index) {
+  if (tails_[key].is_discarded) co_await remove_file(key);
   std::vector<Frame> frames = take_unwritten_frames(tails_[key], last_index);
   const uint64_t pointer_index = get_pointer_index_(key).value_or(last_index);
   if (const Tail& tail = tails_[key]; tail.has_file && tail.first_index < pointer_index) {
@@ -397,7 +403,7 @@ Task<> TailSpool::replay_frames(Key key, FrameConsumer consume) {
 void TailSpool::reset_file_state(Tail& tail) {
   disk_bytes_ -= std::exchange(tail.file_bytes, 0) + std::exchange(tail.adopted_bytes, 0);
   tail.adopted_end_index.reset();
-  tail.first_index = tail.contiguous_index = 0;
+  tail.first_index = tail.contiguous_index = tail.written_cost_bytes = 0;
   tail.written_end = {};
 }
 

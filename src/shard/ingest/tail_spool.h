@@ -44,7 +44,7 @@ class TailSpool {
   // frame is committed, and pieces is its batch for the shard.
   void add_frame(const Key& key, const StreamFrame& frame, const Buffer& pieces,
                  uint64_t map_version);
-  // Drops the unwritten frames of a replica that closes.
+  // Drops the unwritten frames of a replica that closes, and its file if the tail is short.
   void release_shard(const Key& key);
   // Also removes the shard's file, so that the next replay reads the log.
   void discard_shard(const Key& key);
@@ -64,6 +64,7 @@ class TailSpool {
     std::vector<Frame> unwritten_frames;
     size_t unwritten_bytes = 0;
     uint64_t unwritten_cost_bytes = 0;
+    uint64_t written_cost_bytes = 0;
     uint64_t file_bytes = 0;      // The offset of the next block.
     uint64_t selected_index = 0;  // Of the last frame that a write has selected; it cannot grow.
     bool has_file = false;
@@ -108,8 +109,9 @@ class TailSpool {
   Task<> run_sweeps();
   Task<> inspect_adopted_files();
   Task<> remove_obsolete_files();
-  void drop_inactive_tails();
-  Task<> write_tails(uint64_t min_file_cost_bytes, uint64_t min_block_cost_bytes);
+  // Also writes each tail whose last frame is older than inactivity_time.
+  Task<> write_tails(uint64_t min_file_cost_bytes, uint64_t min_block_cost_bytes,
+                     TimePoint inactivity_time = TimePoint::min());
   Task<Status> write_tail(Key key, uint64_t last_index);
   [[nodiscard]] static FileContent decode_file(const Key& key, const Buffer& bytes);
   Task<FileContent> read_unverified_file(Key key);
