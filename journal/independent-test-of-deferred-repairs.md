@@ -5,7 +5,7 @@ A model that had written none of this code ran these tests, on six cores of an o
 ## Finds
 
 - [A shard server that was down delayed the repair of logs](bugs/bug-deferred-repair-leaves-log-degraded.md). Fixed.
-- [The restart of a second log server stops deferred logs](bugs/bug-restart-stops-deferred-logs.md). Open.
+- [The restart of a second log server stops deferred logs](bugs/bug-restart-stops-deferred-logs.md). Fixed for planned stops.
 
 ## The promise check
 
@@ -44,7 +44,7 @@ No append failed, each writer's next acknowledgement came within 0.35 s of the f
 
 | Change | Verdict |
 |---|---|
-| `RoutesOfIdleDatabasesAreSentInBatchesAfterTheLossOfAZone` became `FleetFailoverTest` | Stricter on order and transactions, and weaker in two points. Nothing bounds the number of `UpdateRoutesRequest`s. A route counts as delivered once any server has it, and not every primary |
+| `RoutesOfIdleDatabasesAreSentInBatchesAfterTheLossOfAZone` became `FleetFailoverTest` | Stricter on order and transactions, and weaker in two points. Nothing bounds the number of `UpdateRoutesRequest`s. A route counts as delivered once any server has it, and not every primary. Both have since been restored: each server gets at most one request for a transaction, and the leader and every primary must have the route |
 | `FleetTest` without the deferral | Its bounds are unchanged, but it no longer runs the default options |
 | `SlowDatabaseTest`, a disk latency of 1,500 ms | As strict: the read must still succeed after over 6 s. It now waits for its own replay, and not behind others as the test's name says |
 | The tests of 814cc3cc | As strict. `ShardCreditTest` keeps every bound, and `AppendAdmissionTest` and the new test of `StreamServer` together cover the three deleted tests of throttling |

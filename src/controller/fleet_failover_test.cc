@@ -1,11 +1,10 @@
 // The order and the amount of the controller's repairs in a fleet of mocks, most of whose databases
 // are idle. The active databases are the newest, idle ones do background work, healthy servers
 // pause briefly, and etcd is slow. See journal/repair-order.md.
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "base/metrics.h"
+#include "controller/catalog_writer.h"
 #include "controller/testing/fleet_fixture.h"
 
 namespace pagestore {
@@ -22,6 +21,7 @@ class FleetFailoverTest : public FleetFixture {
     size_t unrepaired_count = 0;
     uint64_t transaction_count = 0;
     size_t idle_repair_count = 0;
+    size_t max_update_count = 0;  // The requests with routes that one server has received.
   };
 
   void start_load(uint64_t database_count, uint64_t active_count, Duration etcd_latency) {
@@ -43,7 +43,7 @@ class FleetFailoverTest : public FleetFixture {
   // A server is suspected after 300 ms.
   Task<> pause_healthy_servers() {
     Runtime& runtime = node_.get_runtime();
-    while (true) {
+    while (has_pauses_) {
       SimulatedNode& node =
           std::next(mocks_.begin(), static_cast<int>(runtime.get_random() % mocks_.size()))
               ->get_node();
@@ -70,14 +70,38 @@ class FleetFailoverTest : public FleetFixture {
     }
   }
 
+  static uint64_t count_transactions() {
+    return static_cast<uint64_t>(get_counter("controller_transactions_total", "").Value());
+  }
+  // Returns the highest count of any server since the last call.
+  size_t take_max_update_count() {
+    size_t count = 0;
+    for (MockServer& mock : mocks_) count = std::max(count, std::exchange(mock.update_count, 0));
+    return count;
+  }
+
+  // Returns true if the route's leader and all its primaries have received it.
+  [[nodiscard]] bool is_delivered(const DatabaseRoute& route) const {
+    const auto has_route = [&](const std::string& name) {
+      return std::next(mocks_.begin(), std::stoi(name.substr(1)))->has_route(route);
+    };
+    return has_route(route.log.leader_name) &&
+           std::ranges::all_of(route.shards, [&](const ShardPlacement& shard) {
+             return has_route(shard.replicas.front().node_name);
+           });
+  }
+  [[nodiscard]] size_t count_undelivered(uint64_t first_id) const {
+    return std::ranges::count_if(std::span(routes_).subspan(first_id),
+                                 [&](const DatabaseRoute& route) { return !is_delivered(route); });
+  }
+
   // Runs until no active database has a route with a lost leader or primary, for at most 55 s.
   Outcome measure_failover() {
-    const auto count_transactions = [] {
-      return static_cast<uint64_t>(get_counter("controller_transactions_total", "").Value());
-    };
     const uint64_t first_transaction_count = count_transactions();
     const size_t affected_idle_count = count_affected(1, idle_count_);
     const size_t affected_active_count = count_affected(idle_count_ + 1, routes_.size() - 1);
+    take_max_update_count();
+    has_pauses_ = true;
     tasks_.spawn(pause_healthy_servers());
     Outcome outcome{.unrepaired_count = affected_active_count};
     while (outcome.unrepaired_count > 0 && outcome.duration < 55s) {
@@ -91,9 +115,16 @@ class FleetFailoverTest : public FleetFixture {
     }
     outcome.transaction_count = count_transactions() - first_transaction_count;
     outcome.idle_repair_count = affected_idle_count - count_affected(1, idle_count_);
-    fmt::print("affected={} unrepaired={} leader_ms={} all_ms={} transactions={} idle_repairs={}\n",
-               affected_active_count, outcome.unrepaired_count, outcome.leader_duration / 1ms,
-               outcome.duration / 1ms, outcome.transaction_count, outcome.idle_repair_count);
+    outcome.max_update_count = take_max_update_count();
+    has_pauses_ = false;
+    simulator_.run_for(1s);  // A paused server receives its routes when it resumes.
+    EXPECT_EQ(count_undelivered(idle_count_ + 1), 0);
+    fmt::print(
+        "affected={} unrepaired={} leader_ms={} all_ms={} transactions={} idle_repairs={} "
+        "updates={}\n",
+        affected_active_count, outcome.unrepaired_count, outcome.leader_duration / 1ms,
+        outcome.duration / 1ms, outcome.transaction_count, outcome.idle_repair_count,
+        outcome.max_update_count);
     return outcome;
   }
 
@@ -168,6 +199,7 @@ class FleetFailoverTest : public FleetFixture {
   }
 
   bool has_load_ = false;
+  bool has_pauses_ = false;
   std::set<std::string> lost_names_;
   std::map<std::string, std::set<uint64_t>> active_ids_by_server_;
   std::map<std::string, std::map<uint64_t, TimePoint>> appointment_times_;
@@ -179,6 +211,7 @@ TEST_F(FleetFailoverTest, ActiveDatabasesOfLostZoneAreRepairedFirst) {
   const Outcome outcome = measure_failover();
   EXPECT_EQ(outcome.unrepaired_count, 0);
   EXPECT_LE(outcome.transaction_count, 16);
+  EXPECT_LT(outcome.max_update_count, 16);
   EXPECT_EQ(outcome.idle_repair_count, 0);
 }
 
@@ -188,6 +221,7 @@ TEST_F(FleetFailoverTest, ActiveDatabasesOfLostShardServerAreRepairedFirst) {
   const Outcome outcome = measure_failover();
   EXPECT_EQ(outcome.unrepaired_count, 0);
   EXPECT_LE(outcome.transaction_count, 13);
+  EXPECT_LT(outcome.max_update_count, 13);
   EXPECT_EQ(outcome.idle_repair_count, 0);
 }
 
@@ -205,6 +239,7 @@ TEST_F(FleetFailoverTest, OutageOf55SecondsMovesNoIdleDatabaseThatNobodyRequests
       call_controller(GetRouteRequest{requested.name, requested.database_id, requested.revision})
           .value();
   EXPECT_FALSE(is_affected(repaired));
+  EXPECT_LT(wait_until([&] { return is_delivered(repaired); }), 50ms);
   simulator_.run_for(25s);
   resume_servers();
   simulator_.run_for(20s);
@@ -227,10 +262,15 @@ TEST_F(FleetFailoverTest, IdleDatabasesAreRepairedAt200PerSecondAfterAMinute) {
   start_load(2000, 100, 20ms);
   pause_zone();
   const size_t affected_count = count_affected(1, idle_count_);
-  simulator_.run_for(65s);
+  simulator_.run_for(55s);
+  take_max_update_count();
+  simulator_.run_for(10s);
   EXPECT_NEAR(affected_count - count_affected(1, idle_count_), 1000, 100);
   simulator_.run_for(10s);
   EXPECT_EQ(count_affected(1, routes_.size() - 1), 0);
+  EXPECT_EQ(count_undelivered(1), 0);
+  // Each server gets one request for a full transaction.
+  EXPECT_LE(take_max_update_count(), affected_count / CatalogWriter::kBatchWriteCount + 1);
 
   // A new controller examines every database, and must find nothing to repair.
   const auto count_repairs = [] {
@@ -299,7 +339,6 @@ TEST_F(DeferredShardTest, DrainReplacesAllMembersOfLogServer) {
   EXPECT_EQ(std::ranges::count_if(routes_, has_member), 0);
 }
 
-// An open bug: journal/bugs/bug-restart-stops-deferred-logs.md.
 TEST_F(FleetFailoverTest, LogsOfStoppingServerHaveRunningLeaderDuringOutageOfZone) {
   start_load(2000, 100, 20ms);
   pause_zone();
@@ -311,7 +350,8 @@ TEST_F(FleetFailoverTest, LogsOfStoppingServerHaveRunningLeaderDuringOutageOfZon
              return member.location.node_name == "l1";
            });
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_leaderless_log), "has_leaderless_log");
+  EXPECT_FALSE(has_leaderless_log);
+  EXPECT_GT(get_gauge("controller_deferred_repairs", "").Value(), 1500) << "of other log servers";
 }
 
 TEST_F(FleetFailoverTest, BriefSuspicionOfShardServerCausesNoExamination) {

@@ -214,6 +214,18 @@ Status ServerRegistry::check_successors_ready(const std::string& node_name) cons
   return {};
 }
 
+// A restarted replica counts in no majority until a leader has brought it up to date. So a log
+// whose failover is deferred must elect its leader while this server can still vote.
+void ServerRegistry::request_missing_leaders(const std::string& node_name) const {
+  const CatalogServer& server = *context_.catalog.find_server(node_name);
+  if (server.record.node.role != NodeRole::kLogServer) return;
+  for (const DatabaseId id : server.database_ids) {
+    if (!monitor_.is_up(context_.catalog.find_database(id)->log.leader_name)) {
+      context_.request_repair(id);
+    }
+  }
+}
+
 Task<Status> ServerRegistry::advance_hand_over(std::string node_name) {
   Runtime& runtime = context_.runtime;
   const auto get_incarnation = [&] {
@@ -222,6 +234,7 @@ Task<Status> ServerRegistry::advance_hand_over(std::string node_name) {
   const uint64_t incarnation = get_incarnation();
   PendingStop& stop = pending_stops_[node_name];
   if (stop.incarnation != incarnation) stop = {incarnation, runtime.get_time()};
+  request_missing_leaders(node_name);
   if (!stop.hand_over_start_time) {
     if (runtime.get_time() < stop.request_time + kMaxSuccessorWait) {
       CO_RETURN_IF_ERROR(check_successors_ready(node_name));

@@ -46,6 +46,7 @@ class ServerRegistry {
   Task<Status> check_logs_recovered(std::string node_name) const;
   Task<Status> check_log_peers_recovered(std::string node_name) const;
   [[nodiscard]] Status check_successors_ready(const std::string& node_name) const;
+  void request_missing_leaders(const std::string& node_name) const;
   Task<Status> advance_hand_over(std::string node_name);
   Task<Status> wait_for_condition(ChangeServerRequest request);
 

@@ -26,6 +26,10 @@ class MockServer {
 
   [[nodiscard]] SimulatedNode& get_node() { return node_; }
   [[nodiscard]] size_t get_route_count() const { return revisions_.size(); }
+  [[nodiscard]] bool has_route(const DatabaseRoute& route) const {
+    const auto entry = revisions_.find(route.database_id);
+    return entry != revisions_.end() && entry->second == route.revision;
+  }
 
   // Returns the logs of a ping response.
   std::function<std::vector<LogActivity>()> list_logs = [] { return std::vector<LogActivity>(); };
@@ -34,6 +38,7 @@ class MockServer {
     return std::vector<ShardActivity>();
   };
   std::function<void(const DatabaseRoute&)> on_route = [](const DatabaseRoute& /*route*/) {};
+  size_t update_count = 0;  // Of UpdateRoutesRequest.
   uint64_t journal_lag_ms = 0;
   uint32_t loop_utilization_percent = 0;
 
@@ -76,6 +81,7 @@ class MockServer {
         tasks_, [](auto, const auto&) { return reply_with(ShardStatus{}); });
     endpoint_->handle_request<UpdateRoutesRequest>(
         tasks_, [this](const auto& request, const auto&) {
+          ++update_count;
           for (const DatabaseRoute& route : request.routes) {
             revisions_[route.database_id] = route.revision;
             on_route(route);
