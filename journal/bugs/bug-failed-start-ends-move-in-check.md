@@ -22,10 +22,13 @@ The check of the configuration catches a wrong `hba_file`, certificate or librar
 
 While that file exists, a start with `--source-directory` needs the same shutdown checkpoint. The log has diverged by then, so the remedy is a new import, or `--replace-writer`.
 
+The first fix accepted a retry without the option, because a compute of release 0.4.0 can serve without removing the file. The file now has the writer epoch of the last start that checked it,
+and has no effect once a later writer has appended. So the option is required until a server has been ready.
+
 ## What remains
 
-A retry without `--source-directory` is not refused, because a compute of release 0.4.0 can serve without removing the file. A recovery from the archive lacks the file.
+A recovery from the archive lacks the file, so it must not fall between the failed start and its retry.
 
 ## Tests
 
-`test_source_that_has_run_after_a_failed_start_is_refused` and `test_source_is_ignored_once_a_server_has_been_ready` in `tests/compute/test_move_in.py`.
+`test_source_that_has_run_after_a_failed_start_is_refused`, `test_source_directory_is_required_after_each_failed_start` and `test_source_is_ignored_once_a_server_has_been_ready` in `tests/compute/test_move_in.py`.

@@ -21,6 +21,9 @@ The option stays without effect if the log ends on a timeline that a compute has
 Without the option, the compute starts. Version 8 stores nothing that distinguishes this database from one that computes of 0.3.0 have written, and requiring the option would stop those after each recovery.
 An append after the recovery records the source again.
 
+A second search for a stored fact found none. `--initdb` imports an ordinary base backup, with the default label. A compute's first record proves a takeover only while the log retains it, and a compute can outlast the retention window.
+The archive has no entry of a writer's kind. A marker in the object store would cover only imports that this release has seen, during the few hours before an activation.
+
 ## Tests
 
 The last two tests in `tests/compatibility/test_move_in_during_upgrade.py`. The second is an expected failure.

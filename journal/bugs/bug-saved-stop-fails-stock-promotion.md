@@ -1,6 +1,6 @@
 # A stock standby fails at its promotion after a compute's clean stop
 
-Found by [an independent test](../independent-test-of-safe-defaults.md) on real processes, by a model. Open. It came with [the saving of unlogged relations](../unlogged-relations.md).
+Found by [an independent test](../independent-test-of-safe-defaults.md) on real processes, by a model. Fixed for stops under version 9. It came with [the saving of unlogged relations](../unlogged-relations.md).
 
 ## How it shows
 
@@ -23,10 +23,16 @@ Run `CHECKPOINT` on the standby, restart it, and then promote it. The restart re
 | Remove the main fork with a later record | Stock records truncate a fork or drop all forks, and none removes one |
 | Save nothing while a stock server can replay the log | Such a database would again lose its unlogged rows at each clean stop, without an error |
 | `wal serve` replaces the records | Its bytes would differ from the log's, which the check of a diverged history compares |
-| Records that shards apply and stock redo ignores | Probably right. It is a new format for routers and shards, so it needs an active version |
+| Records that shards apply and stock redo ignores | Chosen. It is a new format for routers, so it needs an active version |
 
-The saving stays, because this failure is reported and loses nothing, while the former behavior lost rows silently.
+## Fix
+
+The images and truncations are wrapped in `Gist/ASSIGN_LSN`, for which stock redo does nothing in versions 15 to 18. Truncations need that too, because their redo also creates the main fork.
+`XLOG/NOOP` would fail an assertion on block references in a debug build of PostgreSQL, and logical decoding would pass a `LogicalMessage` to its consumers.
+The record parser unwraps them, so routers produce the pieces that they did before, and shards, layers and the reference replayer are unchanged.
+
+Under version 8 the stop still writes stock records, since a router of release 0.4.0 would ignore the truncations. That failure is reported and loses nothing, while not saving would lose rows silently.
 
 ## Test
 
-`tests/compute/test_promotion_after_saved_stop.py`, with the workaround and a kill as passing cases.
+`tests/compute/test_promotion_after_saved_stop.py`, and `SavedStopTest` for the choice by version.

@@ -35,20 +35,21 @@ class PrimaryRole final : public Role {
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
     const MoveIn move_in = get_move_in(context_, files, position, writer_->get_initial_cursor());
+    std::optional<Lsn> source_lsn;
     if (move_in == MoveIn::kPending) {
       CO_RETURN_IF_ERROR(co_await check_source_directory(context_, writer_->get_initial_cursor()));
-    } else if (const std::optional<Lsn> lsn = find_source_checkpoint(files.files)) {
-      CO_RETURN_IF_ERROR(co_await check_source_is_unchanged(context_, *lsn));
+      if (!context_.options.replaces_other_writer)
+        source_lsn = writer_->get_initial_cursor().last_record_lsn;
+    } else {
+      source_lsn = find_source_checkpoint(files.files, position.active_writer_epoch);
+      if (source_lsn) CO_RETURN_IF_ERROR(co_await check_source_is_unchanged(context_, *source_lsn));
     }
     const bool has_source = move_in != MoveIn::kNone;
     CO_ASSIGN_OR_RETURN(previous_server_, ServerRecord::find_in_files(files));
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
     CO_RETURN_IF_ERROR(co_await saved_files_->adopt_slots(writer_->get_initial_cursor()));
-    if (move_in == MoveIn::kPending && !context_.options.replaces_other_writer) {
-      CO_RETURN_IF_ERROR(co_await saved_files_->save_source_checkpoint(
-          writer_->get_initial_cursor().last_record_lsn));
-    }
+    if (source_lsn) CO_RETURN_IF_ERROR(co_await saved_files_->save_source_checkpoint(source_lsn));
     // Only an append shows the predecessor that it has been replaced, so one precedes the restore.
     CO_RETURN_IF_ERROR(write_first_record(writer_->get_initial_cursor(), has_source));
     const bool switches_timeline =
@@ -142,7 +143,7 @@ class PrimaryRole final : public Role {
   }
 
   Task<Status> record_readiness() override {
-    if (!find_source_checkpoint(saved_files_->get_files())) co_return {};
+    if (!find_source_checkpoint(saved_files_->get_files(), 0)) co_return {};
     co_return co_await saved_files_->save_source_checkpoint(std::nullopt);
   }
 
@@ -165,7 +166,8 @@ class PrimaryRole final : public Role {
     postgres::WalCursor log_end = log.cursor;
     if (directory != nullptr) {
       CO_ASSIGN_OR_RETURN(log_end, co_await append_unlogged_relations(
-                                       *directory, std::move(relations), *writer_, log_end));
+                                       *directory, std::move(relations), *writer_, log_end,
+                                       context_.client.get_cluster_version()));
     }
     postgres::WalWriter wal(log_end);
     postgres::append_marked_checkpoint(wal, *checkpoint, backup_start_lsn_);

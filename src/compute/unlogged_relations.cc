@@ -29,8 +29,13 @@ struct LocalFork {
 
 class RelationSaver {
  public:
-  RelationSaver(MountedDirectory& directory, Writer& writer, const postgres::WalCursor& log_end)
-      : directory_(directory), writer_(writer), wal_(log_end), sent_lsn_(log_end.end_lsn) {}
+  RelationSaver(MountedDirectory& directory, Writer& writer, const postgres::WalCursor& log_end,
+                uint32_t cluster_version)
+      : directory_(directory),
+        writer_(writer),
+        wal_(log_end),
+        records_(wal_, cluster_version),
+        sent_lsn_(log_end.end_lsn) {}
 
   // stored_size is that of the store's main fork. A page that is not written equals the store's.
   Task<Status> save_relation(RelationId relation, ForkSize stored_size) {
@@ -41,7 +46,7 @@ class RelationSaver {
       co_return {};
     }
     if (main.block_count < stored_size.block_count)
-      postgres::append_main_truncation(wal_, relation, main.block_count);
+      records_.append_main_truncation(relation, main.block_count);
     for (RelationFile* file : main.files) {
       std::vector<BlockNumber> blocks = file->list_written_blocks();
       // Only an image extends the store's fork.
@@ -53,7 +58,7 @@ class RelationSaver {
       CO_RETURN_IF_ERROR(co_await save_blocks(*file, std::move(blocks)));
     }
     // No record sets the size of a map by itself, and the maps are small.
-    if (stored_size.exists) postgres::append_map_truncation(wal_, relation);
+    if (stored_size.exists) records_.append_map_truncation(relation);
     for (const LocalFork& map : maps) {
       for (RelationFile* file : map.files) {
         std::vector<BlockNumber> blocks(file->get_size() / kPageSize);
@@ -103,8 +108,7 @@ class RelationSaver {
       CHECK(pages->size() == count && pages->back().size() == kPageSize, "key={}",
             file.get_key(blocks[index]));
       for (const Buffer& page : *pages)
-        postgres::append_unlogged_page(wal_, file.get_key(blocks[index++]),
-                                       load<Page>(page.data()));
+        records_.append_page(file.get_key(blocks[index++]), load<Page>(page.data()));
       page_count_ += count;
       CO_RETURN_IF_ERROR(co_await send_full_chunk());
     }
@@ -129,6 +133,7 @@ class RelationSaver {
   MountedDirectory& directory_;
   Writer& writer_;
   postgres::WalWriter wal_;
+  postgres::UnloggedRecordWriter records_;
   Lsn sent_lsn_;
   std::deque<Future<Result<Lsn>>> appends_;
   uint64_t page_count_ = 0;
@@ -150,7 +155,8 @@ Task<Result<std::vector<RelationId>>> list_unlogged_relations(MountedDirectory& 
 Task<Result<postgres::WalCursor>> append_unlogged_relations(MountedDirectory& directory,
                                                             std::vector<RelationId> relations,
                                                             Writer& writer,
-                                                            postgres::WalCursor log_end) {
+                                                            postgres::WalCursor log_end,
+                                                            uint32_t cluster_version) {
   Scheduler& scheduler = directory.get_cache_context().scheduler;
   std::vector<ForkSize> sizes(relations.size());
   CO_RETURN_IF_ERROR(co_await run_concurrently(
@@ -158,7 +164,7 @@ Task<Result<postgres::WalCursor>> append_unlogged_relations(MountedDirectory& di
         return store_result(
             directory.get_store().read_current_size({relations[index], Fork::kMain}), sizes[index]);
       }));
-  RelationSaver saver(directory, writer, log_end);
+  RelationSaver saver(directory, writer, log_end, cluster_version);
   for (size_t index = 0; index < relations.size(); ++index)
     CO_RETURN_IF_ERROR(co_await saver.save_relation(relations[index], sizes[index]));
   CO_ASSIGN_OR_RETURN(log_end, co_await saver.finish_appends());

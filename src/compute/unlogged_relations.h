@@ -14,6 +14,7 @@ Task<Result<std::vector<RelationId>>> list_unlogged_relations(MountedDirectory& 
 Task<Result<postgres::WalCursor>> append_unlogged_relations(MountedDirectory& directory,
                                                             std::vector<RelationId> relations,
                                                             Writer& writer,
-                                                            postgres::WalCursor log_end);
+                                                            postgres::WalCursor log_end,
+                                                            uint32_t cluster_version);
 
 }  // namespace pagestore::compute

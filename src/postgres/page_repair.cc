@@ -149,14 +149,18 @@ MutableByteSpan find_sequence_state(Page& page) {
 
 }  // namespace
 
-void append_page_repair(WalWriter& writer, const PageRepair& repair, bool is_evidence) {
-  auto page = load<Page>(repair.page.data());
+BlockReference make_image_reference(const PageKey& key, Page& page, Bytes& storage) {
   PageView view(page);
   const bool has_hole =
       std::ranges::all_of(view.get_bytes(view.get_lower(), view.get_upper() - view.get_lower()),
                           [](uint8_t byte) { return byte == 0; });
+  return {.key = key, .image = make_block_image(page, has_hole, storage)};
+}
+
+void append_page_repair(WalWriter& writer, const PageRepair& repair, bool is_evidence) {
+  auto page = load<Page>(repair.page.data());
   Bytes storage;
-  const BlockReference block{.key = repair.key, .image = make_block_image(page, has_hole, storage)};
+  const BlockReference block = make_image_reference(repair.key, page, storage);
   writer.append_record({.resource_manager = kXlogId,
                         .info = is_evidence ? kXlogImageForHint : kXlogImage,
                         .blocks = {&block, 1}});

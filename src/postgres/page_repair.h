@@ -25,6 +25,9 @@ struct PageRepair {
   return unchecked_keys.contains(key) || unchecked_keys.contains(make_size_key(key.get_fork_id()));
 }
 
+// The image omits the page's hole only if that is zero. It borrows from page and storage.
+[[nodiscard]] BlockReference make_image_reference(const PageKey& key, Page& page, Bytes& storage);
+
 // Appends a full-page image. With is_evidence, it also states that the page is unchanged, so that
 // the store verifies its previous version against the image.
 void append_page_repair(WalWriter& writer, const PageRepair& repair, bool is_evidence = false);

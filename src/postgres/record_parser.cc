@@ -1,6 +1,7 @@
 #include "postgres/record_parser.h"
 
 #include "base/codec.h"
+#include "postgres/store_record.h"
 #include "postgres/wal_format.h"
 
 namespace pagestore::postgres {
@@ -167,6 +168,7 @@ const char* parse_record(ByteSpan bytes, std::array<BlockReference, kMaxBlockRef
   }
   record.main_data = reader.get_remaining();
   record.blocks = std::span(blocks).first(block_count);
+  unwrap_store_record(record);
   return has_duplicate_pages(record.blocks) ? "two block references name the same page" : nullptr;
 }
 

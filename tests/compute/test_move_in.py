@@ -142,6 +142,9 @@ def test_compute_needs_the_current_control_file_of_its_own_source(sources, scrat
         assert compute.run_sql(NOTES_QUERY) == [("later",)]
 
 
+FAILING_SETTINGS = {"huge_pages": "on", "shared_memory_type": "sysv"}
+
+
 def fail_first_start(sources, compute):
     """Returns the stopped source. The server fails after the compute has left its timeline."""
     primary = sources.start_primary()
@@ -149,9 +152,8 @@ def fail_first_start(sources, compute):
     insert_note(primary, "appended")
     primary.stop()
     sources.append_wal(primary.wal_directory)
-    settings = {"huge_pages": "on", "shared_memory_type": "sysv"}
     with pytest.raises(RuntimeError, match="(?s)timeline_started.*huge pages not supported"):
-        compute.start(primary.get_move_in_option(), settings=settings)
+        compute.start(primary.get_move_in_option(), settings=FAILING_SETTINGS)
     return primary
 
 
@@ -166,6 +168,24 @@ def test_source_that_has_run_after_a_failed_start_is_refused(sources, scratch_di
                 compute.start(primary.get_move_in_option())
             primary.stop()
         compute.start("--replace-writer")
+        assert compute.run_sql(NOTES_QUERY) == [("appended",)]
+
+
+def test_source_directory_is_required_after_each_failed_start(sources, scratch_directory):
+    with Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute:
+        primary = fail_first_start(sources, compute)
+        for _ in range(2):
+            compute.log_path.unlink()
+            with pytest.raises(RuntimeError, match="since an unfinished start"):
+                compute.start()
+            with pytest.raises(RuntimeError, match="huge pages not supported"):
+                compute.start(primary.get_move_in_option(), settings=FAILING_SETTINGS)
+        compute.log_path.unlink()
+        with pytest.raises(RuntimeError, match="since an unfinished start"):
+            compute.start()
+        compute.start(primary.get_move_in_option())
+        compute.kill()
+        compute.start()
         assert compute.run_sql(NOTES_QUERY) == [("appended",)]
 
 

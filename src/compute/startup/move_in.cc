@@ -136,7 +136,15 @@ Task<Status> check_source_directory(const ComputeContext& context, postgres::Wal
 }
 
 Task<Status> check_source_is_unchanged(const ComputeContext& context, Lsn checkpoint_lsn) {
-  if (!context.options.source_directory) co_return {};
+  if (!context.options.source_directory) {
+    if (context.options.replaces_other_writer) co_return {};
+    co_return make_error(
+        ErrorCode::kConflict,
+        "database '{}' follows a source, which can have run since an unfinished start of a compute "
+        "at lsn={}. Pass its data directory as --source-directory again. If the source is lost, "
+        "pass --replace-writer",
+        context.database.get_route().name, checkpoint_lsn);
+  }
   const fs::path directory = *context.options.source_directory;
   CO_ASSIGN_OR_RETURN(const postgres::ControlFile source,
                       co_await run_offloaded(context.runtime,

@@ -20,7 +20,8 @@ enum class MoveIn : uint8_t {
 Task<Status> check_source_directory(const ComputeContext& context, postgres::WalCursor log_end);
 
 // For a start after one that has passed that check, but whose server was never ready. Returns
-// kConflict if the options' source_directory shows that the source has run since checkpoint_lsn.
+// kConflict unless the options accept a loss, or their source_directory shows that the source has
+// not run since checkpoint_lsn.
 Task<Status> check_source_is_unchanged(const ComputeContext& context, Lsn checkpoint_lsn);
 
 }  // namespace pagestore::compute

@@ -1,5 +1,7 @@
 #include "compute/startup/saved_files.h"
 
+#include <absl/strings/str_split.h>
+
 #include "base/log.h"
 #include "base/parse_number.h"
 #include "base/test_hook.h"
@@ -127,10 +129,13 @@ Task<Result<FileList>> read_slot_states(FileTree& tree) {
   co_return files;
 }
 
-std::optional<Lsn> find_source_checkpoint(const FileList& files) {
+std::optional<Lsn> find_source_checkpoint(const FileList& files, uint64_t active_writer_epoch) {
   const auto file = std::ranges::find(files, kSourceCheckpointPath, &ComputeFiles::File::path);
   if (file == files.end()) return std::nullopt;
-  return Lsn{parse_number<uint64_t>(file->content).value_or(0)};
+  const std::pair<std::string, std::string> fields = absl::StrSplit(file->content, ' ');
+  if (active_writer_epoch > parse_number<uint64_t>(fields.second).value_or(UINT64_MAX))
+    return std::nullopt;
+  return Lsn{parse_number<uint64_t>(fields.first).value_or(0)};
 }
 
 CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path, bool is_replica) {
@@ -234,8 +239,9 @@ Task<Status> SavedFiles::remove_source_marks() {
 }
 
 Task<Status> SavedFiles::save_source_checkpoint(std::optional<Lsn> lsn) {
-  return replace_file(kSourceCheckpointPath,
-                      lsn ? std::optional(std::to_string(lsn->value)) : std::nullopt);
+  return replace_file(
+      kSourceCheckpointPath,
+      lsn ? std::optional(fmt::format("{} {}", lsn->value, writer_epoch_)) : std::nullopt);
 }
 
 Task<Status> SavedFiles::adopt_stock_clients(bool starts_timeline) {

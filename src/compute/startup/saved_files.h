@@ -16,8 +16,10 @@ constexpr std::string_view kNoStockClientsPath = "pagestore_no_stock_clients";
 // Exists from the check of a move-in until its first server is ready.
 constexpr std::string_view kSourceCheckpointPath = "pagestore_source_checkpoint";
 
-// Returns the LSN of the source's shutdown checkpoint, from kSourceCheckpointPath.
-[[nodiscard]] std::optional<Lsn> find_source_checkpoint(const FileList& files);
+// Returns the LSN of the source's shutdown checkpoint, from kSourceCheckpointPath. Ignores that
+// file if active_writer_epoch is later than its writer, as after a compute of release 0.4.0.
+[[nodiscard]] std::optional<Lsn> find_source_checkpoint(const FileList& files,
+                                                        uint64_t active_writer_epoch);
 
 // Returns an empty function unless path is that of a file that a primary saves.
 [[nodiscard]] CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path,

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "postgres/page_repair.h"
 #include "postgres/redo/resource_manager.h"
+#include "postgres/store_record.h"
 #include "postgres/wal_format.h"
 
 namespace pagestore::postgres {
@@ -38,16 +39,6 @@ Lsn append_checkpoint(WalWriter& writer, const Checkpoint& checkpoint) {
   return writer.get_cursor().last_record_lsn;
 }
 
-void append_truncation(WalWriter& writer, const RelationId& relation, BlockNumber block_count,
-                       uint32_t flags) {
-  Bytes main_data;
-  append_fixed(main_data, block_count);
-  append_fixed(main_data, relation);
-  append_fixed(main_data, flags);
-  writer.append_record(
-      {.resource_manager = kStorageId, .info = kStorageTruncate, .main_data = main_data});
-}
-
 }  // namespace
 
 bool has_saved_stop(const ControlState& state) {
@@ -63,16 +54,16 @@ void append_marked_checkpoint(WalWriter& writer, Checkpoint checkpoint, Lsn back
   CHECK(append_checkpoint(writer, checkpoint) == checkpoint.redo_lsn);
 }
 
-void append_main_truncation(WalWriter& writer, const RelationId& relation,
-                            BlockNumber block_count) {
-  append_truncation(writer, relation, block_count, kTruncatesMain);
+void UnloggedRecordWriter::append_main_truncation(const RelationId& relation,
+                                                  BlockNumber block_count) {
+  append_truncation(relation, block_count, kTruncatesMain);
 }
 
-void append_map_truncation(WalWriter& writer, const RelationId& relation) {
-  append_truncation(writer, relation, 0, kTruncatesMaps);
+void UnloggedRecordWriter::append_map_truncation(const RelationId& relation) {
+  append_truncation(relation, 0, kTruncatesMaps);
 }
 
-void append_unlogged_page(WalWriter& writer, const PageKey& key, Page page) {
+void UnloggedRecordWriter::append_page(const PageKey& key, Page page) {
   // A GiST scan takes a page as split if its split_lsn exceeds the pd_lsn of its parent. Redo
   // replaces the latter with a position in the WAL, and no scan outlasts the stop.
   constexpr size_t kGistOffset = kPageSize - sizeof(GistSpecial);
@@ -81,7 +72,23 @@ void append_unlogged_page(WalWriter& writer, const PageKey& key, Page page) {
     special.split_lsn = 0;
     store(&page[kGistOffset], special);
   }
-  append_page_repair(writer, {key, Buffer::copy_from(page)});
+  Bytes storage;
+  const BlockReference block = make_image_reference(key, page, storage);
+  append_record({.resource_manager = kXlogId, .info = kXlogImage, .blocks = {&block, 1}});
+}
+
+void UnloggedRecordWriter::append_truncation(const RelationId& relation, BlockNumber block_count,
+                                             uint32_t flags) {
+  Bytes main_data;
+  append_fixed(main_data, block_count);
+  append_fixed(main_data, relation);
+  append_fixed(main_data, flags);
+  append_record({.resource_manager = kStorageId, .info = kStorageTruncate, .main_data = main_data});
+}
+
+void UnloggedRecordWriter::append_record(const WalRecord& record) {
+  Bytes main_data;
+  writer_.append_record(writes_store_records_ ? wrap_store_record(record, main_data) : record);
 }
 
 }  // namespace pagestore::postgres

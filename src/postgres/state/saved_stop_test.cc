@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+#include "postgres/redo/resource_manager.h"
 #include "postgres/wal_decoder.h"
+#include "postgres/wal_format.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -39,6 +42,23 @@ TEST(SavedStopTest, MarkIsVoidInACopyAfterAPromotionAndInAnotherImport) {
   ControlState other_import = state;
   other_import.backup_start_lsn = kBackupStartLsn + 8;
   EXPECT_FALSE(has_saved_stop(other_import));
+}
+
+TEST(SavedStopTest, ChangesAreStoreRecordsFromVersion9) {
+  for (const uint32_t version : {8, 9}) {
+    const WalCursor cursor = make_initial_cursor();
+    WalWriter writer(cursor);
+    UnloggedRecordWriter(writer, version).append_main_truncation({{1663, 5}, 16384}, 7);
+    const Bytes chunk = writer.take_chunk();
+    WalDecoder decoder;
+    decoder.start_chunk(cursor, chunk);
+    const auto* decoded = decoder.read_record().value();
+    ASSERT_TRUE(decoded->effects.truncation);
+    EXPECT_EQ(load<BlockNumber>(decoded->record.main_data.data()), 7);
+    const auto header =
+        load<RecordHeader>(chunk.data() + (decoded->record.start_lsn - cursor.end_lsn));
+    EXPECT_EQ(header.resource_manager, version == 8 ? kStorageId : kGistId);
+  }
 }
 
 }  // namespace
