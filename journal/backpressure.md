@@ -60,7 +60,8 @@ The remaining catch-up is probably due to the reserve of 8 MiB, which is less th
 already be on their way when the buffer fills. With four servers of 512 MiB and two workers each,
 catch-up fell from 2.1 GB to none, but the writer was never throttled in that run.
 
-## Open: the report of a slow new primary can expire
+## A slow catch-up that reports too rarely
 
-A new primary reports its progress only every 256 KiB. If that takes longer than a report applies, the leader accepts its lag anew, and its reads wait a second longer.
-`FailoverTest.NewPrimaryThatIsSlowerThanLogPacesWriterBeforeReadsTimeOut` shows it in 3 of 8 shifted traces. Commit 91f16e1b reports each step, and failed in none of 12, but was tested only together with the [stream loop](stream-loop.md).
+`NewPrimaryThatIsSlowerThanLogPacesWriterBeforeReadsTimeOut` had its longest read at 2.6 s in five of eight traces, and at 3.1 to 3.9 s in the others. That shard ingests a frame of about 210 KB every 150 to 200 ms,
+and reported only after 256 KiB. So its report sometimes expired, it counted as a shard that returns, and the writer got another 0.5 s of its own rate.
+Treating a slightly late report as a continuation gave 2.6 to 3.1 s. A replica for which reads wait during its first catch-up now reports whatever it has ingested, every 100 ms: 2.6 to 2.9 s in twelve traces.

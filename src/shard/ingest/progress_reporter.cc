@@ -41,8 +41,11 @@ ProgressReporter::ReplicaState ProgressReporter::get_reported_state() {
 // The intervals are aligned, so that the replicas of one channel report in one write.
 bool ProgressReporter::take_due_report(const ReplicaState& state, TimePoint now) {
   const uint64_t byte_count = count_progress_bytes(state);
+  // A slow catch-up must not let its report expire, or its lag would be accepted anew each time.
+  const uint64_t min_bytes =
+      state.has_waiting_reads && !state.has_been_live ? 1 : kMinReportedBytes;
   if (byte_count / kByteInterval == reported_byte_count_ / kByteInterval &&
-      (byte_count < reported_byte_count_ + kMinReportedBytes ||
+      (byte_count < reported_byte_count_ + min_bytes ||
        now.time_since_epoch() / kTimeInterval == report_time_.time_since_epoch() / kTimeInterval)) {
     return false;
   }
