@@ -35,3 +35,8 @@ Findings of earlier versions, those that `--from-archive` has copied, and the fi
 
 `SealedShardOpensQuicklyAfterManyArchivedFindings`, `SealedShardOpensQuicklyAfterFindingsInSeparateObjects` and `SealedShardAppliesEveryFindingOfSeveralLeadersAndObjects` in `FindingAvailabilityTest`.
 `SealedShardServesAHealthyPageAfterManyFindingsInASlowStore` is the expected failure of the remainder, with 2,000 findings at 300 ms. With 20,000 at 30 ms the read fails too, but that takes 40 s to simulate.
+
+## Reads from every replica of the grant
+
+With 1,000 findings at 30 ms, the first read took 4.5 to 5.04 s in twelve traces of the simulator, against the test's 5 s. All reads went to one log worker, which reads 32 objects at a time.
+They now alternate between the workers that have granted the lease: 2.7 to 3.6 s in eight traces.

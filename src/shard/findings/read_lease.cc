@@ -13,7 +13,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kFetchTimeout = 2s;
-constexpr size_t kMaxConcurrentFetchCount = 32;
+constexpr size_t kMaxConcurrentFetchCount =
+    32;  // For each log worker, which reads no more at once.
 
 Counter& refusal_counter =
     get_counter("shard_read_lease_refusals_total", "Reads refused for lack of a read lease");
@@ -133,14 +134,22 @@ Task<Status> ReadLease::check_keys(std::vector<PageKey> keys) {
 Task<Status> ReadLease::fetch_finding_list(LogPosition position,
                                            const std::vector<Address>& addresses) {
   std::set<std::pair<uint64_t, uint64_t>> visited_keys;
-  size_t address_index = 0;
+  // The reads alternate between the log workers. Each order starts at another one.
+  std::vector<std::pair<std::vector<Address>, size_t>> orders(addresses.size(), {addresses, 0});
+  for (size_t index = 0; index < orders.size(); ++index) {
+    std::vector<Address>& order = orders[index].first;
+    std::ranges::rotate(order, order.begin() + static_cast<ptrdiff_t>(index));
+  }
   for (std::vector positions{position}; !positions.empty();) {
     std::erase_if(positions, [&](const LogPosition& next) {
       return has_applied_through(next) || !visited_keys.insert(make_key(next)).second;
     });
-    CO_RETURN_IF_ERROR(co_await run_concurrently(
-        worker_.runtime, positions.size(), kMaxConcurrentFetchCount,
-        [&](size_t index) { return fetch_finding(positions[index], addresses, address_index); }));
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(worker_.runtime, positions.size(),
+                                  kMaxConcurrentFetchCount * orders.size(), [&](size_t index) {
+                                    auto& [order, address_index] = orders[index % orders.size()];
+                                    return fetch_finding(positions[index], order, address_index);
+                                  }));
     for (const LogPosition& applied : std::exchange(positions, {})) {
       std::ranges::copy(fetch_->earlier_positions.at(make_key(applied)),
                         std::back_inserter(positions));
