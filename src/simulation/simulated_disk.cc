@@ -30,12 +30,22 @@ Failure make_not_found_error(const std::string& path) {
 
 }  // namespace
 
+Duration SimulatedDisk::enqueue_transfer(size_t byte_count) {
+  const double seconds = static_cast<double>(byte_count) / faults_.bytes_per_second +
+                         1 / faults_.operations_per_second;
+  if (seconds == 0) return {};
+  const TimePoint now = loop_.get_time();
+  idle_time_ = std::max(idle_time_, now) + std::chrono::round<Duration>(seconds * 1s);
+  return idle_time_ - now;
+}
+
 template <typename Action>
 auto SimulatedDisk::start_operation(const std::string& path, double failure_probability,
-                                    Action action) {
+                                    Action action, Duration queue_delay) {
   const Promise<std::invoke_result_t<Action>> promise(scheduler_);
   RandomSource& random = loop_.get_random_source();
-  const Duration latency = random.draw_duration(faults_.min_latency, faults_.max_latency);
+  const Duration latency =
+      queue_delay + random.draw_duration(faults_.min_latency, faults_.max_latency);
   if (random.draw_boolean(failure_probability)) {
     scheduler_.start_timer(latency, [promise, path] {
       promise.set_value(make_error(ErrorCode::kIoError, "simulated disk failure: path={}", path));
@@ -60,7 +70,8 @@ class SimulatedDisk::OpenFile final : public File {
         disk_.loop_.get_random_source().draw_boolean(disk_.faults_.cached_read_probability)) {
       return make_ready_future(action());
     }
-    return disk_.start_operation(path_, disk_.faults_.read_failure_probability, std::move(action));
+    return disk_.start_operation(path_, disk_.faults_.read_failure_probability, std::move(action),
+                                 disk_.enqueue_transfer(byte_count));
   }
 
   Future<Status> write(uint64_t offset, std::vector<Buffer> buffers) override {
@@ -115,8 +126,12 @@ class SimulatedDisk::OpenFile final : public File {
 Future<Status> SimulatedDisk::start_change(const std::string& path, const InodePtr& inode,
                                            std::vector<SimulatedInode::Change> changes) {
   const uint64_t change_id = ++last_change_id_;
+  size_t byte_count = 0;
+  for (const SimulatedInode::Change& change : changes) {
+    if (change.bytes) byte_count += change.bytes->size();
+  }
   changes_in_flight_[change_id] = {inode, std::move(changes)};
-  return start_operation(path, 0, [this, path, change_id]() -> Status {
+  const auto apply_changes = [this, path, change_id]() -> Status {
     auto [inode, changes] = std::move(changes_in_flight_.extract(change_id).mapped());
     RETURN_IF_ERROR(check_capacity(path, *inode, changes));
     RandomSource& random = loop_.get_random_source();
@@ -129,7 +144,8 @@ Future<Status> SimulatedDisk::start_change(const std::string& path, const InodeP
     }
     if (has_failed) return make_error(ErrorCode::kIoError, "simulated disk failure: path={}", path);
     return {};
-  });
+  };
+  return start_operation(path, 0, apply_changes, enqueue_transfer(byte_count));
 }
 
 Status SimulatedDisk::check_capacity(const std::string& path, const SimulatedInode& inode,

@@ -14,6 +14,10 @@ struct DiskFaults {
   // Each operation takes a uniformly distributed time, so concurrent operations are reordered.
   Duration min_latency = 100us;
   Duration max_latency = 100us;
+  // The device serves reads and writes in the order of their arrival, before their latency. Each
+  // occupies it for its bytes and for one operation.
+  double bytes_per_second = std::numeric_limits<double>::infinity();
+  double operations_per_second = std::numeric_limits<double>::infinity();
   double cached_read_probability = 0;  // That a buffered read is ready at once.
   double read_failure_probability = 0;
   // That a write, sync or change of a directory fails. A failed write may take effect unsynced.
@@ -85,7 +89,10 @@ class SimulatedDisk final : public Disk {
 
   // Runs action after the disk's latency, unless the operation is chosen to fail.
   template <typename Action>
-  auto start_operation(const std::string& path, double failure_probability, Action action);
+  auto start_operation(const std::string& path, double failure_probability, Action action,
+                       Duration queue_delay = {});
+  // Returns the time until the device has transferred byte_count more bytes.
+  Duration enqueue_transfer(size_t byte_count);
   Future<Status> start_change(const std::string& path, const InodePtr& inode,
                               std::vector<SimulatedInode::Change> changes);
   Status check_capacity(const std::string& path, const SimulatedInode& inode,
@@ -97,6 +104,7 @@ class SimulatedDisk final : public Disk {
   Scheduler& scheduler_;
   EventLoop& loop_;
   DiskFaults faults_;
+  TimePoint idle_time_;  // When the device has served its queue.
   std::set<std::string> directories_;
   FileMap files_;
   FileMap durable_files_;

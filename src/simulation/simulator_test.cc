@@ -204,6 +204,15 @@ TEST_F(SimulatedStorageTest, FullDiskRefusesGrowthAndFailingDiskEverything) {
   EXPECT_EQ(simulator_.run_task(file->read(0, 1)).error().code, ErrorCode::kIoError);
 }
 
+TEST_F(SimulatedStorageTest, ReadsAndWritesShareTheThroughputOfTheDevice) {
+  const auto file = create_file("/file");
+  disk_.get_faults() = {.bytes_per_second = 1000, .operations_per_second = 10};
+  const TimePoint start_time = simulator_.get_time();
+  const Future<Status> write = file->write(0, {make_buffer("aaaa")});
+  EXPECT_TRUE(simulator_.run_task(file->read(0, 2)));
+  EXPECT_EQ(simulator_.get_time() - start_time, 104ms + 102ms + disk_.get_faults().min_latency);
+}
+
 TEST_F(SimulatedStorageTest, CommitComparesRevisions) {
   const Transaction creation{.conditions = {{"a/1", 0}}, .writes = {{"a/1", "x"}, {"b", "y"}}};
   const uint64_t revision = simulator_.run_task(store_.commit(creation)).value();
