@@ -9,5 +9,22 @@
 
 The three sessions now move 20 MiB for their 12 MiB, in 0.14 s instead of 10 s. A stream of `wal serve` has one position, and still keeps one response.
 
-**Left: a replica's replay.** Recovery reads `pg_wal` with one request for each page. A prototype that served complete segments through the kernel's cache cut a replica's start from 5.9 and 5.4 s to 3.8 and 3.0 s.
-It is not merged, because the compute bounds the LSN of a truncation by the pages that recovery has read, and does not see a read that the kernel answers.
+## A replica's replay
+
+**Problem.** A replica replayed at 0.11 of a stock standby's rate. Recovery reads `pg_wal` one page at a time, and each read was a FUSE request, because WAL segments have direct I/O.
+
+| Option | Result |
+|---|---|
+| The kernel's cache for every read-only handle of a complete segment | A start fell from 5.9 and 5.4 s to 3.8 and 3.0 s. Rejected: `pg_basebackup` would get the bytes that are patched for recovery, and the bound of a truncation's LSN would miss the reads that the kernel answers |
+| The same for the startup process only, with the bound raised to the segment's end at its opening | Not built: no page of a new file could be evicted for up to 16 MiB of WAL |
+| **The startup process only, for the segment that follows what it has read. Each request raises the bound** | The bound is ahead by the kernel's read-ahead, at most 256 KiB |
+
+Replay of 186 MB of inserts after a pause, with PostgreSQL 18 and the cluster on 4 CPUs of a loaded machine. One run each, so only the counts are reliable.
+
+| For each MB of WAL | Before | After |
+|---|---|---|
+| Wake-ups of the event loop | 122 | 23 |
+| Its CPU time, ms | 7.4 | 2.5 |
+| Rate, MB/s | 61 | 139 |
+
+The segment that is being received is still read by pages, so a replica that cannot follow at that rate lags by one or two segments, and then keeps up.

@@ -26,6 +26,8 @@ struct Metrics {
                 "Time since the log last confirmed this compute as its writer");
   Counter& appended_bytes =
       get_counter("compute_appended_bytes_total", "WAL that the log has acknowledged");
+  Counter& read_requests =
+      get_counter("compute_read_requests_total", "Reads of any file that the kernel has requested");
   Counter& read_pages =
       get_counter("compute_read_pages_total", "Relation pages that the kernel has requested");
   Counter& fetched_pages = get_counter("compute_fetched_pages_total",

@@ -3,6 +3,7 @@
 #include "compute/cache/relation_file.h"
 #include "compute/files/local_file.h"
 #include "compute/files/path_rules.h"
+#include "compute/images/process_title.h"
 #include "compute/metrics.h"
 #include "postgres/wal_files.h"
 
@@ -18,6 +19,9 @@ namespace {
 // unless it copies them. A copy also reads the pages that are dirty in shared buffers, whose
 // version in the store changes, so the kernel's cache could join the halves of two versions.
 constexpr uint64_t kCopyHandle = 1;
+// Recovery's handle of a complete WAL segment, and the only one that uses the kernel's cache.
+// Recovery reads one page at a time, so it needs the kernel's read-ahead.
+constexpr uint64_t kRecoveryHandle = 2;
 
 bool is_synced_read_only_path(std::string_view path) {
   return path == kAutomaticSettingsPath || path == "standby.signal";
@@ -384,6 +388,11 @@ Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags
   }
   ++node.kernel_reference_count;  // The kernel can release its references before the close.
   if (is_copy) co_return fuse::OpenResult{.handle = kCopyHandle, .bypasses_kernel_cache = true};
+  if (const auto* segment = dynamic_cast<const WalSegment*>(node.content.get());
+      segment != nullptr && segment->can_be_cached() && (flags & O_ACCMODE) == O_RDONLY &&
+      read_process_kind(caller_id) == ProcessKind::kStartup) {
+    co_return fuse::OpenResult{.handle = kRecoveryHandle};
+  }
   co_return fuse::OpenResult{.bypasses_kernel_cache = node.bypasses_kernel_cache};
 }
 
@@ -395,9 +404,12 @@ void DataDirectory::close_file(fuse::OpenFile file) {
 Task<Reply<std::vector<Buffer>>> DataDirectory::read_file(fuse::OpenFile file, uint64_t offset,
                                                           size_t byte_count) {
   const std::shared_ptr<FileContent> content = tree_.get_node(file.node_id).content;
-  co_return co_await (file.handle == kCopyHandle
-                          ? dynamic_cast<RelationFile&>(*content).read_for_copy(offset, byte_count)
-                          : content->read_bytes(offset, byte_count));
+  get_metrics().read_requests.Increment();
+  if (file.handle == kCopyHandle)
+    co_return co_await dynamic_cast<RelationFile&>(*content).read_for_copy(offset, byte_count);
+  if (file.handle == kRecoveryHandle)
+    co_return co_await dynamic_cast<WalSegment&>(*content).read_for_recovery(offset, byte_count);
+  co_return co_await content->read_bytes(offset, byte_count);
 }
 
 Task<Reply<>> DataDirectory::write_file(fuse::OpenFile file, uint64_t offset, Buffer bytes) {

@@ -38,6 +38,13 @@ class ReceivedWal final : public ServerWal {
     return no_transactions_;
   }
   [[nodiscard]] Lsn get_oldest_needed_lsn(Lsn /*first_lsn*/) const override { return restart_lsn_; }
+  [[nodiscard]] bool can_cache_segment(Lsn start_lsn) const override {
+    return start_cursor_.end_lsn <= start_lsn && start_lsn <= read_end_lsn_ &&
+           start_lsn + start_cursor_.segment_size <= written_end_lsn_;
+  }
+  void record_cached_read(Lsn end_lsn) override {
+    read_end_lsn_ = std::max(read_end_lsn_, end_lsn);
+  }
   Task<Status> write_bytes(Lsn lsn, Buffer bytes) override;
   Task<Status> sync_writes() override { co_return {}; }
   Task<Result<Buffer>> read_page(Lsn page_lsn, bool allows_gaps) override;

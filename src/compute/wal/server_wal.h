@@ -20,6 +20,10 @@ class ServerWal {
   [[nodiscard]] virtual const TransactionTracker& get_transactions() const = 0;
   // Returns the lowest LSN that PostgreSQL still needs, or kMaxLsn. pg_wal starts at first_lsn.
   [[nodiscard]] virtual Lsn get_oldest_needed_lsn(Lsn first_lsn) const = 0;
+  // Returns true if the segment is complete, and recovery has read the WAL before it. The kernel
+  // may then cache it for recovery, and each read that fills that cache calls record_cached_read.
+  [[nodiscard]] virtual bool can_cache_segment(Lsn /*start_lsn*/) const { return false; }
+  virtual void record_cached_read(Lsn /*end_lsn*/) {}
 
   virtual Task<Status> write_bytes(Lsn lsn, Buffer bytes) = 0;
   virtual Task<Status> sync_writes() = 0;

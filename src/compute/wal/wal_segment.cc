@@ -24,6 +24,19 @@ Task<Reply<>> WalSegment::set_size(uint64_t /*size*/) {
 
 Task<Reply<>> WalSegment::sync_content() { co_return make_reply(co_await wal_.sync_writes()); }
 
+Task<Reply<std::vector<Buffer>>> WalSegment::read_for_recovery(uint64_t offset, size_t byte_count) {
+  const uint64_t end_offset = std::min(offset + byte_count, size_);
+  wal_.record_cached_read(start_lsn_ + end_offset);
+  std::vector<Buffer> pages;
+  while (offset < end_offset) {
+    const auto parts =
+        co_await read_bytes(offset, std::min(end_offset - offset, kPageSize - offset % kPageSize));
+    if (!parts) co_return parts;
+    offset += pages.emplace_back(parts->front()).size();
+  }
+  co_return pages;
+}
+
 Task<Result<std::vector<Buffer>>> WalSegment::read_blocks(BlockNumber first_block,
                                                           BlockNumber block_count) {
   // PostgreSQL's readers of records read single pages. Those that copy WAL read larger ranges.

@@ -16,6 +16,11 @@ class WalSegment final : public FileContent {
   Task<Reply<>> set_size(uint64_t size) override;
   Task<Reply<>> sync_content() override;
 
+  // See ServerWal::can_cache_segment.
+  [[nodiscard]] bool can_be_cached() const { return wal_.can_cache_segment(start_lsn_); }
+  // Like read_bytes, but each page is as a read of that page alone returns it.
+  Task<Reply<std::vector<Buffer>>> read_for_recovery(uint64_t offset, size_t byte_count);
+
  private:
   Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber first_block,
                                                 BlockNumber block_count) override;
