@@ -11,6 +11,7 @@
  *   WAIT_FROM_OPEN     the wait starts with the writer's epoch, not with its first append
  *   START_AT_REPLY     a confirmation counts from its reply
  *   ANY_EXIT_REPORT    the report of another server's exit ends the wait
+ *   FORGET_CONTACTS    a new leader, which has heard no writer, counts an unlimited silence
  */
 #define COMPUTE_COUNT 3
 #define TIMEOUT_TICKS(epoch) (epoch == 1 -> 3 : 2)
@@ -27,6 +28,7 @@ byte last_epoch;
 byte active_epoch;
 byte recorded_id;
 byte exited_id;
+byte silent_ticks; /* Since the election, or the last request that has confirmed a writer. */
 
 /* By epoch. Each count of ticks is the time that remains. */
 byte request_ticks[COMPUTE_COUNT + 1];
@@ -40,7 +42,15 @@ bool is_running[COMPUTE_COUNT + 1];
 
 active proctype run_clock() {
   do
-  :: d_step { ADVANCE(1); ADVANCE(2); ADVANCE(3) }
+  :: d_step {
+       ADVANCE(1); ADVANCE(2); ADVANCE(3);
+       silent_ticks = (silent_ticks < TIMEOUT_TICKS(1) -> silent_ticks + 1 : silent_ticks)
+     }
+#ifdef FORGET_CONTACTS
+  :: silent_ticks = TIMEOUT_TICKS(1)
+#else
+  :: silent_ticks = 0
+#endif
   :: assert(IS_ANSWERING(1) + IS_ANSWERING(2) + IS_ANSWERING(3) <= 1)
   od
 }
@@ -58,7 +68,8 @@ end_append:
     epoch == last_epoch ->
     active_epoch = epoch;
 #ifndef WAIT_FROM_OPEN
-    wait_ticks[epoch] = TIMEOUT_TICKS(previous_id);
+    wait_ticks[epoch] = (silent_ticks < TIMEOUT_TICKS(previous_id) ->
+                         TIMEOUT_TICKS(previous_id) - silent_ticks : 0);
 #endif
 #ifdef SAVE_BEFORE_WAIT
     recorded_id = epoch;
@@ -71,7 +82,7 @@ end_save:
   d_step { epoch == last_epoch -> recorded_id = epoch; previous_id = 0 }
   is_running[epoch] = true;
   do
-  :: d_step { epoch == active_epoch -> request_ticks[epoch] = TIMEOUT_TICKS(epoch) }
+  :: d_step { epoch == active_epoch -> request_ticks[epoch] = TIMEOUT_TICKS(epoch); silent_ticks = 0 }
 #ifdef START_AT_REPLY
      d_step { lease_ticks[epoch] = TIMEOUT_TICKS(epoch); request_ticks[epoch] = 0 }
 #else

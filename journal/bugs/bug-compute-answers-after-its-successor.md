@@ -39,7 +39,7 @@ then waits for the second one's timeout, which can be shorter than the first one
 
 ## Cost
 
-After the loss of a machine, a reboot, a partition, a pause, or a kill with a start in another network namespace, the successor serves after 23.1 s
+[Standbys](../compute-failover.md) have since shortened these waits. After the loss of a machine, a reboot, a partition, a pause, or a kill with a start in another network namespace, the successor serves after 23.1 s
 with the default timeout, where it took at most 1 s. That wait starts with the successor, however long ago the predecessor has failed. A lower
 `--store-timeout` shortens it. A reachable predecessor on another machine causes the same wait until version 8 is active, or if the leader changes just after its report.
 Each start and each clean stop commit one more entry.
@@ -55,9 +55,9 @@ Each start and each clean stop commit one more entry.
 - For 250 ms after a failover, the leader can miss a running writer that is not a compute, which a compute then fences without `--replace-writer`.
   That writer gets `fenced`, and loses no acknowledged append. A follower is protected by the check that the log ends with its source's shutdown checkpoint.
 
-## An open delay
+## A delay
 
 An independent test of this fix, by a model, started two computes within 0.2 s beside a running one. The winner waited 23 s for a server that had exited. By the code, the loser reports
-an ID that no record has, which replaces the real report in the leader's single entry (`src/log/writer_connections.h`). Keeping the last few IDs should end it.
-`test_report_of_a_fenced_successor_keeps_that_of_the_predecessor` orders these steps with pauses, and is expected to fail. A loser that is fenced during its wait reports nothing, so it must
+an ID that no record has, which replaces the real report in the leader's single entry (`src/log/writer_connections.h`). Fixed: a compute whose record the log has refused reports no exit.
+`test_report_of_a_fenced_successor_keeps_that_of_the_predecessor` orders these steps with pauses. A loser that is fenced during its wait reports nothing, so it must
 find the exit before the fencing.

@@ -96,17 +96,28 @@ class CommandHost final : public compute::ComputeHost {
     co_return changes;
   }
 
-  void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {
-    context_.options.print_result(
-        {{"lsn", to_string(start_lsn)},
-         {"mount_point", options_.mount_point},
-         {"http_port", http_port ? Json(*http_port) : Json()}},
-        fmt::format("PostgreSQL is running on {}, from {}", options_.mount_point, start_lsn));
+  void report_ready(Lsn start_lsn, std::string connection_string,
+                    std::optional<uint16_t> http_port) override {
+    print_result({{"lsn", to_string(start_lsn)}, {"connection_string", connection_string}},
+                 fmt::format("PostgreSQL is running on {}, from {}\nConnect with: {}",
+                             options_.mount_point, start_lsn, connection_string),
+                 http_port);
+  }
+
+  void report_standby(std::optional<uint16_t> http_port) override {
+    print_result({{"lsn", nullptr}, {"connection_string", nullptr}},
+                 "The standby is waiting for its takeover", http_port);
   }
 
   [[nodiscard]] bool should_stop() const override { return is_stop_requested(); }
 
  private:
+  void print_result(Json result, const std::string& text, std::optional<uint16_t> http_port) const {
+    result["mount_point"] = options_.mount_point;
+    result["http_port"] = http_port ? Json(*http_port) : Json();
+    context_.options.print_result(result, text);
+  }
+
   Task<Result<compute::StartupState>> write_state(std::shared_ptr<SnapshotReader> reader,
                                                   Lsn read_lsn,
                                                   const postgres::DataDirectoryWriter& writer,
@@ -158,15 +169,22 @@ class ComputeCommand : public DatabaseCommand {
     arguments.add_option("--owner", "USER", owner_name_,
                          "The owner of the files, who runs PostgreSQL; needs root, for whom the "
                          "default is postgres");
-    arguments.add_option(
-        "--bin-directory", "DIR", options_.bin_directory,
-        "Has postgres of the database's major version; the default is `pg_config --bindir`");
+    arguments.add_option("--bin-directory", "DIR", options_.bin_directory,
+                         "Has postgres of the database's major version; by default `pg_config "
+                         "--bindir`, or the directory of the distribution's package");
     arguments.add_option("--local-data-mib", "N", options_.local_data_mib,
                          "Quota of unlogged and temporary data, in addition to the cache");
     arguments.require_range(1, kMaxSizeMib);
     arguments.add_duration("--store-timeout", options_.store_timeout,
                            "How long a read waits for the cluster, and how long PostgreSQL runs "
                            "without an answer from the log");
+    arguments.require_range(1, 30);
+    arguments.add_flag("--standby", options_.is_standby,
+                       "Fence no running writer: wait until it has stopped or its lease has "
+                       "expired, take over, and wait again after any failure");
+    arguments.add_option("--writer-lease", "SECONDS", writer_lease_seconds_,
+                         "How long PostgreSQL answers without an answer from the log; the default "
+                         "is 2 if the database has a standby, and otherwise --store-timeout");
     arguments.require_range(1, 30);
     arguments.add_flag("--read-only", options_.is_read_only,
                        "Run a hot standby that follows the log, and fence no writer");
@@ -191,6 +209,19 @@ class ComputeCommand : public DatabaseCommand {
       return make_error(ErrorCode::kInvalidArgument,
                         "--source-directory excludes --read-only and --replace-writer");
     }
+    if (options_.is_standby &&
+        (options_.is_read_only || options_.replaces_other_writer || options_.source_directory)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--standby excludes --read-only, --replace-writer and --source-directory");
+    }
+    if (writer_lease_seconds_) {
+      options_.writer_lease = std::chrono::seconds(*writer_lease_seconds_);
+      if (options_.is_read_only || options_.writer_lease > options_.store_timeout) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "--writer-lease excludes --read-only, and must not exceed --store-timeout");
+      }
+    }
     if (!owner_name_ && ::geteuid() == 0) owner_name_ = "postgres";
     ASSIGN_OR_RETURN(options_.owner, fuse::FileOwner::find(owner_name_));
     if (options_.owner.user_id != 0) return ClientCommand::check_usage(options);
@@ -210,6 +241,7 @@ class ComputeCommand : public DatabaseCommand {
  private:
   compute::ComputeOptions options_;
   std::optional<std::string> owner_name_;
+  std::optional<uint32_t> writer_lease_seconds_;
 };
 
 const CommandRegistration<ComputeCommand> kRegistration(

@@ -8,6 +8,7 @@
 #include "client/reply_check.h"
 #include "protocol/audit_messages.h"
 #include "protocol/log_wait_messages.h"
+#include "protocol/standby_messages.h"
 #include "runtime/retry.h"
 #include "sharding/logical_shard.h"
 #include "sharding/partition_name.h"
@@ -435,6 +436,9 @@ Task<Result<typename Request::Response>> Database::call_leader(Request request) 
   co_return co_await LeaderCall(context_, runtime_.get_time() + timeout_).run(request);
 }
 
+template Task<Result<WatchWriterRequest::Response>> Database::call_leader(WatchWriterRequest);
+template Task<Result<TakeOverRequest::Response>> Database::call_leader(TakeOverRequest);
+
 Task<Result<std::unique_ptr<Writer>>> Database::open_writer(std::optional<uint64_t> replaced_epoch,
                                                             bool is_marked) {
   const TimePoint deadline = runtime_.get_time() + timeout_;
@@ -454,9 +458,14 @@ Task<Result<std::unique_ptr<Writer>>> Database::open_writer(std::optional<uint64
                            response.writer_epoch, *replaced_epoch);
     }
   }
+  co_return make_writer(std::move(response));
+}
+
+std::unique_ptr<Writer> Database::make_writer(OpenWriterRequest::Response response) {
+  CHECK(response.is_opened);
   routes_.update_map(std::move(response.map));
-  co_return std::make_unique<Writer>(runtime_, endpoint_, routes_, response.writer_epoch,
-                                     response.cursor, timeout_);
+  return std::make_unique<Writer>(runtime_, endpoint_, routes_, response.writer_epoch,
+                                  response.cursor, timeout_);
 }
 
 Task<Result<EmptyResponse>> Database::announce_writer(uint64_t marked_epoch) {

@@ -79,6 +79,8 @@ class Database {
   // With is_marked, see OpenMarkedWriterRequest; the caller announces and closes that writer.
   Task<Result<std::unique_ptr<Writer>>> open_writer(std::optional<uint64_t> replaced_epoch = {},
                                                     bool is_marked = false);
+  // response.is_opened is true.
+  [[nodiscard]] std::unique_ptr<Writer> make_writer(OpenWriterRequest::Response response);
   // Returns false if no request of open_writer that lacks its response can have opened
   // writer_epoch.
   [[nodiscard]] bool may_have_opened(uint64_t writer_epoch) const {
@@ -104,6 +106,9 @@ class Database {
   Task<Result<std::vector<LogEntry>>> read_log(uint64_t first_index, size_t max_bytes);
   // See AwaitLogRequest.
   Task<Result<std::vector<LogEntry>>> await_log(uint64_t first_index, size_t max_bytes);
+  // For the requests of protocol/standby_messages.h.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_leader(Request request);
 
   // The route has the newest map seen. Valid until the caller next suspends.
   [[nodiscard]] const DatabaseRoute& get_route() const { return routes_.get_route(); }
@@ -128,8 +133,6 @@ class Database {
   Task<Result<Output>> read_from_shard(Request request, ReadDeadlines& deadlines);
   Task<Result<std::vector<ForkId>>> list_candidate_forks(Lsn lsn, ReadDeadlines& deadlines);
   [[nodiscard]] ReadDeadlines make_deadlines(TimePoint deadline = kNoDeadline) const;
-  template <typename Request>
-  Task<Result<typename Request::Response>> call_leader(Request request);
   template <typename T>
   Result<T> unwrap_response(Result<ReadResponse<T>> response);
   [[nodiscard]] ReadTarget make_target(const ShardInfo& shard, Lsn lsn,

@@ -4,9 +4,9 @@
 #include "compute/cache_directory.h"
 #include "compute/instance.h"
 #include "compute/metrics.h"
-#include "compute/postgres_command.h"
 #include "compute/status_server.h"
 #include "fuse/mount_point.h"
+#include "protocol/standby_messages.h"
 
 namespace pagestore::compute {
 namespace {
@@ -22,19 +22,20 @@ bool can_start_later(ErrorCode code) {
 
 Task<Status> run_instances(ComputeContext& context, const CacheDirectory& cache_directory) {
   ComputeOptions& options = context.options;
-  Backoff backoff(context.runtime, 1ms, 2s);
+  // Another standby takes over first, because it has a warm cache, and may lack this one's fault.
+  Backoff backoff(context.runtime, options.is_standby ? 5 * kWriterWatchInterval : 1ms, 2s);
   InstanceHistory history;
-  CO_ASSIGN_OR_RETURN(const std::string program, find_postgres_program(options.bin_directory));
   while (!context.host.should_stop()) {
     CO_ASSIGN_OR_RETURN(options.mount_point,
                         fuse::prepare_mount_point(options.mount_point, "cache_directory",
                                                   cache_directory.get_path()));
     const TimePoint start_time = context.runtime.get_time();
     Instance instance(context, cache_directory, history);
-    const Status status = co_await instance.run_server(make_postgres_command(program, options));
-    if (status || context.host.should_stop() || status.error().code == ErrorCode::kFenced ||
-        !history.has_served ||
-        (!instance.has_started_server() && !can_start_later(status.error().code))) {
+    const Status status = co_await instance.run_server();
+    if (status || context.host.should_stop() || !history.has_served) co_return status;
+    if (const ErrorCode code = status.error().code;
+        code == ErrorCode::kFenced ? !options.is_standby
+                                   : !instance.has_started_server() && !can_start_later(code)) {
       co_return status;
     }
     log_warning("server_replaced", {{"cause", status.error()}});

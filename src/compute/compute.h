@@ -21,7 +21,10 @@ struct ComputeOptions {
   uint64_t cache_mib = 0;
   uint64_t local_data_mib = 4096;
   Duration store_timeout = 20s;
+  // If absent, kDefaultWriterLease once the database has a standby, and store_timeout until then.
+  std::optional<Duration> writer_lease;
   bool is_read_only = false;
+  bool is_standby = false;
   bool replaces_other_writer = false;
   std::optional<std::string> source_directory;
   fuse::FileOwner owner;
@@ -79,8 +82,11 @@ class ComputeHost {
   virtual Task<Result<StartupState>> restore_standby(const postgres::DataDirectoryWriter& writer,
                                                      RecoveryStart start) = 0;
   virtual Task<Result<StartupChanges>> read_startup_changes(Lsn lsn) = 0;
-  // Is called once, when PostgreSQL first accepts connections.
-  virtual void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) = 0;
+  // One of these is called, once: when PostgreSQL first accepts connections, or when the log first
+  // answers a standby.
+  virtual void report_ready(Lsn start_lsn, std::string connection_string,
+                            std::optional<uint16_t> http_port) = 0;
+  virtual void report_standby(std::optional<uint16_t> http_port) = 0;
   [[nodiscard]] virtual bool should_stop() const = 0;
 };
 
@@ -93,7 +99,8 @@ struct ComputeContext {
 };
 
 // Replaces PostgreSQL after each failure. Succeeds after its clean shutdown. Fails if it has never
-// accepted connections, and with kFenced if another writer has replaced this compute.
+// accepted connections, and with kFenced if another writer has replaced this compute. A standby
+// waits for its next takeover instead.
 Task<Status> run_compute(ComputeContext context);
 
 }  // namespace pagestore::compute

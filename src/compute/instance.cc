@@ -27,13 +27,12 @@ Instance::Instance(const ComputeContext& context, const CacheDirectory& cache_di
       cache_directory_(cache_directory),
       history_(history) {
   const FailureHandler on_failure = std::bind_front(&Instance::record_failure, this);
-  role_ = context.options.is_read_only
-              ? make_replica_role(context, on_failure)
-              : make_primary_role(context, history.writer_epoch, on_failure);
+  role_ = context.options.is_read_only ? make_replica_role(context, on_failure)
+                                       : make_primary_role(context, history, on_failure);
 }
 
-Task<Status> Instance::run_server(std::vector<std::string> command) {
-  Status status = co_await start_and_supervise(std::move(command));
+Task<Status> Instance::run_server() {
+  Status status = co_await start_and_supervise();
   get_metrics().is_ready.Set(0);
   if (status && is_ready_) {
     if (const Status report = co_await role_->report_mismatches(*directory_); !report)
@@ -52,7 +51,7 @@ Task<Status> Instance::run_server(std::vector<std::string> command) {
   while (process_ && !process_->poll_outcome())
     co_await sleep_for(runtime_, kTransitionPollInterval);
   if (status || status.error().code == ErrorCode::kFenced || !history_.has_served ||
-      context_.host.should_stop()) {
+      context_.host.should_stop() || context_.options.is_standby) {
     co_await role_->report_server_exit();
   }
   co_return status;
@@ -71,14 +70,19 @@ Task<Result<std::optional<T>>> Instance::run_until_stop(Task<Result<T>> task) {
   co_return std::optional(std::move(value));
 }
 
-Task<Status> Instance::start_and_supervise(std::vector<std::string> command) {
+Task<Status> Instance::start_and_supervise() {
+  bool checks_configuration = false;
   if (!history_.has_served) {
-    CO_ASSIGN_OR_RETURN(const auto fences_writer,
-                        co_await run_until_stop(check_database_and_program(context_, command)));
-    if (fences_writer.value_or(false))
-      CO_RETURN_IF_ERROR(co_await check_configuration(context_, cache_directory_, command));
-    if (context_.host.should_stop()) co_return {};
+    CO_ASSIGN_OR_RETURN(const auto check,
+                        co_await run_until_stop(check_database_and_program(context_)));
+    if (!check) co_return {};
+    history_.program = check->program;
+    checks_configuration = check->fences_writer || context_.options.is_standby;
   }
+  std::vector<std::string> command = make_postgres_command(history_.program, context_.options);
+  if (checks_configuration)
+    CO_RETURN_IF_ERROR(co_await check_configuration(context_, cache_directory_, command));
+  if (context_.host.should_stop()) co_return {};
   CO_ASSIGN_OR_RETURN(CacheFiles files, co_await cache_directory_.create_files(runtime_));
   CO_ASSIGN_OR_RETURN(const auto log_end, co_await run_until_stop(role_->attach_to_log()));
   if (!log_end) co_return {};
@@ -89,8 +93,9 @@ Task<Status> Instance::start_and_supervise(std::vector<std::string> command) {
   CO_RETURN_IF_ERROR(co_await check_archive_mode(context_, command));
   update_size_limit_settings();
   for (int attempt_count = 1; status_ && !context_.host.should_stop(); ++attempt_count) {
-    CO_ASSIGN_OR_RETURN(process_, GuardedProcess::start(command, context_.options.owner,
-                                                        get_deadline(), role_->find_server_lock()));
+    CO_ASSIGN_OR_RETURN(process_,
+                        GuardedProcess::start(command, context_.options.owner, get_deadlines(),
+                                              role_->find_server_lock()));
     directory_->set_postmaster_id(process_->get_server_id());
     const Status status = co_await supervise_process(log_end->end_lsn);
     if (status || !status_ || !process_->poll_outcome() || attempt_count == kStartAttemptCount ||
@@ -124,12 +129,13 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
       co_return make_error(ErrorCode::kUnavailable, "PostgreSQL {}; its log has the cause",
                            is_ready_ ? "has crashed" : "did not start");
     }
-    if (outcome || runtime_.get_time() >= get_deadline()) {
+    if (outcome || runtime_.get_time() >= get_deadlines().termination) {
       co_return make_error(ErrorCode::kTimeout,
                            "the log has not confirmed this server within --store-timeout={} s",
                            context_.options.store_timeout / 1s);
     }
-    process_->set_deadline(get_deadline());
+    process_->set_deadlines(get_deadlines());
+    record_suspension(runtime_.get_time() >= get_deadlines().suspension);
     get_metrics().confirmation_age.Set((runtime_.get_time() - role_->get_confirmation_time()) /
                                        1.0s);
     CO_RETURN_IF_ERROR(directory_->check_state());
@@ -147,13 +153,29 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
     }
     if (is_ready_ && (update_size_limit_settings() || directory_->take_reload_request()))
       process_->send_signal(SIGHUP);
-    get_metrics().is_ready.Set(accepts_connections_ && !is_stopping ? 1 : 0);
+    get_metrics().is_ready.Set(accepts_connections_ && !is_stopping && !is_suspended_ ? 1 : 0);
     if (is_ready_ && !std::exchange(history_.has_served, true)) {
-      context_.host.report_ready(start_lsn, context_.options.http_port);
+      context_.host.report_ready(
+          start_lsn, format_connection_string(co_await directory_->read_server_status()),
+          context_.options.http_port);
     }
     if (!status_) break;
   }
   co_return status_;
+}
+
+GuardedProcess::Deadlines Instance::get_deadlines() const {
+  const TimePoint time = role_->get_confirmation_time();
+  const Duration timeout = context_.options.store_timeout;
+  return {time + role_->find_lease().value_or(timeout), time + timeout};
+}
+
+void Instance::record_suspension(bool is_suspended) {
+  if (std::exchange(is_suspended_, is_suspended) == is_suspended) return;
+  if (!is_suspended) return log_info("writer_lease_renewed");
+  log_warning("writer_lease_expired",
+              {{"effect", "PostgreSQL is suspended until the log answers"}});
+  get_metrics().lease_expirations.Increment();
 }
 
 // A smart shutdown refuses connections for as long as any session lasts. After the start, only a

@@ -6,12 +6,6 @@
 
 namespace pagestore::compute {
 
-// What an instance knows of the earlier ones of its process.
-struct InstanceHistory {
-  uint64_t writer_epoch = 0;
-  bool has_served = false;
-};
-
 class Instance {
  public:
   Instance(const ComputeContext& context, const CacheDirectory& cache_directory,
@@ -19,19 +13,19 @@ class Instance {
 
   // Succeeds after a clean shutdown, or if a stop is requested before the server starts. Leaves no
   // process and no mount.
-  Task<Status> run_server(std::vector<std::string> command);
+  Task<Status> run_server();
   [[nodiscard]] bool has_started_server() const { return process_.has_value(); }
 
  private:
-  Task<Status> start_and_supervise(std::vector<std::string> command);
+  Task<Status> start_and_supervise();
   // Cancels task and returns nullopt if a stop is requested first.
   template <typename T>
   Task<Result<std::optional<T>>> run_until_stop(Task<Result<T>> task);
   Task<Status> mount_directory(CacheFiles files, uint16_t major_version);
   Task<Status> supervise_process(Lsn start_lsn);
-  [[nodiscard]] TimePoint get_deadline() const {
-    return role_->get_confirmation_time() + context_.options.store_timeout;
-  }
+  [[nodiscard]] GuardedProcess::Deadlines get_deadlines() const;
+  // Logs each change.
+  void record_suspension(bool is_suspended);
   Task<> update_server_status();
   // Returns true after a change.
   bool update_size_limit_settings();
@@ -44,6 +38,7 @@ class Instance {
   Status status_;
   Signal state_changed_{runtime_};
   bool is_ready_ = false;  // Stays true during a shutdown.
+  bool is_suspended_ = false;
   bool accepts_connections_ = false;
   timespec status_modification_time_{};  // Of postmaster.pid.
   std::unique_ptr<Role> role_;

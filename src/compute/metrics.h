@@ -21,6 +21,10 @@ struct Metrics {
   Gauge& is_ready = get_gauge("compute_ready", "1 while PostgreSQL accepts connections");
   Counter& replacements = get_counter("compute_replacements_total",
                                       "Replacements of PostgreSQL and its mount after a failure");
+  Gauge& is_standby = get_gauge("compute_standby", "1 while the log answers a waiting standby");
+  Counter& takeovers = get_counter("compute_takeovers_total", "Takeovers of this standby");
+  Counter& lease_expirations = get_counter("compute_lease_expirations_total",
+                                           "Suspensions of PostgreSQL for lack of a writer lease");
   Gauge& confirmation_age =
       get_gauge("compute_confirmation_age_seconds",
                 "Time since the log last confirmed this compute as its writer");

@@ -1,6 +1,8 @@
 #include "compute/postgres_command.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
@@ -22,23 +24,49 @@ constexpr std::array kRequiredSettings{"fsync=on", "wal_sync_method=fdatasync",
                                        "restart_after_crash=off", "wal_init_zero=off",
                                        "wal_recycle=off"};
 
-}  // namespace
-
-Result<std::string> find_postgres_program(const std::optional<std::string>& bin_directory) {
-  ASSIGN_OR_RETURN(const std::string directory, find_postgres_bin_directory(bin_directory));
+Result<std::string> check_program(const std::string& directory, std::string_view origin,
+                                  uint16_t major_version) {
   std::string program = directory + "/postgres";
-  if (::access(program.c_str(), X_OK) == 0) return program;
-  return make_error(ErrorCode::kNotFound, "{} is {}, which has no program postgres",
-                    bin_directory ? "--bin-directory" : "`pg_config --bindir`", directory);
-}
-
-Status check_program_version(const std::string& program, uint16_t major_version) {
+  if (::access(program.c_str(), X_OK) != 0) {
+    return make_error(ErrorCode::kNotFound, "{} is {}, which has no program postgres", origin,
+                      directory);
+  }
   ASSIGN_OR_RETURN(const std::string output, run_program({program, "--version"}, {}));
-  if (output.find(fmt::format("(PostgreSQL) {}", major_version)) != std::string::npos) return {};
+  if (output.find(fmt::format("(PostgreSQL) {}", major_version)) != std::string::npos)
+    return program;
   return make_error(ErrorCode::kInvalidArgument,
                     "the database has major_version={}, but {} is \"{}\"; select the programs of "
                     "that version with --bin-directory",
                     major_version, program, output);
+}
+
+}  // namespace
+
+Result<std::string> find_postgres_program(const std::optional<std::string>& bin_directory,
+                                          uint16_t major_version) {
+  const Result<std::string> selected = find_postgres_bin_directory(bin_directory);
+  const std::string_view origin = bin_directory ? "--bin-directory" : "`pg_config --bindir`";
+  Result<std::string> program =
+      selected ? check_program(*selected, origin, major_version) : selected;
+  if (program || bin_directory) return program;
+  // The packages of Debian and Ubuntu, and the RPM packages of postgresql.org.
+  for (const std::string& directory : {fmt::format("/usr/lib/postgresql/{}/bin", major_version),
+                                       fmt::format("/usr/pgsql-{}/bin", major_version)}) {
+    if (auto packaged = check_program(directory, "the package", major_version)) return packaged;
+  }
+  return program;
+}
+
+// The socket comes first, because it needs no password.
+std::string format_connection_string(ByteSpan status_file_content) {
+  enum LineIndex : uint8_t { kPort = 3, kSocketDirectory, kListenAddress, kLineCount };
+  std::vector<std::string> lines = absl::StrSplit(std::string(to_text(status_file_content)), '\n');
+  lines.resize(kLineCount);
+  std::string host = lines[lines[kSocketDirectory].empty() ? kListenAddress : kSocketDirectory];
+  if (host == "*") host = "localhost";
+  if (host.find_first_of(" '\\") != std::string::npos)
+    host = fmt::format("'{}'", absl::StrReplaceAll(host, {{"\\", "\\\\"}, {"'", "\\'"}}));
+  return fmt::format("host={} port={}", host, lines[kPort]);
 }
 
 // Each turn of VACUUM's ring flushes the WAL, which is a replicated commit. PostgreSQL limits the

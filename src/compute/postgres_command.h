@@ -9,11 +9,13 @@
 
 namespace pagestore::compute {
 
-// Returns the path of `postgres` in find_postgres_bin_directory(bin_directory).
-Result<std::string> find_postgres_program(const std::optional<std::string>& bin_directory);
+// Returns the path of the `postgres` of major_version: in bin_directory, and without that in
+// `pg_config --bindir` or in the distribution's package.
+Result<std::string> find_postgres_program(const std::optional<std::string>& bin_directory,
+                                          uint16_t major_version);
 
-// Returns kInvalidArgument unless program is a server of major_version.
-Status check_program_version(const std::string& program, uint16_t major_version);
+// Returns libpq's parameters for the server whose postmaster.pid has status_file_content.
+[[nodiscard]] std::string format_connection_string(ByteSpan status_file_content);
 
 // Returns the defaults that any setting of the user overrides.
 [[nodiscard]] std::string format_default_settings(uint16_t major_version);

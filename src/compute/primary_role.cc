@@ -2,6 +2,8 @@
 #include "compute/mismatch_report.h"
 #include "compute/postgres_command.h"
 #include "compute/role.h"
+#include "compute/server_lock.h"
+#include "compute/standby.h"
 #include "compute/startup/listener_check.h"
 #include "compute/startup/move_in.h"
 #include "compute/unlogged_relations.h"
@@ -21,16 +23,15 @@ constexpr Duration kExitReportTimeout = 2s;
 
 class PrimaryRole final : public Role {
  public:
-  PrimaryRole(const ComputeContext& context, uint64_t& writer_epoch, FailureHandler on_failure)
-      : context_(context), writer_epoch_(writer_epoch), on_failure_(std::move(on_failure)) {}
+  PrimaryRole(const ComputeContext& context, InstanceHistory& history, FailureHandler on_failure)
+      : context_(context),
+        history_(history),
+        writer_epoch_(history.writer_epoch),
+        on_failure_(std::move(on_failure)) {}
 
   Task<Result<postgres::WalCursor>> attach_to_log() override {
     Database& database = context_.database;
-    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
-    CO_ASSIGN_OR_RETURN(
-        writer_, co_await (writer_epoch_ == 0
-                               ? open_first_writer(database, context_.options.replaces_other_writer)
-                               : reopen_writer(context_.runtime, database, writer_epoch_)));
+    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await open_writer());
     writer_epoch_ = writer_->get_epoch();
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
@@ -62,7 +63,6 @@ class PrimaryRole final : public Role {
     CO_RETURN_IF_ERROR(co_await saved_files_->adopt_stock_clients(switches_timeline));
     const TimePoint send_time = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(co_await append_startup_wal());
-    fencing_time_ = context_.runtime.get_time();
     lease_.emplace(context_.runtime, database, writer_epoch_, send_time, on_failure_);
     if (!switches_timeline) CO_RETURN_IF_ERROR(co_await read_last_checkpoint());
     // Until the switch is in the log, a successor must repeat it.
@@ -127,11 +127,15 @@ class PrimaryRole final : public Role {
   Task<Result<std::vector<std::string>>> prepare_server() override {
     // The previous record stays until then, so a successor of this compute waits for that server.
     if (co_await wait_for_predecessor()) {
-      const auto record = ServerRecord::make_local(context_.runtime.get_random() | 1,
-                                                   context_.options.store_timeout);
-      CO_ASSIGN_OR_RETURN(server_lock_, record.acquire_lock());
+      const ServerRecord record =
+          make_local_record(context_.runtime.get_random() | 1, select_lease());
+      CO_ASSIGN_OR_RETURN(server_lock_, acquire_server_lock(record));
       server_ = record;
-      CO_RETURN_IF_ERROR(co_await saved_files_->save_server_record(record));
+      const Status status = co_await saved_files_->save_server_record(record);
+      // The report of its exit would displace that of the server which the log's record describes.
+      if (!status && status.error().code == ErrorCode::kFenced) server_.reset();
+      CO_RETURN_IF_ERROR(status);
+      saved_lease_ = record.lease;
     }
     co_return std::vector<std::string>();
   }
@@ -176,7 +180,7 @@ class PrimaryRole final : public Role {
   Task<> report_server_exit() override {
     server_lock_ = Descriptor(-1);
     // A process of the server can outlive a watchdog that was killed.
-    if (!server_ || !server_->acquire_lock()) co_return;
+    if (!server_ || !acquire_server_lock(*server_)) co_return;
     std::optional<Status> status;
     Signal finished(context_.runtime);
     TaskGroup tasks;
@@ -192,9 +196,13 @@ class PrimaryRole final : public Role {
     return std::max(lease_->get_confirmation_time(), appender_->get_confirmation_time());
   }
 
+  [[nodiscard]] std::optional<Duration> find_lease() const override { return server_->lease; }
   [[nodiscard]] bool exceeds_size_limit() const override { return lease_->exceeds_size_limit(); }
 
   Task<Status> check_server(MountedDirectory& directory) override {
+    // The watchdog gets a shorter lease before this call, and the log only afterwards.
+    if (std::exchange(saved_lease_, server_->lease) != server_->lease) tasks_.spawn(save_lease());
+    server_->lease = std::min(server_->lease, select_lease());
     if (port_marker_.is_open()) co_return {};
     if (const std::optional<uint16_t> port = co_await directory.find_server_port()) {
       port_marker_ = mark_port(context_.database.get_route().database_id,
@@ -204,6 +212,39 @@ class PrimaryRole final : public Role {
   }
 
  private:
+  // Sets writer_, and returns the position of the log before that.
+  Task<Result<WalPosition>> open_writer() {
+    Database& database = context_.database;
+    if (context_.options.is_standby) {
+      CO_ASSIGN_OR_RETURN(Takeover takeover, co_await wait_for_takeover(context_, [this] {
+                            if (!std::exchange(history_.has_served, true))
+                              context_.host.report_standby(context_.options.http_port);
+                          }));
+      writer_ = std::move(takeover.writer);
+      co_return takeover.position;
+    }
+    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
+    CO_ASSIGN_OR_RETURN(
+        writer_, co_await (writer_epoch_ == 0
+                               ? open_first_writer(database, context_.options.replaces_other_writer)
+                               : reopen_writer(context_.runtime, database, writer_epoch_)));
+    co_return position;
+  }
+
+  [[nodiscard]] Duration select_lease() const {
+    const ComputeOptions& options = context_.options;
+    const bool has_standby = options.is_standby || lease_->has_standby();
+    return std::min(
+        options.store_timeout,
+        options.writer_lease.value_or(has_standby ? kDefaultWriterLease : Duration::max()));
+  }
+
+  Task<> save_lease() {
+    const Status status = co_await saved_files_->save_server_record(server_);
+    if (!status) co_return on_failure_(status.error());
+    log_info("writer_lease_shortened", {{"lease_ms", server_->lease / 1ms}});
+  }
+
   // Also sets has_saved_stop_ and backup_start_lsn_.
   Task<Result<postgres::Checkpoint>> read_last_checkpoint() {
     CO_ASSIGN_OR_RETURN(const auto control, co_await context_.host.read_control(appended_lsn_));
@@ -213,7 +254,7 @@ class PrimaryRole final : public Role {
   }
 
   [[nodiscard]] std::optional<std::string_view> find_proof_of_exit(Duration elapsed) const {
-    if (previous_server_->has_exited_locally()) return "local_exit";
+    if (has_exited_locally(*previous_server_)) return "local_exit";
     if (lease_->get_exited_server_id() == previous_server_->server_id) return "reported_exit";
     if (elapsed >= previous_server_->get_max_stale_duration()) return "timeout";
     return std::nullopt;
@@ -225,18 +266,16 @@ class PrimaryRole final : public Role {
     const TimePoint start_time = scheduler.get_time();
     for (bool is_logged = false; !context_.host.should_stop() && !lease_->is_fenced();
          co_await sleep_for(scheduler, kPredecessorPollInterval)) {
-      const Duration elapsed = scheduler.get_time() - fencing_time_;
+      const Duration elapsed = scheduler.get_time() - lease_->get_fencing_time();
       if (const auto proof = previous_server_ ? find_proof_of_exit(elapsed) : std::nullopt) {
         log_info("predecessor_ended", {{"proof", *proof}});
         previous_server_.reset();
       }
-      // A compute of release 0.3.0 saves no record.
-      if (!previous_server_ &&
-          (!lease_->has_predecessor() || elapsed >= context_.options.store_timeout)) {
+      if (!previous_server_) {
+        lease_->record_end_of_predecessor();
         co_return true;
       }
-      if (previous_server_ && scheduler.get_time() - start_time > 1s &&
-          !std::exchange(is_logged, true)) {
+      if (scheduler.get_time() - start_time > 1s && !std::exchange(is_logged, true)) {
         log_info("waiting_for_predecessor",
                  {{"remaining_ms", (previous_server_->get_max_stale_duration() - elapsed) / 1ms}});
       }
@@ -287,6 +326,7 @@ class PrimaryRole final : public Role {
   }
 
   const ComputeContext& context_;
+  InstanceHistory& history_;
   uint64_t& writer_epoch_;
   const FailureHandler on_failure_;
   std::unique_ptr<Writer> writer_;
@@ -295,21 +335,22 @@ class PrimaryRole final : public Role {
   Lsn backup_start_lsn_;
   bool has_saved_stop_ = false;                             // Before this start.
   std::optional<postgres::Checkpoint> startup_checkpoint_;  // Once it is in the log.
-  TimePoint fencing_time_;  // No earlier compute is confirmed for a request that it sends later.
   std::optional<ServerRecord> previous_server_;
   std::optional<ServerRecord> server_;
+  Duration saved_lease_{};
   Descriptor server_lock_{-1};
   std::optional<WriterLease> lease_;
   std::optional<SavedFiles> saved_files_;
   std::optional<WalAppender> appender_;
   Descriptor port_marker_{-1};
+  TaskGroup tasks_;
 };
 
 }  // namespace
 
-std::unique_ptr<Role> make_primary_role(const ComputeContext& context, uint64_t& writer_epoch,
+std::unique_ptr<Role> make_primary_role(const ComputeContext& context, InstanceHistory& history,
                                         FailureHandler on_failure) {
-  return std::make_unique<PrimaryRole>(context, writer_epoch, std::move(on_failure));
+  return std::make_unique<PrimaryRole>(context, history, std::move(on_failure));
 }
 
 }  // namespace pagestore::compute

@@ -8,6 +8,13 @@ namespace pagestore::compute {
 
 using FailureHandler = std::function<void(const Error&)>;
 
+// What an instance knows of the earlier ones of its process.
+struct InstanceHistory {
+  std::string program;        // Empty until the first instance has checked it.
+  uint64_t writer_epoch = 0;  // 0 before the first primary.
+  bool has_served = false;    // Or has been a standby.
+};
+
 class Role {
  public:
   virtual ~Role() = default;
@@ -24,6 +31,9 @@ class Role {
 
   // Returns when the last request was sent whose answer allows the server to run.
   [[nodiscard]] virtual TimePoint get_confirmation_time() const = 0;
+  // Returns for how long after that time the server may answer queries, unless only
+  // ComputeOptions::store_timeout limits it.
+  [[nodiscard]] virtual std::optional<Duration> find_lease() const { return std::nullopt; }
   [[nodiscard]] virtual bool exceeds_size_limit() const { return false; }
   // Is called every few milliseconds. A failure replaces the server.
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
@@ -34,13 +44,13 @@ class Role {
   // Saves what PostgreSQL keeps without WAL, unless the server has crashed. Is called once the
   // server has exited, or with a null directory if none has started.
   virtual Task<Status> save_stop(MountedDirectory* /*directory*/) { co_return {}; }
-  // Tells a successor that the server has exited. Is called only if this process exits too.
+  // Tells a successor that the server has exited. Is not called if this process starts another
+  // one at once.
   virtual Task<> report_server_exit() { co_return; }
 };
 
-// writer_epoch is 0 or that of the previous server of this process, and receives the new one.
 [[nodiscard]] std::unique_ptr<Role> make_primary_role(const ComputeContext& context,
-                                                      uint64_t& writer_epoch,
+                                                      InstanceHistory& history,
                                                       FailureHandler on_failure);
 [[nodiscard]] std::unique_ptr<Role> make_replica_role(const ComputeContext& context,
                                                       FailureHandler on_failure);

@@ -50,7 +50,6 @@ WriterLease::WriterLease(Scheduler& scheduler, Database& database, uint64_t epoc
   tasks_.spawn(announce_periodically());
 }
 
-// Continues after the fencing, so that the successor waits until the server has exited.
 Task<> WriterLease::announce_periodically() {
   constexpr Duration kPredecessorPollInterval = 10ms;
   while (true) {
@@ -63,13 +62,13 @@ Task<> WriterLease::announce_periodically() {
     } else if (response) {
       confirmation_time_ = send_time;
       exceeds_size_limit_ = response->exceeds_size_limit;
+      has_standby_ = *response->has_standby;
+      const Duration silence = static_cast<int64_t>(*response->predecessor_silence_ms) * 1ms;
+      fencing_time_ = std::min(fencing_time_, scheduler_.get_time() - silence);
     }
-    if (response) {
-      has_predecessor_ &= response->has_predecessor;
-      exited_server_id_ = *response->exited_server_id;
-    }
-    co_await sleep_for(scheduler_,
-                       has_predecessor_ ? kPredecessorPollInterval : kWriterAnnouncementInterval);
+    if (response) exited_server_id_ = *response->exited_server_id;
+    co_await sleep_for(
+        scheduler_, awaits_predecessor_ ? kPredecessorPollInterval : kWriterAnnouncementInterval);
   }
 }
 

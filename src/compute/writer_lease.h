@@ -23,8 +23,12 @@ class WriterLease {
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
   [[nodiscard]] bool exceeds_size_limit() const { return exceeds_size_limit_; }
   [[nodiscard]] bool is_fenced() const { return is_fenced_; }
+  // No earlier writer has been confirmed for a request that it has sent after this time.
+  [[nodiscard]] TimePoint get_fencing_time() const { return fencing_time_; }
+  // Until this call, the announcements are frequent, to get the predecessor's report.
+  void record_end_of_predecessor() { awaits_predecessor_ = false; }
   // These two are from the last AnnounceComputeRequest::Response.
-  [[nodiscard]] bool has_predecessor() const { return has_predecessor_; }
+  [[nodiscard]] bool has_standby() const { return has_standby_; }
   [[nodiscard]] uint64_t get_exited_server_id() const { return exited_server_id_; }
 
  private:
@@ -35,7 +39,9 @@ class WriterLease {
   const uint64_t epoch_;
   TimePoint confirmation_time_;
   const std::function<void(const Error&)> on_fenced_;
-  bool has_predecessor_ = true;
+  TimePoint fencing_time_ = scheduler_.get_time();
+  bool awaits_predecessor_ = true;
+  bool has_standby_ = false;
   bool exceeds_size_limit_ = false;
   bool is_fenced_ = false;
   uint64_t exited_server_id_ = 0;

@@ -65,7 +65,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<GetComputeFilesRequest, SaveComputeFilesRequest>();
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
     register_writer_handlers<OpenMarkedWriterRequest, AnnounceMarkedWriterRequest>();
-    register_handlers<CloseMarkedWriterRequest>();
+    register_handlers<CloseMarkedWriterRequest, WatchWriterRequest, TakeOverRequest>();
     environment_.on_log_left = [this](DatabaseId database_id) {
       archive_verifier_.remove_log(database_id);
       eraser_.request_erasure();
@@ -355,7 +355,11 @@ class LogWorkerImpl final : public LogWorker {
 
   Task<Result<AnnounceComputeRequest::Response>> handle(AnnounceComputeRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    leader->record_writer_request(request.writer_epoch);
     CO_ASSIGN_OR_RETURN(const WalPosition position, co_await leader->get_wal_position());
+    // The writer sends no other announcement while this one waits for a majority.
+    leader->record_writer_request(request.writer_epoch);
+    const WriterContacts& contacts = leader->get_writer_contacts();
     const TimePoint now = environment_.runtime.get_time();
     const ReplicaPtr replica = table_.find_member_replica(request.database_id);
     co_return AnnounceComputeRequest::Response{
@@ -363,7 +367,22 @@ class LogWorkerImpl final : public LogWorker {
         writer_connections_.has_other_writer(request.database_id, now),
         writer_connections_.has_predecessor(request, now),
         replica && replica->find_route()->exceeds_size_limit,
-        {writer_connections_.get_exited_server_id(request.database_id)}};
+        {writer_connections_.get_exited_server_id(request.database_id)},
+        {contacts.has_standby(now)},
+        {static_cast<uint64_t>(contacts.get_predecessor_silence(request.writer_epoch, now) / 1ms)}};
+  }
+
+  Task<Result<WatchWriterRequest::Response>> handle(WatchWriterRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    CO_ASSIGN_OR_RETURN(auto response, co_await leader->watch_vacancy());
+    response.is_vacant &=
+        !writer_connections_.has_other_writer(request.database_id, environment_.runtime.get_time());
+    co_return response;
+  }
+
+  Task<Result<OpenWriterRequest::Response>> handle(TakeOverRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->open_writer(request.replaced_epoch, nullptr, /*needs_vacancy=*/true);
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {

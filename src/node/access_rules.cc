@@ -32,6 +32,7 @@
 #include "protocol/route_copy_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/standby_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/stream_messages.h"
 #include "protocol/traffic_messages.h"
@@ -133,6 +134,7 @@ AccessRules create_rules() {
   add_rules<AwaitLogRequest>(rules, {kRead});
   add_rules<ListRecordCursorsRequest>(rules, {kRead, kWrite});
   add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
+  add_rules<WatchWriterRequest, TakeOverRequest>(rules, {kWrite});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
   add_rules<RecordSourceRequest>(rules, {kWrite});

@@ -78,6 +78,9 @@ struct AnnounceComputeRequest {
     bool has_predecessor = false;         // A compute with a lower writer epoch; any for epoch 0.
     bool exceeds_size_limit = false;      // As in the leader's route.
     Since<8, uint64_t> exited_server_id;  // The last that a request has reported, or 0.
+    Since<9, bool> has_standby;           // One has sent a WatchWriterRequest recently.
+    // For at least this long, no request has arrived that confirms a writer with a lower epoch.
+    Since<9, uint64_t> predecessor_silence_ms;
   };
 
   DatabaseId database_id = DatabaseId::kNone;

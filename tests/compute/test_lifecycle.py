@@ -243,3 +243,17 @@ def test_health_and_documented_metrics(create_database, start_compute):
         assert re.search(rf"^pagestore_compute_{name}_seconds_count [1-9]", text, re.MULTILINE)
     alerts = (REPOSITORY_DIRECTORY / "deploy/alerts.yml").read_text()
     assert [name for name in re.findall(r"pagestore_compute_\w+", alerts) if name not in text] == []
+
+
+@pytest.mark.skipif(
+    not postgres.BIN_DIRECTORY.is_relative_to("/usr/lib/postgresql"), reason="needs a package"
+)
+def test_packaged_programs_of_the_database_version_are_found(
+    create_database, start_compute, scratch_directory, monkeypatch
+):
+    create_database()
+    for name, output in [("pg_config", scratch_directory), ("postgres", "postgres (PostgreSQL) 9")]:
+        (scratch_directory / name).write_text(f"#!/bin/sh\necho '{output}'\n")
+        (scratch_directory / name).chmod(0o755)
+    monkeypatch.setattr(postgres, "BIN_DIRECTORY", scratch_directory)
+    assert start_compute().run_sql("select 1") == [(1,)]

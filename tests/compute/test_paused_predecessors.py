@@ -66,7 +66,6 @@ def test_resumed_machine_answers_no_query_from_before_its_successor(create_datab
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
-@open_bug("bug-compute-answers-after-its-successor")
 def test_report_of_a_fenced_successor_keeps_that_of_the_predecessor(
     create_database, start_compute, start_remote_compute, scratch_directory
 ):
@@ -95,4 +94,4 @@ def test_report_of_a_fenced_successor_keeps_that_of_the_predecessor(
             loser.close()
             assert isinstance(loser_start.exception(), RuntimeError)
         [proof] = read_wait_outcome(winner_start.result())
-        check_promise(proof == "reported_exit", f"the wait has ended with proof={proof}")
+        assert proof == "reported_exit"

@@ -66,6 +66,7 @@ class Compute:
         self.conninfo = f"host={directory} port=5432 user=postgres"
         self.process: subprocess.Popen[bytes] | None = None
         self.http_url = ""
+        self.result: dict[str, Any] = {}
 
     def __enter__(self) -> "Compute":
         return self
@@ -84,7 +85,7 @@ class Compute:
         settings: postgres.Settings | None = None,
         group_id: int | None = None,
     ) -> None:
-        """Returns when the server accepts connections, or raises RuntimeError with the log."""
+        """Returns when the server is ready or stands by, or raises RuntimeError with the log."""
         command = [str(self.cluster.program), "--json", "compute", self.database_name, *options]
         command += [f"--cache-directory={self.cache_directory}", f"--cache-mib={cache_mib}"]
         command += [f"--mount-point={self.mount_point}", "--http-port=0"]
@@ -103,7 +104,8 @@ class Compute:
         output = os.read(process.stdout.fileno(), 65536)
         if not output or "error" in json.loads(output):
             raise RuntimeError(f"exit status {self.wait_for_exit()}: {self.read_log()}")
-        self.http_url = f"http://127.0.0.1:{json.loads(output)['http_port']}"
+        self.result = json.loads(output)
+        self.http_url = f"http://127.0.0.1:{self.result['http_port']}"
 
     def is_running(self) -> bool:
         process = self.process

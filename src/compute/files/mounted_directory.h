@@ -35,6 +35,7 @@ class MountedDirectory {
   // Returns true if postmaster.pid states that the server accepts connections.
   Task<bool> is_server_ready();
   Task<std::optional<uint16_t>> find_server_port();
+  Task<Buffer> read_server_status() { return read_file_block("postmaster.pid"); }
   Task<Buffer> read_control_file() {
     return read_file_block(std::string(postgres::kControlFilePath));
   }

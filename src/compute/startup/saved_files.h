@@ -6,8 +6,8 @@
 #include "compute/files/file_tree.h"
 #include "compute/files/local_file.h"
 #include "compute/incomplete_record.h"
-#include "compute/server_record.h"
 #include "compute/startup/slot_owner.h"
+#include "protocol/server_record.h"
 
 namespace pagestore::compute {
 

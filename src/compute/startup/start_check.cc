@@ -58,12 +58,9 @@ Status check_source_configuration(const std::filesystem::path& config_file,
 
 }  // namespace
 
-Task<Result<bool>> check_database_and_program(const ComputeContext& context,
-                                              std::vector<std::string> command) {
+Task<Result<CheckedStart>> check_database_and_program(const ComputeContext& context) {
   Database& database = context.database;
   const fuse::FileOwner& owner = context.options.owner;
-  command.insert(command.end(), {"-c", "config_file=/dev/null"});
-  CO_ASSIGN_OR_RETURN(const ChildProcess option_check, start_setting_query(command, "port", owner));
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
   if (position.cursor.end_lsn == Lsn{} || position.pending_backup) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -71,18 +68,23 @@ Task<Result<bool>> check_database_and_program(const ComputeContext& context,
                          "--initdb, or import a base backup and append its WAL",
                          database.get_route().name);
   }
+  CO_ASSIGN_OR_RETURN(
+      const std::string program,
+      find_postgres_program(context.options.bin_directory, position.cursor.major_version));
+  std::vector<std::string> command = make_postgres_command(program, context.options);
+  command.insert(command.end(), {"-c", "config_file=/dev/null"});
+  CO_ASSIGN_OR_RETURN(const ChildProcess option_check, start_setting_query(command, "port", owner));
   CO_RETURN_IF_ERROR(co_await context.host.read_control(position.cursor.end_lsn));
-  CO_RETURN_IF_ERROR(check_program_version(command.front(), position.cursor.major_version));
   CO_RETURN_IF_ERROR(read_setting(option_check, owner));
-  if (context.options.is_read_only) co_return false;
+  if (context.options.is_read_only) co_return CheckedStart{program, false};
   CO_ASSIGN_OR_RETURN(const auto writers, co_await database.announce_compute(0));
   // open_first_writer refuses a connected follower.
-  if (writers.has_other_writer) co_return true;
+  if (writers.has_other_writer) co_return CheckedStart{program, true};
   CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
   if (get_move_in(context, files, position, position.cursor) != MoveIn::kPending)
-    co_return writers.has_predecessor;
+    co_return CheckedStart{program, writers.has_predecessor};
   CO_RETURN_IF_ERROR(co_await check_source_directory(context, position.cursor));
-  co_return true;
+  co_return CheckedStart{program, true};
 }
 
 Task<Status> check_configuration(const ComputeContext& context,

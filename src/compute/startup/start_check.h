@@ -7,10 +7,14 @@
 
 namespace pagestore::compute {
 
-// Checks the database, the program and the syntax of its options. Returns true if a start would
-// fence a running writer or replace a source, and so needs check_configuration. Can be cancelled.
-Task<Result<bool>> check_database_and_program(const ComputeContext& context,
-                                              std::vector<std::string> command);
+struct CheckedStart {
+  std::string program;  // The path of postgres.
+  // The start would fence a running writer or replace a source, and so needs check_configuration.
+  bool fences_writer = false;
+};
+
+// Checks the database, the program and the syntax of its options. Can be cancelled.
+Task<Result<CheckedStart>> check_database_and_program(const ComputeContext& context);
 
 // Mounts the newest state without a writer, lets PostgreSQL evaluate its whole configuration there,
 // and checks the addresses of the server.

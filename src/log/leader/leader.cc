@@ -94,6 +94,7 @@ Task<> Leader::become_leader([[maybe_unused]] std::shared_ptr<Leader> self) {
     stop();
     co_return;
   }
+  writer_contacts_.record_election(environment_.runtime.get_time());
   if (archive_tail && replica_->get_last_index() == 0) start_archived_log(*archive_tail, *voters);
   const bool omits_own_entry = is_defect_enabled(environment_.defects.commits_without_own_epoch) &&
                                replica_->get_last_state().map;

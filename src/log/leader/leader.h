@@ -7,12 +7,14 @@
 #include "log/leader/append_admission.h"
 #include "log/leader/append_preparation.h"
 #include "log/leader/commit_tracker.h"
+#include "log/leader/writer_contacts.h"
 #include "log/replication/election.h"
 #include "log/replication/follower_stream.h"
 #include "protocol/branch_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/latency_messages.h"
 #include "protocol/node_messages.h"
+#include "protocol/standby_messages.h"
 #include "runtime/position_waiters.h"
 
 namespace pagestore {
@@ -46,10 +48,19 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // leader_activity.cc
   [[nodiscard]] WriterActivity get_writer_activity() const;
 
+  // leader_standbys.cc
+  // Is called at the arrival of each request whose answer can confirm that writer.
+  void record_writer_request(uint64_t writer_epoch);
+  [[nodiscard]] WriterContacts& get_writer_contacts() { return writer_contacts_; }
+  Task<Result<WatchWriterRequest::Response>> watch_vacancy();
+  [[nodiscard]] bool is_vacant() const;
+
   // leader_requests.cc
-  // Without replaced_epoch, it replaces any writer. With channel, see OpenMarkedWriterRequest.
+  // Without replaced_epoch, it replaces any writer. With channel, see OpenMarkedWriterRequest. With
+  // needs_vacancy, see TakeOverRequest.
   Task<Result<OpenWriterRequest::Response>> open_writer(std::optional<uint64_t> replaced_epoch,
-                                                        RpcChannelPtr channel = nullptr);
+                                                        RpcChannelPtr channel = nullptr,
+                                                        bool needs_vacancy = false);
   // With part, the content is a WalChunk as in AppendPartRequest.
   Task<Result<AppendRequest::Response>> append(AppendRequest request,
                                                std::optional<ChunkPart> part = std::nullopt,
@@ -238,6 +249,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // Of the open channels of watch_writer. Absent before its first call.
   std::optional<std::set<const RpcChannel*>> writer_channels_;
   int presence_task_count_ = 0;
+  WriterContacts writer_contacts_;
   // The open channels of watch_marked_writer, each with its highest writer epoch.
   std::map<const RpcChannel*, uint64_t> marked_epochs_by_channel_;
   uint64_t watched_writer_epoch_ = 0;  // The highest of watch_marked_writer.

@@ -9,10 +9,12 @@ namespace {
 constexpr std::string_view kWriterMarkerPath = "pg_wal/connected_writer";
 constexpr Duration kSilentWriterTimeout = 3600s;
 
-bool has_writer_marker(const LogState& state) {
-  return state.compute_files && std::ranges::count(state.compute_files->files, kWriterMarkerPath,
-                                                   &ComputeFiles::File::path) != 0;
+bool has_file(const LogState& state, std::string_view path) {
+  return state.compute_files &&
+         std::ranges::count(state.compute_files->files, path, &ComputeFiles::File::path) != 0;
 }
+
+bool has_writer_marker(const LogState& state) { return has_file(state, kWriterMarkerPath); }
 
 ComputeFiles set_writer_marker(ComputeFiles files, bool is_connected) {
   std::erase_if(files.files, [](const auto& file) { return file.path == kWriterMarkerPath; });
@@ -45,6 +47,10 @@ Task<Result<EmptyResponse>> Leader::save_compute_files(SaveComputeFilesRequest r
         (!state.compute_files || request.files.version > state.compute_files->version)) {
       state.compute_files = std::make_shared<const ComputeFiles>(
           set_writer_marker(std::move(request.files), has_writer_marker(state)));
+      if (has_file(replica_->get_last_state(), compute::kServerRecordPath) &&
+          !has_file(state, compute::kServerRecordPath)) {
+        writer_contacts_.record_release(writer_epoch);
+      }
       propose(state, MembershipEntry{get_voters()});
     }
   }

@@ -113,7 +113,7 @@ Status Leader::check_log_is_open() const {
 }
 
 Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
-    std::optional<uint64_t> replaced_epoch, RpcChannelPtr channel) {
+    std::optional<uint64_t> replaced_epoch, RpcChannelPtr channel, bool needs_vacancy) {
   while (is_test_hook_active("hold.log.open_writer"))
     co_await sleep_for(environment_.runtime, 10ms);
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
@@ -124,13 +124,15 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer(
     CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_control_permit());
     CO_RETURN_IF_ERROR(check_log_is_open());
     state = replica_->get_last_state();
-    is_opened = !replaced_epoch || *replaced_epoch == state.tail.writer_epoch;
+    is_opened = (!replaced_epoch || *replaced_epoch == state.tail.writer_epoch) &&
+                (!needs_vacancy || is_vacant());
     if (is_opened) {
       state = make_next_state();
       ++state.tail.writer_epoch;
       state.tail.sequence = 0;
       set_open_writer_mark(state, channel != nullptr);
       propose(state, WriterEntry{state.tail.writer_epoch});
+      record_writer_request(state.tail.writer_epoch);
       admission_.release_waiting_appends();
       if (channel) watch_marked_writer(state.tail.writer_epoch, channel);
     }
@@ -148,6 +150,7 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
                                                     environment_.runtime);
   const LatencyMeter::Observer database_observer(commit_latencies_);
   trace_event(TraceEvent::kAppendReceived, request.entry.sequence);
+  record_writer_request(request.entry.writer_epoch);
   const size_t byte_count = count_content_bytes(request.entry.content);
   if (byte_count > kMaxAppendBytes) {
     co_return make_error(ErrorCode::kInvalidArgument,
