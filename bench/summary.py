@@ -33,7 +33,11 @@ def format_p99s(parent: JsonObject, *histogram_names: str) -> str:
 
 
 def format_server_usage(report: JsonObject, key: str) -> str:
-    return "+".join(str(round(report["roles"][role][key], 2)) for role in SERVER_ROLES)
+    """A report has the usage of servers only if they ran on the generator's machine."""
+    roles = report["roles"]
+    return "+".join(
+        str(round(roles[role][key], 2)) if role in roles else "-" for role in SERVER_ROLES
+    )
 
 
 def format_event(event: JsonObject) -> str:
