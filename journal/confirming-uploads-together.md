@@ -84,6 +84,6 @@ Of the remaining $0.0019, about two thirds are publications: a layer, a manifest
 
 ## What is left
 
-- A publication as one object, and a flush by a shard's own bytes. Until then the price grows with the number of shards, and a busy neighbor still makes slow shards flush.
+- Publications and flushes: see [the next step](requests-follow-bytes.md).
 - Each round reads etcd's markers twice. The wait for another worker's claim now grows with the store's latency; its effect on the number of markers was not measured.
 - Uploads of different databases share a marker, but not a receipt.

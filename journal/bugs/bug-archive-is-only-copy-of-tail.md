@@ -71,3 +71,7 @@ At most one more flush for each shard and cycle of the journal. A shard whose lo
 
 Each publication takes one more PUT, after that of its manifest, and later a DELETE. Two tests that count objects and requests,
 `IdleShardPublishesOnlyItsPosition` and `HourAtThreeKilobytesPerSecondCostsFewRequests`, now count the copies separately.
+
+## Later change
+
+The read-back before each trim has since replaced the pins and the flushes of open shards ([why, and at what cost](../requests-follow-bytes.md#a-tail-that-leaves-the-journals)).

@@ -25,10 +25,6 @@ class LogSource {
   // the worker has no such replica yet. Valid until the caller returns to the event loop.
   [[nodiscard]] virtual const LogStatus* find_status(DatabaseId database_id) = 0;
 
-  // Returns true if the route names this replica as the leader, so that the shards report to it.
-  // find_status must not be nullptr.
-  [[nodiscard]] virtual bool is_appointed(DatabaseId /*database_id*/) { return false; }
-
   // Returns what the leader has last told this replica.
   [[nodiscard]] virtual LogDelegation get_delegation(DatabaseId /*database_id*/) { return {}; }
 
@@ -78,10 +74,8 @@ class LogObserver {
   // If this returns false, on_commit gets no entries, which saves their verification and decoding.
   [[nodiscard]] virtual bool needs_entries(DatabaseId /*database_id*/) { return true; }
 
-  // The journal is about to drop the archived entries up to index. Returns the last of them that
-  // no consumer may need; the journal keeps the later ones if they are few. A leader also calls
-  // this a quarter of its journal earlier, so that the consumers can flush in time.
-  virtual uint64_t prepare_trim(DatabaseId /*database_id*/, uint64_t index) { return index; }
+  // LogSource::get_trimmed_index has advanced.
+  virtual void on_trim(DatabaseId /*database_id*/) {}
 
   // The worker no longer has a replica of this log.
   virtual void on_remove(DatabaseId database_id) = 0;

@@ -92,10 +92,6 @@ class LogWorkerImpl final : public LogWorker {
     return replica ? replica->find_status() : nullptr;
   }
 
-  bool is_appointed(DatabaseId database_id) override {
-    return is_route_leader(*table_.find_member_replica(database_id));
-  }
-
   LogDelegation get_delegation(DatabaseId database_id) override {
     const ReplicaPtr replica = table_.find_member_replica(database_id);
     return replica ? replica->get_delegation() : LogDelegation{};

@@ -204,7 +204,9 @@ Task<Result<bool>> GuardedObjectStore::await_covering_marker() {
   }
   // In the order of advance_store_marker, which detects any single replacement of the store.
   const std::string& identity_name = options_.identity_name;
-  Status status = co_await check_worker_marker(object_store_, identity_name, own_marker);
+  // own_marker may have been removed meanwhile, and the lookup of a missing one takes listings.
+  Status status =
+      co_await check_worker_marker(object_store_, identity_name, own_series_.get_last_marker());
   if (status) status = co_await check_required_markers(object_store_, identity_name, markers);
   if (!status) {
     std::ignore = co_await verification_.request_execution();  // Records a missing own marker.

@@ -143,7 +143,7 @@ void StreamServer::on_unretained_append(DatabaseId database_id, const LogEntry& 
 }
 
 void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) {
-  watches_.on_commit(database_id);
+  watches_.check_tails(database_id);
   DatabaseStreams* streams = find_streams(database_id);
   if (streams == nullptr) return;
   streams->on_commit(entries);

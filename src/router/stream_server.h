@@ -21,9 +21,7 @@ class StreamServer : public LogObserver {
   void on_append(DatabaseId database_id, const LogEntryPtr& entry) override;
   void on_unretained_append(DatabaseId database_id, const LogEntry& entry) override;
   void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) override;
-  uint64_t prepare_trim(DatabaseId database_id, uint64_t index) override {
-    return watches_.prepare_trim(database_id, index);
-  }
+  void on_trim(DatabaseId database_id) override { watches_.check_tails(database_id); }
   bool needs_entries(DatabaseId database_id) override;
   void on_remove(DatabaseId database_id) override;
 
@@ -48,7 +46,7 @@ class StreamServer : public LogObserver {
   absl::btree_map<DatabaseId, std::unique_ptr<DatabaseStreams>> databases_;
   absl::btree_map<uint64_t, absl::btree_set<DatabaseId>> database_ids_by_channel_;
   absl::btree_set<DatabaseId> active_database_ids_;  // Those that may have a live cursor.
-  LogWatches watches_{scheduler_, source_, options_.tail_limits};
+  LogWatches watches_{source_, options_.tail_limits};
   TaskGroup release_task_;
   TaskGroup tasks_;
 };

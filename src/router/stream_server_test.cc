@@ -25,7 +25,7 @@ class MemoryLog : public LogSource {
  public:
   const LogStatus* find_status(DatabaseId /*database_id*/) override { return &status; }
 
-  bool is_appointed(DatabaseId /*database_id*/) override { return is_route_leader; }
+  uint64_t get_trimmed_index(DatabaseId /*database_id*/) override { return trimmed_index; }
 
   uint64_t count_journal_bytes(DatabaseId /*database_id*/, uint64_t /*after_index*/) override {
     return journal_bytes;
@@ -65,7 +65,7 @@ class MemoryLog : public LogSource {
   std::set<ShardId> reporting_shard_ids;
   uint64_t journal_bytes = 0;
   size_t read_count = 0;
-  bool is_route_leader = false;
+  uint64_t trimmed_index = 0;
 };
 
 class StreamServerTest : public testing::Test {
@@ -470,47 +470,20 @@ TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailBecomesLong) {
   EXPECT_EQ(watch(get_position(10)), TailLength::kLong);
 }
 
-class TailReportTest : public StreamServerTest {
- protected:
-  TailLength report_tail(uint32_t shard_number, uint64_t index) {
-    const WatchLogsRequest request{{{kDatabaseId, ShardId{shard_number}, get_position(index)}}};
-    return simulator.run_task(channel->call(request, 1s))->front();
-  }
-};
-
-TEST_F(TailReportTest, LeaderKeepsShortTailUntilEveryShardHasReported) {
-  commit_wal(40, 10ms);
-  log.is_route_leader = true;
-  for (const uint32_t shard_number : {1, 2, 3, 4}) {
-    EXPECT_EQ(server.prepare_trim(kDatabaseId, 40), 40 - TailLimits().max_entry_count);
-    EXPECT_EQ(report_tail(shard_number, 40), TailLength::kShort);
-  }
-  EXPECT_EQ(server.prepare_trim(kDatabaseId, 40), 40);
-}
-
-TEST_F(TailReportTest, ExpiryOfLongTailCausesOneNotice) {
+TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailLeavesTheJournal) {
   size_t notice_count = 0;
   shard_endpoint->handle_notification<LongTailNotice>(
       [&](const LongTailNotice& /*notice*/, const RpcChannelPtr& /*channel*/) { ++notice_count; });
-  commit_wal(40, 10ms);
-  EXPECT_EQ(report_tail(1, 2), TailLength::kLong);
+  commit_wal(4, 10ms);
+  const WatchLogsRequest request{{{kDatabaseId, ShardId{1}, get_position(2)}}};
+  EXPECT_EQ(simulator.run_task(channel->call(request, 1s))->front(), TailLength::kShort);
   for (const uint64_t index : {2, 3, 4}) {
-    EXPECT_EQ(server.prepare_trim(kDatabaseId, index), 2);
+    log.trimmed_index = index;
+    server.on_trim(kDatabaseId);
     simulator.run_for(10ms);
     EXPECT_EQ(notice_count, index > 2 ? 1 : 0);
   }
-  EXPECT_EQ(report_tail(1, 2), TailLength::kExpiring);
-}
-
-TEST_F(StreamServerTest, PinExpiresOnlyIfShardIsNotActive) {
-  commit_wal(3, 10ms);
-  ASSERT_TRUE(simulator.run_task(
-      channel->call(WatchLogsRequest{{{kDatabaseId, ShardId{1}, get_position(1)}}}, 1s)));
-  EXPECT_EQ(server.prepare_trim(kDatabaseId, 3), 1);
-  commit_wal(1, 1h);
-  EXPECT_EQ(server.prepare_trim(kDatabaseId, 3), 1);
-  log.status.map.shards.front().state = ShardState::kSealed;
-  EXPECT_EQ(server.prepare_trim(kDatabaseId, 3), 3);
+  EXPECT_EQ(simulator.run_task(channel->call(request, 1s))->front(), TailLength::kExpiring);
 }
 
 }  // namespace

@@ -21,7 +21,6 @@ constexpr size_t kMaxConcurrentReplayCount = 8;
 constexpr Duration kReplayTimeout = 10s;
 constexpr Duration kCatchUpPollInterval = 20ms;
 constexpr Duration kCatchUpTimeout = 2s;
-constexpr Duration kMaxTailReportInterval = 60s;
 
 }  // namespace
 
@@ -34,7 +33,6 @@ IdleShardManager::IdleShardManager(const ReplicaContext& context, ShardReplicaTa
       replay_permits_(context.worker.runtime, kMaxConcurrentReplayCount) {
   replicas.set_watch_handler(std::bind_front(&IdleShardManager::queue_watch, this));
   tasks_.spawn(run_sweeps());
-  tasks_.spawn(report_open_tails());
 }
 
 void IdleShardManager::on_channel_closed(const Address& address) {
@@ -66,19 +64,6 @@ Task<> IdleShardManager::run_sweeps() {
       if (count % kReplicasPerYield == 0) co_await yield_to_io(runtime);
       entry = open_replicas.upper_bound(key);
     }
-  }
-}
-
-// The interval also limits the flushes that a fast journal causes in a slow database.
-Task<> IdleShardManager::report_open_tails() {
-  while (true) {
-    co_await sleep_for(context_.worker.runtime,
-                       std::min(2 * idle_timeout_, kMaxTailReportInterval));
-    for (const auto& [key, replica] : replicas_.get_open_replicas()) {
-      if (replica->is_primary()) queue_watch(key);
-    }
-    // Renews the pins of the closed shards that wait for flush_permits_.
-    for (const ReplicaKey& key : expiring_keys_) queue_watch(key);
   }
 }
 
@@ -145,16 +130,17 @@ Task<> IdleShardManager::send_watches(Address address) {
 
 void IdleShardManager::apply_tail_length(const WatchLogsRequest::Item& item, TailLength length) {
   const ReplicaKey key{item.database_id, item.shard_id};
-  if (length == TailLength::kExpiring) {
-    if (expiring_keys_.insert(key).second) tasks_.spawn(flush_expiring_tail(key));
-    return;
-  }
   const auto entry = replicas_.get_open_replicas().find(key);
   if (entry == replicas_.get_open_replicas().end()) {
     if (length == TailLength::kLong) queue_replay(key);
     if (length == TailLength::kUnknown) queue_watch(key);
+    if (length == TailLength::kExpiring && expiring_keys_.insert(key).second) {
+      tasks_.spawn(flush_expiring_tail(key));
+    }
   } else if (is_idle(*entry->second) && entry->second.use_count() == 1) {
-    if (length == TailLength::kLong) tasks_.spawn(flush_replica(entry->second));
+    if (length == TailLength::kLong || length == TailLength::kExpiring) {
+      tasks_.spawn(flush_replica(entry->second));
+    }
     if (length == TailLength::kShort) {
       replicas_.close_replica(key);
       has_closed_replica_ = true;
@@ -209,7 +195,7 @@ Task<> IdleShardManager::close_unused_replica(ReplicaKey key,
   }
 }
 
-// The replica stays open until its tail is short, so a later report repeats a failed flush.
+// The replica stays open until its tail is short, so a later sweep repeats a failed flush.
 Task<> IdleShardManager::flush_expiring_tail(ReplicaKey key) {
   Runtime& runtime = context_.worker.runtime;
   const Semaphore::Permit permit = co_await flush_permits_.acquire();

@@ -9,8 +9,8 @@ namespace pagestore {
 // Closes the replicas that are idle, and opens a closed one when its log has grown.
 //
 // The log's leader decides both (WatchLogsRequest). A replica whose tail is short closes without a
-// flush and replays that tail when it opens; any other flushes first. Every primary, open or
-// closed, also flushes when its tail leaves the journal, or the archive would be the only copy.
+// flush and replays that tail when it opens; any other flushes first. A closed primary also
+// flushes, once, when its tail has left the journal, so that opening it needs no archive object.
 class IdleShardManager {
  public:
   // A replica of up to 16 MiB is idle after idle_timeout without a request or a log entry. Larger
@@ -27,7 +27,6 @@ class IdleShardManager {
   using ReplicaKey = ShardReplicaTable::ReplicaKey;
 
   Task<> run_sweeps();
-  Task<> report_open_tails();
   [[nodiscard]] bool is_idle(ShardReplica& replica) const;
   [[nodiscard]] const Address* find_leader_address(DatabaseId database_id) const;
   Task<> send_watches(Address address);

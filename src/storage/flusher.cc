@@ -107,7 +107,7 @@ Task<Status> Flusher::unpin_unpublished_layers() {
 }
 
 Task<Status> Flusher::upload_and_unpin_file(LayerFile& file) {
-  CO_RETURN_IF_ERROR(co_await publisher_.upload_file(file, /*is_provisional=*/true));
+  CO_RETURN_IF_ERROR(co_await publisher_.upload_provisional_file(file));
   state_.context.disk_cache.unpin_file(file);
   co_return {};
 }

@@ -20,6 +20,11 @@ constexpr uint8_t kMaxDeferredFlushCount = 60;
 // The cost of replaying a log entry, apart from its records.
 constexpr uint64_t kEntryOverheadBytes = 1 * kKiB;
 constexpr size_t kEarlyClaimBytes = 256 * kKiB;
+// A shard with less than this fraction of the hash space multiplies max_unflushed_log_bytes
+// accordingly, by up to kMaxLogLimitFactor. So the number of a database's flushes follows its
+// bytes, and not its shards. See journal/requests-follow-bytes.md.
+constexpr uint64_t kMaxFlushesPerLogLimit = 48;
+constexpr uint64_t kMaxLogLimitFactor = 8;
 
 // Counts one waiter or task for the lifetime of a coroutine frame.
 template <typename Count>
@@ -155,9 +160,14 @@ bool Maintenance::is_aged_flush_worthwhile() const {
 
 void Maintenance::limit_unflushed_log() {
   if (first_lsn_ == Lsn{}) first_lsn_ = state_.get_position().lsn;
+  const HashRange range = state_.identity.range;
+  const uint64_t shard_count = (uint64_t{1} << 32) / (uint64_t{range.last} - range.first + 1);
+  const uint64_t half_bytes =
+      state_.context.options.max_unflushed_log_bytes / 2 *
+      std::clamp(shard_count, kMaxFlushesPerLogLimit, kMaxLogLimitFactor * kMaxFlushesPerLogLimit) /
+      kMaxFlushesPerLogLimit;
   // The shard's hashes spread the flushes of one database's shards over time.
-  const uint64_t half_bytes = state_.context.options.max_unflushed_log_bytes / 2;
-  const uint64_t max_bytes = half_bytes + mix_bits(state_.identity.range.last) % half_bytes;
+  const uint64_t max_bytes = half_bytes + mix_bits(range.last) % half_bytes;
   const Lsn flushed_lsn = std::max(state_.get_pointer().position.lsn, flush_request_lsn_);
   if (state_.versions.is_primary() && state_.get_position().lsn > flushed_lsn + max_bytes)
     request_flush();

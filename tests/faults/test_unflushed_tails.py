@@ -1,4 +1,4 @@
-"""The archive is never the only copy of the log that a shard has not flushed."""
+"""A journal drops log that a shard has not flushed only after a read-back of the archive."""
 
 import concurrent.futures
 
@@ -13,10 +13,13 @@ from tests.support.stored_objects import flip_bit, list_objects
 from tests.support.wal_generator import WalGenerator
 
 
-def start_small_journals(disks, start_cluster, *options):
+def start_small_journals(disks, start_cluster, *options, idle_timeout=1):
     """The journals recycle after about 20 MiB instead of 1.5 GiB."""
     cluster = start_cluster(
-        *SIZE_OPTIONS, "--memory-mib=256", "--shard-server-options=idle-timeout=1", *options
+        *SIZE_OPTIONS,
+        "--memory-mib=256",
+        f"--shard-server-options=idle-timeout={idle_timeout}",
+        *options,
     )
     for node in cluster.list_nodes("log-server"):
         move_data_directory(cluster, node.name, disks.mount_ext4(node.name, 128))
@@ -79,7 +82,7 @@ def test_damaged_archive_affects_no_page_of_idle_database(
     database.check_pages()
 
 
-def test_restarted_leader_keeps_the_tail_of_a_shard_that_is_down(
+def test_restarted_leader_repairs_the_archived_tail_of_a_shard_that_is_down(
     disks, start_cluster, create_client
 ):
     cluster = start_small_journals(disks, start_cluster)
@@ -88,9 +91,9 @@ def test_restarted_leader_keeps_the_tail_of_a_shard_that_is_down(
     cluster.kill_node("shard-1")
     cluster.restart_node(cluster.show_database("db")["log"]["leader"])
     wait_for_log_servers(cluster)
+    damage_archive(cluster, "flipped_bit")
     for _ in range(32):
         busy_database.append_pages(256)
-    damage_archive(cluster, "flipped_bit")
     cluster.start()
     database.check_pages()
 
@@ -118,7 +121,9 @@ def test_journal_that_recycles_by_entry_count_keeps_the_tail(start_cluster, crea
     database.check_pages()
 
 
-def test_shard_flushes_when_only_followers_recycle(disks, start_cluster, create_client):
+def test_shard_flushes_when_a_follower_that_has_recycled_becomes_leader(
+    disks, start_cluster, create_client
+):
     cluster = start_small_journals(disks, start_cluster, "--log-servers=4")
     create_closed_database(cluster, create_client(cluster))
     wait_for_log_servers(cluster)
@@ -129,6 +134,7 @@ def test_shard_flushes_when_only_followers_recycle(disks, start_cluster, create_
             break
     for _ in range(32):
         busy_database.append_pages(256)
+    cluster.kill_node(leader_name)
     wait_for_flush(cluster)
 
 
@@ -147,21 +153,19 @@ def test_recovery_keeps_the_flush_of_an_expired_tail(disks, start_cluster, creat
     database.check_pages()
 
 
-def test_open_shard_flushes_when_its_tail_leaves_the_journal(disks, start_cluster, create_client):
-    cluster = start_small_journals(disks, start_cluster)
+def test_open_shard_replays_its_tail_from_the_archive(disks, start_cluster, create_client):
+    cluster = start_small_journals(disks, start_cluster, idle_timeout=3600)
     database = GeneratedDatabase(cluster, create_client(cluster), retention_seconds=86400)
     database.append_pages(4)
+    database.check_pages()
     archive_tail(cluster)
-    busy_database = GeneratedDatabase(cluster, create_client(cluster), "busy")
-
-    def has_flushed():
-        database.check_pages()  # Keeps the shard open.
-        return list(cluster.directory.glob("objects/databases/1/shards/*.manifest"))
-
-    for _ in range(32):
-        has_flushed()
-        busy_database.append_pages(256)
-    wait_until(has_flushed, "the shard flushes")
+    damage_archive(cluster, "flipped_bit")
+    recycle_journals(cluster, create_client(cluster))
+    assert not list(cluster.directory.glob("objects/databases/1/shards/*.manifest"))
+    cluster.kill_node("shard-1")
+    cluster.erase_disk("shard-1")
+    cluster.start()
+    database.check_pages()
 
 
 def test_read_names_the_log_entry_that_has_no_copy(disks, start_cluster, create_client):

@@ -1,61 +1,13 @@
-// A cluster on the simulator's S3 server. Sizes and rates of log are 1/256 of the defaults, so the
-// requests of each second are those of the full size.
-#include <gtest/gtest.h>
-
+// The rates of the archive and of the controller on a store with S3's latency.
 #include "base/metrics.h"
-#include "postgres/wal_test_support.h"
-#include "tests/simulation/small_cluster_fixture.h"
+#include "runtime/concurrency.h"
+#include "tests/simulation/s3_cluster_fixture.h"
 
 namespace pagestore::simulation {
 namespace {
 
-constexpr size_t kScaleDivisor = 256;
-constexpr size_t kRowBytes = 1000;  // Of WAL.
-
-class S3ClusterTest : public SmallClusterFixture {
+class S3ClusterTest : public S3ClusterFixture {
  protected:
-  struct Source {
-    std::shared_ptr<Database> database;
-    std::unique_ptr<Writer> writer;
-    postgres::WalWriter wal{postgres::make_initial_cursor()};
-    BlockNumber row_count = 0;
-  };
-
-  S3ClusterTest() { store.model_s3(); }
-
-  void scale_log_options() {
-    LogOptions& log = options.log;
-    for (size_t* size : {&log.segment_bytes, &log.retained_journal_bytes, &log.archive_object_bytes,
-                         &log.max_copied_tail_bytes, &log.min_copied_tail_bytes}) {
-      *size /= kScaleDivisor;
-    }
-    log.max_frame_bytes = log.segment_bytes / 2;
-    log.archive_compression = Compression::kNone;
-    store.s3_model->connection_bytes_per_second /= kScaleDivisor;
-  }
-
-  Source& create_source(const CreateDatabaseRequest& request) {
-    Source& source = sources.emplace_back();
-    source.database = simulator.run_task(client->create_database(request)).value();
-    source.writer = simulator.run_task(source.database->open_writer()).value();
-    EXPECT_TRUE(simulator.run_task(source.writer->append(ImportEnd{source.wal.get_cursor()})));
-    return source;
-  }
-
-  // Appends row_count rows at each interval, until the test ends.
-  Task<> append_rows(Source& source, int row_count, Duration interval) {
-    for (TimePoint time = runtime.get_time();; time += interval) {
-      co_await sleep_for(runtime, std::max(time - runtime.get_time(), Duration()));
-      const Lsn start_lsn = source.wal.get_cursor().end_lsn;
-      for (int index = 0; index < row_count; ++index) {
-        append_record(source.wal,
-                      postgres::test_support::make_insert(source.row_count++ % 64, 1,
-                                                          std::string(kRowBytes - 50, 'r')));
-      }
-      EXPECT_TRUE(co_await source.writer->append(WalChunk{start_lsn, source.wal.take_chunk()}));
-    }
-  }
-
   // A disk also has the segments that wait for the store, and the spare ones.
   void expect_bounded_journal(Duration duration) {
     simulator.run_for(duration);
@@ -65,10 +17,6 @@ class S3ClusterTest : public SmallClusterFixture {
                 2 * options.log.retained_journal_bytes);
     }
   }
-
-  ObjectStoreState& store = simulator.get_object_store_state();
-  std::list<Source> sources;
-  TaskGroup tasks;
 };
 
 TEST_F(S3ClusterTest, JournalStopsGrowingUnderOneLogOf400MegabytesASecond) {
@@ -160,17 +108,12 @@ TEST_F(S3ClusterTest, IdleDatabasesDoNotDelayRetentionAfterATakeover) {
   simulator.run_task(wait_for_all(runtime, std::move(creations)));
   Source& source = create_source({.name = "busy", .shard_count = 1, .retention_seconds = 0});
   tasks.spawn(append_rows(source, 1, 100ms));
-  const std::string key = make_database_key(source.database->get_route().database_id);
-  const auto get_retention_lsn = [&] {
-    return decode_record<DatabaseRecord>(simulator.get_metadata_store_state().entries.at(key))
-        ->record.retention.lsn;
-  };
   servers.front().crash(CrashKind::kProcessKill);
   servers.front().start();
   simulator.run_for(5s);
   const Lsn lsn = source.wal.get_cursor().end_lsn;
   const TimePoint start_time = simulator.get_time();
-  ASSERT_TRUE(simulator.run_until([&] { return get_retention_lsn() >= lsn; }));
+  ASSERT_TRUE(simulator.run_until([&] { return get_retention_lsn(source) >= lsn; }));
   fmt::print("duration_ms={}\n", (simulator.get_time() - start_time) / 1ms);
   EXPECT_LT(simulator.get_time() - start_time, 20s);
 }

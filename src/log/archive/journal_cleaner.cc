@@ -6,7 +6,6 @@
 #include "log/archive/archive_uploader.h"
 #include "log/entry_reader.h"
 #include "metadata/history_guard.h"
-#include "protocol/stream_messages.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -20,9 +19,6 @@ constexpr size_t kMaxConcurrentLogCount = 128;
 constexpr uint64_t kMaxBatchSegmentCount = 64;
 // The journal grows until copies are at most about this fraction of what it writes.
 constexpr size_t kInverseCopyFraction = 4;
-// Above the TailLimits of a closed shard.
-constexpr uint64_t kMaxShortTailEntryCount = 64;
-constexpr uint64_t kMaxShortTailBytes = 256 * kKiB;
 
 // A second archiver would read and upload the same entries again, and slow the first one further.
 Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
@@ -178,12 +174,6 @@ Task<Status> JournalCleaner::archive_led_log(DatabaseId database_id, uint64_t se
       replica->find_last_index_in_segment(sequence) > archived_index) {
     CO_RETURN_IF_ERROR(co_await archive_entries(replica, limit_bytes));
   }
-  // A tail that is too long to be copied has to be flushed before the release.
-  const uint64_t trim_index =
-      std::min(replica->find_last_index_in_segment(sequence), replica->get_archived_index());
-  if (environment_.observer != nullptr && trim_index > replica->get_base_index()) {
-    environment_.observer->prepare_trim(database_id, trim_index);
-  }
   co_return {};
 }
 
@@ -211,42 +201,11 @@ Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
                                          batch_end_sequence_);
   }
   CO_RETURN_IF_ERROR(co_await relocate_logs(segment.keys, segment.sequence));
-  report_trimmed_logs(segment.keys);
   co_await journal.wait_until_durable(journal.get_last_ticket());
   journal.release_oldest_segment();
   environment_.findings.report_repair(FindingTarget::kJournal, DatabaseId::kNone,
                                       format_segment_name(segment.sequence), "replica");
   co_return {};
-}
-
-// A journal of small entries is always under pressure when it recycles, so the tail of a closed
-// shard stays until appends are close to waiting.
-bool JournalCleaner::can_keep_tail(const Replica& replica, uint64_t published_index) const {
-  const uint64_t tail_bytes = replica.count_bytes(published_index, replica.get_commit_index());
-  if (tail_bytes <= compute_tail_limit_bytes()) return true;
-  const LogOptions& options = environment_.options;
-  return tail_bytes <= kMaxShortTailBytes &&
-         replica.get_commit_index() - published_index <= kMaxShortTailEntryCount &&
-         environment_.entry_count <= options.max_entry_count / 8 * 7 &&
-         environment_.journal.get_live_bytes() <= options.max_journal_bytes / 4 * 3 &&
-         !environment_.journal.lacks_space();
-}
-
-void JournalCleaner::report_trimmed_logs(const std::vector<uint64_t>& keys) {
-  if (environment_.observer == nullptr) return;
-  std::map<Address, WatchLogsRequest> requests;
-  for (const uint64_t key : keys) {
-    const ReplicaPtr replica = find_replica_(DatabaseId{key});
-    if (!replica || replica->find_route() == nullptr || replica->get_base_index() == 0) continue;
-    const LogMember* leader = replica->find_route()->find_log_leader();
-    if (leader == nullptr || is_route_leader(*replica)) continue;
-    requests[leader->location.address].items.push_back(
-        {DatabaseId{key}, ShardId::kNone, {.index = replica->get_base_index()}});
-  }
-  for (const auto& [address, request] : requests) {
-    std::ignore =
-        environment_.context.endpoint.call(address, request, environment_.options.request_timeout);
-  }
 }
 
 Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t sequence) {
@@ -258,14 +217,8 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
   if (last_index > replica->get_archived_index()) {
     CO_RETURN_IF_ERROR(co_await archive_entries(replica, compute_tail_limit_bytes()));
   }
-  uint64_t trim_index = std::min(last_index, replica->get_archived_index());
-  if (environment_.observer != nullptr && trim_index > replica->get_base_index()) {
-    // The archive must not be the only copy of the entries that a shard has not published.
-    const uint64_t published_index =
-        std::max(replica->get_base_index(),
-                 environment_.observer->prepare_trim(replica->get_database_id(), trim_index));
-    if (can_keep_tail(*replica, published_index)) trim_index = published_index;
-  }
+  // An object that has been read back is a durable copy, also of entries that no shard has flushed.
+  const uint64_t trim_index = std::min(last_index, replica->get_archived_index());
   if (trim_index > verifier_.get_verified_index(*replica)) {
     CO_RETURN_IF_ERROR(co_await verifier_.verify_entries(replica, trim_index));
     if (HistoryGuard* guard = environment_.context.history_guard) {
@@ -274,6 +227,7 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
   }
   // The replica can have left the log meanwhile.
   replica->trim(std::min(trim_index, replica->get_archived_index()));
+  if (environment_.observer != nullptr) environment_.observer->on_trim(replica->get_database_id());
   const size_t unsynced_bytes = environment_.journal.get_unsynced_bytes();
   replica->write_checkpoint();
   copied_bytes_ += environment_.journal.get_unsynced_bytes() - unsynced_bytes;

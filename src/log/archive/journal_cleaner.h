@@ -19,7 +19,7 @@ class JournalCleaner {
   // Never returns.
   Task<> run();
   // Ahead of the release of the segments up to sequence, archives those logs among keys that this
-  // worker leads, and asks their shards to flush.
+  // worker leads.
   Task<> prepare_release(std::vector<uint64_t> keys, uint64_t sequence);
 
  private:
@@ -37,9 +37,6 @@ class JournalCleaner {
   Task<Status> clean_segment(Journal::ClosedSegment segment);
   Task<Status> relocate_logs(std::vector<uint64_t> keys, uint64_t sequence);
   Task<Status> relocate_entries(DatabaseId database_id, uint64_t sequence);
-  [[nodiscard]] bool can_keep_tail(const Replica& replica, uint64_t published_index) const;
-  // Only the leaders know which shards have to flush.
-  void report_trimmed_logs(const std::vector<uint64_t>& keys);
   Task<Status> evacuate_replica(ReplicaPtr replica, uint64_t sequence);
   Task<Status> copy_entries(ReplicaPtr replica, uint64_t sequence);
 

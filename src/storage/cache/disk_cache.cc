@@ -365,6 +365,17 @@ Task<Status> DiskCache::upload_file(LayerFile& file, bool is_provisional) {
     status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
                                        : object_store_.put_file(file.name_, file.path_));
   }
+  CO_RETURN_IF_ERROR(co_await check_upload(file, std::move(status)));
+  if (!std::exchange(file.is_uploaded_, true)) file.is_provisional_ = is_provisional;
+  co_return {};
+}
+
+Task<Status> DiskCache::upload_unconfirmed_file(LayerFile& file) {
+  const UploadSource source{.path = file.path_, .may_link = reads_in_place_};
+  co_return co_await check_upload(file, co_await object_store_.put_unconfirmed(file.name_, source));
+}
+
+Task<Status> DiskCache::check_upload(LayerFile& file, Status status) {
   if (!status) record_io_failure();
   if (!status && is_transient(status.error().code) &&
       ++file.failed_upload_count_ % kFailedUploadsPerVerification != 0) {
@@ -372,7 +383,6 @@ Task<Status> DiskCache::upload_file(LayerFile& file, bool is_provisional) {
   }
   // The check follows the upload, so it also covers damage while the upload was waiting.
   if (!status || !file.is_summary_) CO_RETURN_IF_ERROR(co_await verify_local_file(file));
-  if (status && !std::exchange(file.is_uploaded_, true)) file.is_provisional_ = is_provisional;
   co_return status;
 }
 

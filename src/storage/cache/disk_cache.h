@@ -57,6 +57,7 @@ class LayerFile {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_uploaded() const { return is_uploaded_; }
+  void mark_as_uploaded() { is_uploaded_ = true; }
   // Returns true from a provisional upload until DiskCache::confirm_upload has succeeded.
   [[nodiscard]] bool is_provisional() const { return is_provisional_; }
   // The damage of a summary layer loses nothing, so DiskCache reports it as kUnavailable.
@@ -189,6 +190,9 @@ class DiskCache {
   // Stores the file in the object store, and checks that the local copy was intact.
   // is_provisional selects ObjectStore::put_provisional_file.
   Task<Status> upload_file(LayerFile& file, bool is_provisional = false);
+  // Like upload_file, but the file counts as uploaded only after its caller has confirmed that
+  // upload and called LayerFile::mark_as_uploaded.
+  Task<Status> upload_unconfirmed_file(LayerFile& file);
   // Follows an upload that is not provisional. Marks the file as lost if its object is missing.
   Task<Status> confirm_upload(LayerFile& file);
   void unpin_file(LayerFile& file);
@@ -278,6 +282,8 @@ class DiskCache {
   Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes);
   // bytes start at a chunk, or continue the previous write.
   void update_chunk_crcs(LayerFile& file, uint64_t offset, ByteSpan bytes) const;
+  // status is that of an upload of file. Adds the check of the local copy to it.
+  Task<Status> check_upload(LayerFile& file, Status status);
   Task<Status> verify_local_file(LayerFile& file);
   // Returns false if bytes may be a chunk that was never fetched.
   bool report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks, ByteSpan bytes);

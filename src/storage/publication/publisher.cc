@@ -7,6 +7,17 @@
 #include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
+namespace {
+
+std::vector<LayerFile*> list_files(const LayerSet& layers) {
+  std::vector<LayerFile*> files;
+  for (const StoredLayerEntry& entry : layers.layers) {
+    for (const LayerFilePtr& file : entry.layer->files) files.push_back(file.get());
+  }
+  return files;
+}
+
+}  // namespace
 
 Publisher::Reservation::Reservation(Publisher& publisher)
     : publisher_(publisher),
@@ -64,45 +75,79 @@ Task<Status> Publisher::claim_term() {
 
 // A split child shares files with its parent. An upload reads the local file, so it must not
 // overlap another one, after which that file can be evicted.
-Task<Status> Publisher::upload_file(LayerFile& file, bool is_provisional) {
+Task<Status> Publisher::upload_provisional_file(LayerFile& file) {
   const auto lock = co_await state_.context.jobs.upload_mutexes.acquire_lock(file.get_id());
-  co_return co_await state_.context.disk_cache.upload_file(file, is_provisional);
+  co_return co_await state_.context.disk_cache.upload_file(file, /*is_provisional=*/true);
 }
 
-Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer& pointer) {
-  StorageContext& context = state_.context;
+Task<Status> Publisher::upload_file(LayerFile& file, Uploads& uploads) {
+  const auto lock = co_await state_.context.jobs.upload_mutexes.acquire_lock(file.get_id());
+  if (file.is_uploaded()) co_return {};
+  CO_RETURN_IF_ERROR(co_await state_.context.disk_cache.upload_unconfirmed_file(file));
+  uploads.push_back({file.get_name(), &file});
+  co_return {};
+}
+
+Task<Status> Publisher::upload_content(std::string name, Buffer content, Uploads& uploads) {
+  CO_RETURN_IF_ERROR(
+      co_await state_.context.object_store.put_unconfirmed(name, {.content = std::move(content)}));
+  uploads.push_back({std::move(name)});
+  co_return {};
+}
+
+Task<Status> Publisher::confirm_uploads(Uploads uploads) {
+  if (uploads.empty()) co_return {};
+  std::vector<std::string> names;
+  for (const Upload& upload : uploads) names.push_back(upload.name);
+  const auto statuses = co_await state_.context.object_store.confirm_uploads(std::move(names));
+  Status status;
+  for (size_t index = 0; index < uploads.size(); ++index) {
+    if (!statuses[index]) {
+      status = statuses[index];
+    } else if (uploads[index].file != nullptr) {
+      uploads[index].file->mark_as_uploaded();
+    }
+  }
+  co_return status;
+}
+
+Task<Buffer> Publisher::encode_manifest(const LayerSet& layers) {
+  Runtime& runtime = state_.context.runtime;
   Manifest manifest = make_manifest(layers);
+  for (const LayerFile* const file : list_files(layers)) {
+    if (const FileDamage* const damage = file->get_damage()) {
+      const uint64_t elapsed_ms = (runtime.get_time() - damage->time) / 1ms;
+      manifest.damaged_files.push_back({file->get_name(), damage->cause, elapsed_ms});
+    }
+  }
+  co_return co_await run_offloaded(runtime, [manifest = std::move(manifest)] {
+    return encode_versioned(kManifestFormat, manifest);
+  });
+}
+
+Task<Status> Publisher::upload_layers(const LayerSet& layers, Buffer manifest,
+                                      ManifestPointer& pointer, Uploads& uploads) {
+  StorageContext& context = state_.context;
   if (!layers.quarantine && !find_layer_with_evidence(layers, layers.verified_lsn)) {
     add_verified_mark(pointer);
   }
-  std::vector<LayerFile*> files;
-  for (const StoredLayerEntry& entry : layers.layers) {
-    for (const LayerFilePtr& file : entry.layer->files) {
-      if (!file->is_uploaded()) files.push_back(file.get());
-      if (const FileDamage* const damage = file->get_damage()) {
-        const uint64_t elapsed_ms = (context.runtime.get_time() - damage->time) / 1ms;
-        manifest.damaged_files.push_back({file->get_name(), damage->cause, elapsed_ms});
-      }
-    }
-  }
-  CO_RETURN_IF_ERROR(
-      co_await run_concurrently(context.runtime, files.size(), kMaxConcurrentUploadCount,
-                                [&](size_t index) { return upload_file(*files[index]); }));
-  files.clear();
-  for (const StoredLayerEntry& entry : layers.layers) {
-    for (const LayerFilePtr& file : entry.layer->files) {
-      if (file->is_provisional()) files.push_back(file.get());
-    }
-  }
-  const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = std::move(manifest)] {
-    return encode_versioned(kManifestFormat, manifest);
-  });
-  CO_RETURN_IF_ERROR(
-      co_await store_manifest(context.object_store, bytes, layers.quarantine != nullptr, pointer));
-  CO_RETURN_IF_ERROR(co_await run_concurrently(
-      context.runtime, files.size(), kMaxConcurrentUploadCount,
-      [&](size_t index) { return context.disk_cache.confirm_upload(*files[index]); }));
-  co_return bytes;
+  pointer.crc = compute_crc32c(manifest);
+  std::vector<LayerFile*> files = list_files(layers);
+  std::erase_if(files, std::mem_fn(&LayerFile::is_uploaded));
+  co_return co_await run_concurrently(
+      context.runtime, files.size() + 1, kMaxConcurrentUploadCount, [&](size_t index) {
+        if (index < files.size()) return upload_file(*files[index], uploads);
+        return layers.quarantine ? store_manifest(context.object_store, manifest,
+                                                  /*has_quarantine=*/true, pointer)
+                                 : upload_content(pointer.object_name, manifest, uploads);
+      });
+}
+
+Task<Status> Publisher::confirm_provisional_files(std::vector<LayerFile*> files) {
+  std::erase_if(files, std::not_fn(&LayerFile::is_provisional));
+  co_return co_await run_concurrently(
+      state_.context.runtime, files.size(), kMaxConcurrentUploadCount,
+      [&](size_t index) { return state_.context.disk_cache.confirm_upload(*files[index]); });
 }
 
 Task<Status> Publisher::publish_layers() {
@@ -131,14 +176,28 @@ Task<Status> Publisher::publish_layers() {
       reserved_sequences_.empty() ? next_sequence_ : *reserved_sequences_.begin();
 
   Buffer manifest;
+  Uploads uploads;
+  Status status;
   if (publication.has_new_manifest) {
-    CO_ASSIGN_OR_RETURN(manifest, co_await upload_manifest(layers, pointer));
+    manifest = co_await encode_manifest(layers);
+    status = co_await upload_layers(layers, manifest, pointer, uploads);
   }
-  if (needs_copy && versions.is_writer(term)) {
-    const Buffer content = encode_versioned(kPointerCopyFormat, pointer);
-    const Status status = co_await state_.context.object_store.put(copy_name, content);
-    if (!status && !is_copy_optional) co_return status;
+  // A recovery notices that a file of the copy's manifest is missing, but not that it is corrupt.
+  // So the copy follows the check of the local files, though not their confirmation.
+  if (status && needs_copy && versions.is_writer(term)) {
+    status =
+        co_await upload_content(copy_name, encode_versioned(kPointerCopyFormat, pointer), uploads);
   }
+  // Also after a failure, so that the next attempt repeats no upload of a layer.
+  const std::vector<LayerFile*> files = list_files(layers);
+  const bool has_layer_upload = std::ranges::any_of(uploads, &Upload::file);
+  if (status || has_layer_upload) {
+    const Status confirmation = co_await confirm_uploads(std::move(uploads));
+    if (!confirmation && has_layer_upload) state_.context.disk_cache.record_io_failure();
+    if (status) status = confirmation;
+  }
+  if (!status && !is_copy_optional) co_return status;
+  if (publication.has_new_manifest) CO_RETURN_IF_ERROR(co_await confirm_provisional_files(files));
   if (!versions.is_writer(term)) co_return {};
   CO_ASSIGN_OR_RETURN(pointer, co_await publish_pointer(std::move(pointer)));
   if (publication.has_new_manifest) {
@@ -146,9 +205,7 @@ Task<Status> Publisher::publish_layers() {
         {state_.identity.database_id, state_.identity.shard_id}, pointer, manifest);
   }
   if (!versions.complete_publication(publication, std::move(pointer))) co_return {};
-  for (const StoredLayerEntry& entry : layers.layers) {
-    for (const LayerFilePtr& file : entry.layer->files) state_.context.disk_cache.unpin_file(*file);
-  }
+  for (LayerFile* const file : files) state_.context.disk_cache.unpin_file(*file);
   state_.release_replaced_files();
   co_return {};
 }

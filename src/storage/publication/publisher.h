@@ -36,11 +36,25 @@ class Publisher {
   Task<Status> claim_term();
   Task<Status> publish_layers();
   // For a file of the store's layer set.
-  Task<Status> upload_file(LayerFile& file, bool is_provisional = false);
+  Task<Status> upload_provisional_file(LayerFile& file);
 
  private:
-  // Returns the manifest's content.
-  Task<Result<Buffer>> upload_manifest(const LayerSet& layers, ManifestPointer& pointer);
+  // The objects of one publication share one confirmation (journal/requests-follow-bytes.md).
+  struct Upload {
+    std::string name;
+    LayerFile* file = nullptr;  // Null unless the object is a layer file.
+  };
+  using Uploads = std::vector<Upload>;
+
+  Task<Status> upload_file(LayerFile& file, Uploads& uploads);
+  Task<Status> upload_content(std::string name, Buffer content, Uploads& uploads);
+  Task<Buffer> encode_manifest(const LayerSet& layers);
+  // Uploads the new files of layers and their manifest, and completes the manifest's name and CRC
+  // in pointer.
+  Task<Status> upload_layers(const LayerSet& layers, Buffer manifest, ManifestPointer& pointer,
+                             Uploads& uploads);
+  Task<Status> confirm_uploads(Uploads uploads);
+  Task<Status> confirm_provisional_files(std::vector<LayerFile*> files);
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer);
 
   StoreState& state_;
