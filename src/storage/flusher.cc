@@ -37,9 +37,9 @@ bool has_small_orphans(const StoreState& state) {
 
 bool Flusher::needs_flush() const {
   const auto& memory_layers = state_.get_layers()->memory_layers;
-  return state_.versions.is_primary() && !memory_layers.empty() &&
-         memory_layers.front().layer->is_frozen() &&
-         (!must_write_orphan() || state_.context.write_buffer.is_nearly_full());
+  return !memory_layers.empty() && memory_layers.front().layer->is_frozen() &&
+         (!must_write_orphan() ||
+          (state_.context.write_buffer.is_nearly_full() && state_.can_flush()));
 }
 
 // A store with nothing to publish may exceed the budget, because its layer can free itself.
@@ -61,7 +61,7 @@ Task<Status> Flusher::flush_oldest_layer() {
     co_await sleep_for(context.runtime, kPollInterval);
     co_return {};
   }
-  if (!must_write_orphan()) {
+  if (!must_write_orphan() || !state_.versions.is_primary()) {
     blocked_time_ = TimePoint::max();
   } else if (const TimePoint deadline = update_orphan_deadline();
              context.runtime.get_time() < deadline) {
@@ -70,8 +70,13 @@ Task<Status> Flusher::flush_oldest_layer() {
   }
   const Semaphore::Permit permit = co_await context.jobs.flush_permits.acquire();
   if (!needs_flush()) co_return {};
-  CO_RETURN_IF_ERROR(co_await run_job({.memory_input = state_.get_layers()->memory_layers.front()},
-                                      must_write_orphan()));
+  const Status status = co_await run_job(
+      {.memory_input = state_.get_layers()->memory_layers.front()}, must_write_orphan());
+  // An adopted manifest has covered the input, which is no reason to delay the next flush.
+  if (!status && status.error().code == ErrorCode::kNotLeader && !state_.versions.is_primary()) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(status);
   has_new_layer_ = true;
   co_return {};
 }

@@ -1,5 +1,5 @@
-// Writes a primary's in-memory layers to its local disk, which needs neither etcd nor the object
-// store. See journal/outages.md.
+// Writes a store's in-memory layers to its local disk, which needs neither etcd nor the object
+// store. See journal/outages.md and journal/secondary-flushes.md.
 #pragma once
 
 #include "storage/publication/publisher.h"
@@ -10,7 +10,8 @@ struct MergeJob;
 
 // A layer can be published only if it is written in a writer term, after the manifest is loaded,
 // and not behind an orphan. Otherwise it is written as an orphan, once the write buffer is nearly
-// full, and rewritten later. The two steps can run concurrently.
+// full. A primary rewrites it later, and a secondary deletes it once a manifest covers it. The two
+// steps can run concurrently.
 class Flusher {
  public:
   Flusher(StoreState& state, Publisher& publisher) : state_(state), publisher_(publisher) {}

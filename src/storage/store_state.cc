@@ -12,6 +12,8 @@
 namespace pagestore::storage {
 namespace {
 
+// Times max_layer_count. A primary with that many layers slows its writer as far as it can.
+constexpr size_t kMaxSecondaryOrphanFactor = 4;
 constexpr Duration kReingestionPollInterval = 5ms;
 // A secondary whose tail does not fit would otherwise read the log again after each manifest.
 constexpr Duration kFirstResumeBackoff = 500ms;
@@ -484,7 +486,16 @@ void StoreState::finish_insertion() {
 bool StoreState::is_under_memory_pressure() const {
   const WriteBuffer& buffer = context.write_buffer;
   return buffered_bytes_ >= context.options.flush_threshold_bytes / 2 || is_tail_dropped() ||
-         (buffer.is_nearly_full() && buffer.has_large_share(*this));
+         versions.has_orphan_layer() || (buffer.is_nearly_full() && buffer.has_large_share(*this));
+}
+
+// A secondary merges no orphans, and leaves half of the disk's budget to the primaries.
+bool StoreState::can_flush() const {
+  if (versions.is_primary()) return true;
+  const size_t orphan_count =
+      std::ranges::count_if(get_layers()->layers, &StoredLayerEntry::is_orphan);
+  return orphan_count < kMaxSecondaryOrphanFactor * context.options.max_layer_count &&
+         context.disk_cache.get_pinned_bytes() < context.options.max_unpublished_bytes / 2;
 }
 
 void StoreState::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {

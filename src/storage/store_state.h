@@ -74,6 +74,9 @@ class StoreState final : public ReadEventSink {
     return is_sealed && retention_lsn < get_position().lsn;
   }
   [[nodiscard]] bool is_under_memory_pressure() const;
+  // Returns false for a secondary that may write no further orphan. Only a manifest or drop_tail
+  // then frees its memory.
+  [[nodiscard]] bool can_flush() const;
   // Returns true if another writer has published images that dependent keys need.
   [[nodiscard]] bool lacks_retention_images() const {
     return get_layers()->is_loaded && versions.get_prepared_lsn() < retention_lsn;
@@ -106,7 +109,7 @@ class StoreState final : public ReadEventSink {
   [[nodiscard]] bool has_lost_layer() const;
   // Drops everything that is not published, and returns to the position of the pointer.
   void rewind_to_pointer();
-  // The same for a secondary whose memory a primary needs.
+  // The same for a secondary that cannot flush, and whose memory another store needs.
   void drop_tail();
   // As in ShardStore.
   [[nodiscard]] bool is_tail_dropped() const {

@@ -71,7 +71,7 @@ void WriteBuffer::relieve_pressure(const StoreState& store) {
     freeze_layers();
   }
   // A rewind restarts its replica's stream, so it does not run within the dispatch of a frame.
-  if (store.versions.is_primary() && used_bytes_ > options_.write_buffer_bytes / 16 * 15 &&
+  if (store.can_flush() && used_bytes_ > options_.write_buffer_bytes / 16 * 15 &&
       now >= next_drop_time_) {
     next_drop_time_ = now + interval;
     drop_timer_.start(0s, [this] { drop_secondary_tails(); });
@@ -85,19 +85,18 @@ void WriteBuffer::freeze_layers() {
   for (const auto& [store_id, store] : stores_) {
     const MemoryLayer* const layer = store->versions.find_active_layer();
     const size_t active_bytes = layer != nullptr ? layer->get_byte_count() : 0;
-    if (store->versions.is_primary()) {
-      if (active_bytes > 0) active_layers.push_back({store, active_bytes});
-      // A primary without a writer term flushes its frozen layers only under pressure.
-      if (active_bytes < store->get_buffered_bytes()) store->on_change();
-      continue;
-    }
-    unflushable_bytes += store->get_buffered_bytes();
     // A manifest releases only the layers that it covers completely.
-    if (active_bytes >=
-        std::max(store->get_buffered_bytes() / 3, options_.flush_threshold_bytes / 16)) {
+    if (!store->versions.is_primary() &&
+        active_bytes >=
+            std::max(store->get_buffered_bytes() / 3, options_.flush_threshold_bytes / 4)) {
       store->versions.freeze_active_layer();
       store->notify_change();
+    } else if (store->can_flush()) {
+      if (active_bytes > 0) active_layers.push_back({store, active_bytes});
+      // A store without a writer term flushes its frozen layers only under pressure.
+      if (active_bytes < store->get_buffered_bytes()) store->on_change();
     }
+    if (!store->can_flush()) unflushable_bytes += store->get_buffered_bytes();
   }
   // The other half of the remainder is for the layers that are being flushed.
   const size_t budget_bytes = options_.write_buffer_bytes;
@@ -110,27 +109,29 @@ void WriteBuffer::freeze_layers() {
 }
 
 void WriteBuffer::drop_secondary_tails() {
-  absl::flat_hash_set<const MemoryLayer*> primary_layers;
-  size_t primary_bytes = 0;
+  absl::flat_hash_set<const MemoryLayer*> flushable_layers;
+  size_t flushable_bytes = 0;
   for (const auto& [store_id, store] : stores_) {
-    if (!store->versions.is_primary()) continue;
+    if (!store->can_flush()) continue;
     for (const MemoryLayerEntry& entry : store->get_layers()->memory_layers) {
-      if (primary_layers.insert(entry.layer.get()).second)
-        primary_bytes += entry.layer->get_byte_count();
+      if (flushable_layers.insert(entry.layer.get()).second)
+        flushable_bytes += entry.layer->get_byte_count();
     }
   }
   std::vector<StoreBytes> tails;
   for (const auto& [store_id, store] : stores_) {
     size_t byte_count = 0;
     for (const MemoryLayerEntry& entry : store->get_layers()->memory_layers) {
-      if (!primary_layers.contains(entry.layer.get())) byte_count += entry.layer->get_byte_count();
+      if (!flushable_layers.contains(entry.layer.get()))
+        byte_count += entry.layer->get_byte_count();
     }
     if (byte_count > 0) tails.push_back({store, byte_count});
   }
   // The smallest tails stay, because each drop costs a pass over the log.
   const size_t min_kept_bytes = options_.write_buffer_bytes / 16;
-  const size_t target_bytes = std::max(14 * min_kept_bytes, primary_bytes + min_kept_bytes);
-  for (StoreState* store : select_largest_stores(std::move(tails), target_bytes - primary_bytes)) {
+  const size_t target_bytes = std::max(14 * min_kept_bytes, flushable_bytes + min_kept_bytes);
+  for (StoreState* store :
+       select_largest_stores(std::move(tails), target_bytes - flushable_bytes)) {
     store->drop_tail();
   }
 }

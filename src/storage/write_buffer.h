@@ -11,8 +11,8 @@ namespace pagestore::storage {
 
 class StoreState;
 
-// As the buffer fills, primaries first flush early, then secondaries drop their tails, and only
-// then do the primaries slow their writers.
+// As the buffer fills, the stores first flush early, then the secondaries that cannot flush drop
+// their tails, and only then do the primaries slow their writers.
 class WriteBuffer {
  public:
   WriteBuffer(Scheduler& scheduler, const StorageOptions& options, StorageMetrics& metrics,

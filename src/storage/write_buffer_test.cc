@@ -76,6 +76,40 @@ TEST_F(WriteBufferTest, SecondaryDropsItsTailBeforePrimaryIsSlowedAndThenFollows
   expect_values(secondary, kPageCount);
 }
 
+TEST_F(WriteBufferTest, SecondaryFlushesItsTailWhilePublicationsAreDelayed) {
+  TestReplica& primary = cluster.add_primary(1, kLeftRange);
+  cluster.add_primary(2, kRightRange);
+  TestReplica& secondary = cluster.add_replica(2, kRightRange, &primary.node);
+  const StoreState& state = static_cast<LayeredStore&>(*secondary.store).get_state();
+  write_pages(kPageCount, 1);
+  size_t orphan_round_count = 0;
+  for (int round = 0; round < 200; ++round) {
+    cluster.pointer_faults.is_unavailable = round % 70 < 30;
+    append_without_waiting(1);
+    orphan_round_count += state.versions.has_orphan_layer();
+    ASSERT_EQ(secondary.store->get_position(), cluster.log.get_position()) << "round=" << round;
+    if (round % 20 == 0) expect_values(secondary, kPageCount);
+  }
+  EXPECT_GT(orphan_round_count, 50);
+  EXPECT_EQ(dropped_tails.get_value(), 0);
+
+  run_for(5s);
+  EXPECT_FALSE(state.versions.has_orphan_layer());
+  expect_values(secondary, kPageCount);
+}
+
+TEST_F(WriteBufferTest, PromotedSecondaryPublishesTheLayersThatItHasFlushed) {
+  TestReplica& secondary = cluster.add_replica();
+  const StoreState& state = static_cast<LayeredStore&>(*secondary.store).get_state();
+  write_pages(kPageCount, 1);
+  append_without_waiting(20);
+  ASSERT_TRUE(state.versions.has_orphan_layer());
+  cluster.promote(secondary);
+  EXPECT_EQ(flush(secondary).position, cluster.log.get_position());
+  restart(secondary);
+  expect_values(secondary, kPageCount);
+}
+
 TEST_F(WriteBufferTest, SecondaryWhoseTailNeverFitsRetriesWithBackoff) {
   const TestReplica& primary = cluster.add_primary();
   const TestReplica& secondary = cluster.add_replica();
@@ -94,7 +128,9 @@ TEST_F(WriteBufferTest, PromotedSecondaryIngestsItsDroppedTailAgain) {
   const TestReplica& primary = cluster.add_primary(1, kLeftRange);
   TestReplica& secondary = cluster.add_replica(2, kRightRange, &primary.node);
   write_pages(kPageCount, 1);
-  append_without_waiting(100);
+  for (int count = 0; count < 200 && !secondary.store->is_tail_dropped(); ++count) {
+    append_without_waiting(1);
+  }
   ASSERT_TRUE(secondary.store->is_tail_dropped());
   cluster.promote(secondary);
   append_without_waiting(100);

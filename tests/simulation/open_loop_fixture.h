@@ -16,7 +16,8 @@ struct Measurement {
   Load completed;
   size_t failed_read_count = 0;
   std::vector<Duration>
-      read_durations;  // Of the answered reads that were sent during the measurement.
+      read_durations;            // Of the answered reads that were sent during the measurement.
+  Duration max_read_duration{};  // Also of the answered reads that were sent earlier.
   Duration max_failure_duration{};
 
   [[nodiscard]] Duration get_read_quantile(double fraction) const {
@@ -93,6 +94,7 @@ class OpenLoopFixture : public SmallClusterFixture {
                                             *reinterpret_cast<const Page*>(page->bytes.data())),
               probe.expected_value);
     ++current.completed.reads_per_second;
+    current.max_read_duration = std::max(current.max_read_duration, duration);
     if (send_time >= start_time) current.read_durations.push_back(duration);
   }
 

@@ -16,7 +16,8 @@ enum class Service : uint8_t { kEtcd, kObjectStore };
 
 class OutageTest : public SmallClusterFixture, public testing::WithParamInterface<Service> {
  protected:
-  OutageTest() {
+  explicit OutageTest(size_t max_layer_count = StorageOptions().max_layer_count) {
+    options.shard.storage.max_layer_count = max_layer_count;
     options.shard.storage.write_buffer_bytes = kMiB;
     options.shard.storage.flush_threshold_bytes = 256 * kKiB;
     options.log.segment_bytes = kMiB;
@@ -85,7 +86,21 @@ class OutageTest : public SmallClusterFixture, public testing::WithParamInterfac
   std::unique_ptr<Writer> writer;
 };
 
-TEST_P(OutageTest, WarmReplicasDelayNoAppendOrRead) {
+// The secondaries reach their limit on flushed layers.
+class TailDroppingOutageTest : public OutageTest {
+ protected:
+  TailDroppingOutageTest() : OutageTest(/*max_layer_count=*/8) {}
+};
+
+TEST_P(OutageTest, WarmReplicasKeepTheirTails) {
+  const Counter& dropped_tails = get_counter("storage_dropped_tails_total", "");
+  const double initial_count = dropped_tails.Value();
+  expect_prompt_calls(10s);
+  expect_prompt_calls_during_and_after_outage();
+  EXPECT_EQ(dropped_tails.Value(), initial_count);
+}
+
+TEST_P(TailDroppingOutageTest, WarmReplicasDelayNoAppendOrRead) {
   const Counter& dropped_tails = get_counter("storage_dropped_tails_total", "");
   const double initial_count = dropped_tails.Value();
   expect_prompt_calls(10s);
@@ -99,10 +114,14 @@ TEST_P(OutageTest, ShardsWithoutWriterTermsDelayNoAppendOrRead) {
   expect_prompt_calls_during_and_after_outage();
 }
 
-INSTANTIATE_TEST_SUITE_P(, OutageTest, testing::Values(Service::kEtcd, Service::kObjectStore),
-                         [](const auto& info) {
-                           return info.param == Service::kEtcd ? "Etcd" : "ObjectStore";
-                         });
+const auto kServices = testing::Values(Service::kEtcd, Service::kObjectStore);
+
+std::string get_service_name(const testing::TestParamInfo<Service>& info) {
+  return info.param == Service::kEtcd ? "Etcd" : "ObjectStore";
+}
+
+INSTANTIATE_TEST_SUITE_P(, OutageTest, kServices, get_service_name);
+INSTANTIATE_TEST_SUITE_P(, TailDroppingOutageTest, kServices, get_service_name);
 
 }  // namespace
 }  // namespace pagestore::simulation

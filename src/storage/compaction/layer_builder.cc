@@ -262,7 +262,9 @@ class LayerBuilder {
     if (job_.is_deferrable && state_.defers_compaction()) {
       return make_error(ErrorCode::kNotLeader, "shard_id={} is sealed", state_.identity.shard_id);
     }
-    if (!job_.needs_term && state_.versions.is_primary()) return {};
+    const bool is_needed_flush =
+        job_.memory_input && job_.memory_input->layer == get_oldest_memory_layer();
+    if (!job_.needs_term && (state_.versions.is_primary() || is_needed_flush)) return {};
     return state_.versions.check_writer(job_.writer_term);
   }
 

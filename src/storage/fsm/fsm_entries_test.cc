@@ -147,6 +147,7 @@ class FsmEntriesTest : public StoreFixture {
         cluster.simulator.run_task(load_layer_set(context, pointer, std::make_shared<LayerSet>()))
             .value();
     Manifest manifest = load_published_manifest();
+    manifest.summaries->clear();
     for (size_t index = 0; index < manifest.layers.size(); ++index) {
       LayerEncoder encoder(options);
       LayerScanner scanner(context, layers.layers[index].layer, {.last_class = KeyClass::kPage});

@@ -61,6 +61,8 @@ bool replace_inputs(LayerSet& layers, const VersionEdit& edit, bool is_orphan = 
     if (edit.flushed_layer) {
       std::vector<MemoryLayerEntry>& entries = layers.memory_layers;
       if (entries.empty() || entries.front().layer != edit.flushed_layer) return false;
+      // A manifest can have been adopted during the flush.
+      if (is_orphan) output.covered_lsn = entries.front().covered_lsn;
       entries.erase(entries.begin());
     }
     if (output.layer) layers.layers.push_back(std::move(output));
@@ -245,7 +247,8 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
 
 Status ShardVersionSet::apply_orphan_edit(uint32_t generation, const VersionEdit& edit) {
   LayerSet layers = *layers_;
-  if (generation != generation_ || !replace_inputs(layers, edit, /*is_orphan=*/true)) {
+  if ((generation != generation_ && !edit.flushed_layer) ||
+      !replace_inputs(layers, edit, /*is_orphan=*/true)) {
     return make_error(ErrorCode::kNotLeader, "an input layer has been replaced: generation={}",
                       generation);
   }

@@ -96,8 +96,8 @@ class ShardVersionSet {
   // Changes whenever the unpublished layers get another manifest below them.
   [[nodiscard]] uint32_t get_generation() const { return generation_; }
   // Replaces the oldest in-memory layer or adjacent orphans by an orphan, which needs neither a
-  // term nor the manifest. Returns kNotLeader if `generation` has ended or an input has been
-  // replaced.
+  // term nor the manifest. Returns kNotLeader if an input has been replaced, or if the inputs are
+  // orphans and `generation` has ended.
   Status apply_orphan_edit(uint32_t generation, const VersionEdit& edit);
   // Removes the summaries that are unreadable, and returns them. This needs no writer term.
   std::vector<Summary> remove_unreadable_summaries();
