@@ -284,6 +284,56 @@ TEST_F(FleetFailoverTest, IdleDatabasesAreRepairedAt200PerSecondAfterAMinute) {
   EXPECT_EQ(count_repairs(), repair_count);
 }
 
+// The zone has lost the primaries of the active databases, and has just become available again.
+class ZoneReturnTest : public FleetFailoverTest {
+ protected:
+  ZoneReturnTest() {
+    start_load(2000, 400, 20ms);
+    for (MockServer& mock : mocks_)
+      mock.shard_status.is_caught_up = mock.shard_status.is_warm = true;
+    pause_zone();
+    simulator_.run_for(10s);
+    resume_servers();
+    simulator_.run_for(ControllerOptions().rebalance_delay - 1s);
+    EXPECT_EQ(count_zone_primaries(), 0);
+  }
+
+  // Counts the primaries of active databases on the servers that were paused.
+  [[nodiscard]] size_t count_zone_primaries() const {
+    size_t count = 0;
+    for (const DatabaseRoute& route : std::span(routes_).subspan(idle_count_ + 1)) {
+      count += std::ranges::count_if(route.shards, [&](const ShardPlacement& shard) {
+        return std::stoi(shard.replicas.front().node_name.substr(1)) % kZoneCount == 0;
+      });
+    }
+    return count;
+  }
+};
+
+TEST_F(ZoneReturnTest, PrimariesReturnToAllServersConcurrently) {
+  const Duration duration = wait_until([&] { return count_zone_primaries() >= 900; }, 20min);
+  fmt::print("duration_s={}\n", duration / 1s);
+  EXPECT_LT(duration, 80s);
+}
+
+TEST_F(ZoneReturnTest, EachServerHasAtMostFourMovesAndBusyServerHasNone) {
+  for (MockServer& mock : mocks_) mock.shard_status = {};  // No move ends.
+  std::next(mocks_.begin(), kLogServerCount)->loop_utilization_percent = 80;
+  simulator_.run_for(10s);
+  std::map<std::string, size_t> move_counts;
+  for (const DatabaseRoute& route : routes_) {
+    for (const ShardPlacement& shard : route.shards) {
+      if (shard.replicas.size() == 1) continue;
+      for (const WorkerLocation& replica : shard.replicas) ++move_counts[replica.node_name];
+    }
+  }
+  EXPECT_EQ(move_counts["s30"], 0);
+  for (int index = kLogServerCount + 1; index < kLogServerCount + kShardServerCount; ++index) {
+    const size_t count = move_counts[fmt::format("s{}", index)];
+    EXPECT_TRUE(index % kZoneCount == 0 ? count == 4 : count <= 4) << index << ": " << count;
+  }
+}
+
 // The repairs of idle databases are deferred for the paused shard servers, and all log servers are
 // up.
 class DeferredShardTest : public FleetFailoverTest {

@@ -216,6 +216,14 @@ bool adjust_replica_count(const TermContext& context, const DatabaseRecord& data
   return true;
 }
 
+bool awaits_primaries(const TermContext& context, const LogRecord& log, const std::string& name) {
+  const CatalogServer* server = context.catalog.find_server(name);
+  return server != nullptr && !server->record.is_lost &&
+         context.monitor.get_health(name) != ServerHealth::kLost &&
+         (!context.placer.can_serve_log(name, log) ||
+          context.monitor.get_uptime(name) < 2 * context.options.rebalance_delay);
+}
+
 }  // namespace
 
 bool is_disk_lost(const Catalog& catalog, const LogMemberRecord& member) {
@@ -295,6 +303,29 @@ bool repair_shards(const TermContext& context, DatabaseRecord& database, bool is
   }
   for (ShardRecord& shard : database.shards) align_partition(context, database, shard);
   return is_complete;
+}
+
+void record_former_primary(const TermContext& context, const LogRecord& log, ShardRecord& shard,
+                           const std::string& source_name) {
+  // After two overlapping faults, each server gets its own shards back.
+  if (!context.placer.can_serve_log(source_name, log) &&
+      !awaits_primaries(context, log, *shard.former_primary_name)) {
+    *shard.former_primary_name = source_name;
+  }
+}
+
+void update_former_primaries(const TermContext& context, DatabaseRecord& database) {
+  const DatabaseRecord& committed = *context.catalog.find_database(database.id);
+  for (size_t index = 0; ShardRecord & shard : database.shards) {
+    const ShardRecord& previous = committed.shards.at(index++);
+    const std::string& source_name = previous.replicas.front().node_name;
+    if (previous.leaving_node_name == source_name) continue;  // The migration has recorded it.
+    if (shard.replicas.front().node_name != source_name || shard.leaving_node_name == source_name) {
+      record_former_primary(context, database.log, shard, source_name);
+    } else if (*shard.former_primary_name == source_name) {
+      shard.former_primary_name->clear();
+    }
+  }
 }
 
 }  // namespace pagestore

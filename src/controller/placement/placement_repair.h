@@ -43,4 +43,12 @@ void rotate_log_leader(const TermContext& context, DatabaseRecord& database);
 [[nodiscard]] bool repair_shards(const TermContext& context, DatabaseRecord& database,
                                  bool is_log_busy);
 
+// Call when the primary of shard has left source_name, or starts to. Sets
+// ShardRecord::former_primary_name if that server cannot serve log.
+void record_former_primary(const TermContext& context, const LogRecord& log, ShardRecord& shard,
+                           const std::string& source_name);
+// Does so for the failovers in database, an edit of its committed record that has the same shards.
+// Also clears the name in each shard that has returned.
+void update_former_primaries(const TermContext& context, DatabaseRecord& database);
+
 }  // namespace pagestore

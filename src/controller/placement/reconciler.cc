@@ -1,7 +1,6 @@
 #include "controller/placement/reconciler.h"
 
-#include "controller/placement/failover_reserve.h"
-#include "controller/placement/primary_return.h"
+#include "base/log.h"
 
 namespace pagestore {
 namespace {
@@ -17,23 +16,25 @@ Reconciler::Reconciler(const TermContext& context, const MoveAdmission& admissio
                        ShardMigrator& migrator, LogBalancer& log_balancer)
     : context_(context),
       admission_(admission),
+      placer_(placer),
       loads_(loads),
       log_balancer_(log_balancer),
       rebalancer_(context, admission, loads, activity, migrator,
                   std::bind_front(&Reconciler::is_available, this)) {
-  tasks_.spawn(watch_servers());
-  tasks_.spawn(maintain_reserves(placer));
-  if (context.options.max_rebalance_move_count != 0) tasks_.spawn(restore_balance());
+  tasks_.spawn(run_ticks());
 }
 
-Task<> Reconciler::watch_servers() {
-  while (true) {
+Task<> Reconciler::run_ticks() {
+  for (int64_t tick_count = 1;; ++tick_count) {
     co_await sleep_for(context_.runtime, kHealthInterval);
     sample_servers();
     admission_.update_gauges();
     for (const std::string& name : log_balancer_.replace_lagging_leaders()) {
       restart_delay(name, /*is_impaired=*/true);
     }
+    if (tick_count % (kPlacementInterval / kHealthInterval) != 0) continue;
+    start_planned_moves();
+    if (context_.options.max_rebalance_move_count != 0) start_rebalancing_if_due();
   }
 }
 
@@ -74,63 +75,76 @@ bool Reconciler::is_available(const std::string& node_name) const {
          !context_.monitor.has_lagging_journal(node_name);
 }
 
+std::vector<WorkerId> Reconciler::sample_overcommitted_workers() {
+  placer_.set_reserved_loads(compute_reserved_loads(context_, loads_));
+  std::map<WorkerId, Duration> previous_durations = std::exchange(overcommitted_durations_, {});
+  std::vector<WorkerId> workers;
+  for (const WorkerId& worker : placer_.list_overcommitted_workers()) {
+    const Duration duration = previous_durations[worker] + kPlacementInterval;
+    // Each search for a replica visits all active shards.
+    if (duration >= context_.options.get_overloaded_worker_delay() &&
+        workers.size() < context_.options.max_load_operation_count) {
+      workers.push_back(worker);
+    } else {
+      overcommitted_durations_[worker] = duration;
+    }
+  }
+  return workers;
+}
+
+void Reconciler::start_planned_moves() {
+  const TimePoint now = context_.runtime.get_time();
+  running_moves_.remove_if(
+      [now](const RunningMove& running) { return running.expiry_time <= now; });
+  PlanInput input{context_, loads_, admission_, {}, sample_overcommitted_workers()};
+  for (const auto& [name, server] : servers_) {
+    if (context_.options.max_rebalance_move_count != 0 && is_available(name)) {
+      input.available_names.insert(name);
+    }
+  }
+  for (const RunningMove& running : running_moves_) input.running_moves.push_back(running.move);
+  for (PlannedMove& move : plan_moves(input)) {
+    running_moves_.push_back({std::move(move)});
+    tasks_.spawn(run_move(running_moves_.back()));
+  }
+  if (running_moves_.empty()) empty_plan_signal_.notify_all();
+}
+
+// A failed move is planned again after its delay.
+Task<> Reconciler::run_move(RunningMove& running) {
+  const PlannedMove& move = running.move;
+  const auto [database_id, shard_id] = move.key;
+  if (move.kind == PlannedMoveKind::kWarmReplica) {
+    log_info("warm_replica_moving", {{"database_id", database_id},
+                                     {"shard_id", shard_id},
+                                     {"source", move.source.node_name},
+                                     {"committed_load", placer_.get_committed_load(move.source)},
+                                     {"target", move.target.node_name}});
+    std::ignore = co_await context_.writer.update_database(
+        database_id, [move](auto& edit) { return record_warm_replica_move(edit.record, move); });
+  } else if (!co_await rebalancer_.move_primary(
+                 {database_id, shard_id, move.source.node_name, move.target.node_name})) {
+    restart_delay(move.target.node_name, /*is_impaired=*/true);
+  }
+  running.expiry_time = context_.runtime.get_time() + kReportDelay;
+}
+
 // Counts are evened out only after a server's change, so an operator's migrations stay otherwise.
+void Reconciler::start_rebalancing_if_due() {
+  for (auto& [name, server] : servers_) {
+    is_rebalancing_due_ |= is_stable(server) && admission_.admits_server(name) &&
+                           !std::exchange(server.is_rebalanced, true);
+  }
+  if (rebalancing_.get_task_count() == 0 && std::exchange(is_rebalancing_due_, false)) {
+    rebalancing_.spawn(restore_balance());
+  }
+}
+
+// The returns of primaries change the counts of shards, so they come first.
 Task<> Reconciler::restore_balance() {
-  while (true) {
-    co_await sleep_for(context_.runtime, kPlacementInterval);
-    bool is_due = false;
-    for (auto& [name, server] : servers_) {
-      is_due |= is_stable(server) && admission_.admits_server(name) &&
-                !std::exchange(server.is_rebalanced, true);
-    }
-    if (is_due) co_await rebalancer_.balance_zones_and_logs();
-    co_await return_primaries();
-    if (is_due) co_await rebalancer_.balance_shard_counts();
-  }
-}
-
-// The other servers' links or disks can be saturated at a load that LoadBalancer ignores.
-Task<> Reconciler::return_primaries() {
-  while (true) {
-    const std::vector<MigrateShardRequest> requests =
-        plan_primary_returns(context_, loads_, [this](const std::string& target_name) {
-          return is_available(target_name) && admission_.admits_server(target_name);
-        });
-    if (requests.empty()) co_return;
-    std::vector<Task<Status>> moves;
-    moves.reserve(requests.size());
-    for (const MigrateShardRequest& request : requests) {
-      moves.push_back(rebalancer_.move_primary(request));
-    }
-    const std::vector<Status> statuses = co_await wait_for_all(context_.runtime, std::move(moves));
-    for (size_t index = 0; index < requests.size(); ++index) {
-      if (!statuses[index]) restart_delay(requests[index].target_node_name, /*is_impaired=*/true);
-    }
-    co_await sleep_for(context_.runtime, kReportDelay);
-  }
-}
-
-Task<> Reconciler::maintain_reserves(Placer& placer) {
-  std::map<WorkerId, Duration> durations;  // For which each worker has been overcommitted.
-  while (true) {
-    co_await sleep_for(context_.runtime, kPlacementInterval);
-    placer.set_reserved_loads(compute_reserved_loads(context_, loads_));
-    std::map<WorkerId, Duration> previous_durations = std::exchange(durations, {});
-    size_t attempt_count = 0;
-    for (const WorkerId& worker : placer.list_overcommitted_workers()) {
-      Duration& duration = durations[worker] = previous_durations[worker] + kPlacementInterval;
-      if (duration < context_.options.get_overloaded_worker_delay() ||
-          attempt_count == context_.options.max_load_operation_count ||
-          !admission_.admits_role(NodeRole::kShardServer)) {
-        continue;
-      }
-      ++attempt_count;
-      duration = {};
-      // A failed move is repeated after the next delay.
-      std::ignore = co_await move_warm_replica(context_, loads_, worker);
-      placer.set_reserved_loads(compute_reserved_loads(context_, loads_));
-    }
-  }
+  co_await rebalancer_.balance_zones_and_logs();
+  if (!running_moves_.empty()) co_await empty_plan_signal_.wait();
+  co_await rebalancer_.balance_shard_counts();
 }
 
 }  // namespace pagestore

@@ -2,7 +2,6 @@
 
 #include "base/metrics.h"
 #include "controller/placement/placement_repair.h"
-#include "controller/placement/primary_return.h"
 
 namespace pagestore {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/quote.h"
-#include "controller/placement/primary_return.h"
+#include "controller/placement/placement_repair.h"
 #include "controller/placement/shard_failback.h"
 #include "metadata/store_identity.h"
 

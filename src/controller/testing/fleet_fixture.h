@@ -38,6 +38,7 @@ class MockServer {
     return std::vector<ShardActivity>();
   };
   std::function<void(const DatabaseRoute&)> on_route = [](const DatabaseRoute& /*route*/) {};
+  ShardStatus shard_status;
   size_t update_count = 0;  // Of UpdateRoutesRequest.
   uint64_t journal_lag_ms = 0;
   uint32_t loop_utilization_percent = 0;
@@ -78,7 +79,7 @@ class MockServer {
     endpoint_->handle_request<CheckCandidateRequest>(
         tasks_, [](auto, const auto&) { return reply_with(EmptyResponse{}); });
     endpoint_->handle_request<GetShardStatusRequest>(
-        tasks_, [](auto, const auto&) { return reply_with(ShardStatus{}); });
+        tasks_, [this](auto, const auto&) { return reply_with(shard_status); });
     endpoint_->handle_request<UpdateRoutesRequest>(
         tasks_, [this](const auto& request, const auto&) {
           ++update_count;
