@@ -67,8 +67,10 @@ void run_with_supervisor(Simulator& simulator, const std::vector<SimulatedServer
 }
 
 Result<recovery::RecoveryReport> recover_metadata(Simulator& simulator, SimulatedNode& host,
-                                                  const std::vector<SimulatedServer*>& servers) {
-  recovery::RecoveryOptions options{.timeout = 60s};
+                                                  const std::vector<SimulatedServer*>& servers,
+                                                  std::vector<uint64_t> abandoned_ids) {
+  recovery::RecoveryOptions options{.abandoned_database_ids = std::move(abandoned_ids),
+                                    .timeout = 60s};
   for (const SimulatedServer* server : servers) {
     if (server->is_destroyed() && server->get_role() == NodeRole::kLogServer) {
       options.lost_node_names.push_back(server->get_name());

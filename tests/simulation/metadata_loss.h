@@ -16,8 +16,9 @@ void run_with_supervisor(Simulator& simulator, const std::vector<SimulatedServer
                          Duration duration);
 
 // Starts an empty etcd, and runs `metadata recover` on host, with the destroyed log servers as
-// lost.
+// lost, and with `--abandon` for abandoned_ids.
 Result<recovery::RecoveryReport> recover_metadata(Simulator& simulator, SimulatedNode& host,
-                                                  const std::vector<SimulatedServer*>& servers);
+                                                  const std::vector<SimulatedServer*>& servers,
+                                                  std::vector<uint64_t> abandoned_ids = {});
 
 }  // namespace pagestore::simulation

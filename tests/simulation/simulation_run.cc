@@ -233,7 +233,10 @@ class SimulationRun {
         auto& deleted = *deleted_workloads_.emplace_back(std::move(*workload));
         workloads_.erase(workload);
         deleted.stop_load();
-        result_.statistics.deletion_count += (co_await deleted.delete_database()).has_value();
+        unacknowledged_deletion_ids_.insert(deleted.get_database_id());
+        if (!co_await deleted.delete_database()) continue;
+        unacknowledged_deletion_ids_.erase(deleted.get_database_id());
+        ++result_.statistics.deletion_count;
       } else if (workloads_.size() < kMaxDatabaseCount) {
         auto branch =
             co_await (*workload)->create_branch(fmt::format("branch{}", ++branch_name_count_));
@@ -271,7 +274,15 @@ class SimulationRun {
     run_with_supervisor(simulator_, servers_, random_.draw_duration(0s, 3s));
     ++result_.statistics.metadata_recovery_count;
     for (const auto& workload : workloads_) workload->record_metadata_recovery(TimePoint::max());
-    RETURN_IF_ERROR(recover_metadata(simulator_, operator_host_, servers_));
+    auto report = recover_metadata(simulator_, operator_host_, servers_);
+    // An open bug: journal/bugs/bug-unacknowledged-changes-need-operator-after-recovery.md.
+    for (const DatabaseId id : std::set(unacknowledged_deletion_ids_)) {
+      const std::string refusal =
+          fmt::format("cannot recover database_id={}: one of its log disks is lost", id);
+      if (report || !report.error().message.starts_with(refusal)) continue;
+      report = recover_metadata(simulator_, operator_host_, servers_, {static_cast<uint64_t>(id)});
+    }
+    RETURN_IF_ERROR(report);
     for (const auto& workload : workloads_)
       workload->record_metadata_recovery(simulator_.get_time());
     return {};
@@ -361,6 +372,7 @@ class SimulationRun {
   Duration max_clock_skew_{};
   std::vector<std::unique_ptr<checker::Workload>> workloads_;
   std::vector<std::unique_ptr<checker::Workload>> deleted_workloads_;
+  std::set<DatabaseId> unacknowledged_deletion_ids_;
   Runtime* client_runtime_ = nullptr;
   size_t branch_name_count_ = 0;
   std::optional<Administrator> administrator_;

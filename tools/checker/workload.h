@@ -40,6 +40,9 @@ class Workload {
   Task<Result<std::unique_ptr<Workload>>> create_branch(std::string name);
   // After stop_load.
   Task<Status> delete_database();
+  [[nodiscard]] DatabaseId get_database_id() const {
+    return clients_.front()->get_database().get_route().database_id;
+  }
   void start_load();
   // Abandons the calls in progress.
   void stop_load();

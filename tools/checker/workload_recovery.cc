@@ -1,4 +1,5 @@
 // The checks of a cluster after its faults have ended.
+#include "base/error_reason.h"
 #include "tools/checker/workload.h"
 
 namespace pagestore::checker {
@@ -133,8 +134,14 @@ Task<Status> Workload::verify_owners() {
       co_return make_error(ErrorCode::kUnavailable, "shard_id={} has no replica", owner.id);
     }
     for (const WorkerLocation& replica : placement->replicas) {
-      CO_RETURN_IF_ERROR(
-          ignore_expiry(co_await client.read_from_replica(replica.address, owner, key, lsn)));
+      // A sealed shard that opens refuses after 1 s, and its successors' checks can take 2 s. The
+      // client library repeats such a read, whereas the shard can close again before the next pass.
+      Status status;
+      for (int attempt = 0; attempt < 3; ++attempt) {
+        status = co_await client.read_from_replica(replica.address, owner, key, lsn);
+        if (status || status.error().reason != ErrorReason::kNoReadLease) break;
+      }
+      CO_RETURN_IF_ERROR(ignore_expiry(status));
     }
     reads_of_all_shards.push_back(client.read_from_all_shards(key, lsn));
   }
