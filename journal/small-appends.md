@@ -37,6 +37,9 @@ The loops of "before" were busy enough to poll, which is part of their CPU time.
 The wait is 22 to 44 ms, below the 50 ms after which a shard calls a follower stalled. One timer serves the worker: one for each link would cause 2,000 wake-ups a second, more than it saves.
 The cost is that a stream that opens at a follower, or a read of the log there, can wait that long once.
 
+It had one unexpected effect. Where all three replicas archive the same tail to free a journal segment, as in tests with tiny journals, their objects now end at different entries instead of having one name.
+The archive read overlapping objects one after another, which took a finding's read above its 2 s in 10 of 12 traces with a store of 300 ms. They are now read concurrently, and none of 12 fails, but that test's read takes 6 to 8 s instead of 2.
+
 **An append no longer arms the link's timer of 1 ms,** which fired although the entry had been sent. It was not measured by itself.
 
 **Logs share journal frames only on a busy loop.** The formats, and the order of a frame and its durable end, are unchanged, so the journal detects what it did before.

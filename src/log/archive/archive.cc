@@ -232,14 +232,22 @@ Task<Result<std::vector<Buffer>>> Archive::read_covering_object(DatabaseId datab
   });
   std::vector<Buffer> common_payloads;
   const ObjectRange* source = nullptr;
-  for (const ObjectRange& range : ranges) {
-    const Result<OpenObjectPtr> object = co_await open_object(database_id, range);
-    Result<std::vector<Buffer>> payloads;
-    if (object) {
-      payloads = co_await read_object(*object, first_index, max_bytes);
-    } else {
-      payloads = Failure(object.error());
-    }
+  // The objects of two replicas can overlap, and each takes two requests.
+  std::vector<Result<OpenObjectPtr>> objects(ranges.size());
+  std::vector<Task<Result<std::vector<Buffer>>>> reads;
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
+  const auto open_and_read = [&](size_t index) -> Task<Result<std::vector<Buffer>>> {
+    objects[index] = co_await open_object(database_id, ranges[index]);
+    CO_RETURN_IF_ERROR(objects[index]);
+    co_return co_await read_object(*objects[index], first_index, max_bytes);
+  };
+  reads.reserve(ranges.size());
+  for (size_t index = 0; index < ranges.size(); ++index) reads.push_back(open_and_read(index));
+  auto results = co_await wait_for_all(scheduler_, std::move(reads));
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const ObjectRange& range = ranges[index];
+    const Result<OpenObjectPtr>& object = objects[index];
+    Result<std::vector<Buffer>>& payloads = results[index];
     if (!payloads) {
       if (is_transient(payloads.error().code)) co_return payloads;
       failure = Failure(payloads.error());
