@@ -19,6 +19,8 @@ struct Metrics {
   }
 
   Gauge& is_ready = get_gauge("compute_ready", "1 while PostgreSQL accepts connections");
+  Gauge& has_prefetched_sizes =
+      get_gauge("compute_sizes_prefetched", "1 once the size of every relation has been requested");
   Counter& replacements = get_counter("compute_replacements_total",
                                       "Replacements of PostgreSQL and its mount after a failure");
   Gauge& confirmation_age =
@@ -32,6 +34,9 @@ struct Metrics {
       get_counter("compute_read_pages_total", "Relation pages that the kernel has requested");
   Counter& fetched_pages = get_counter("compute_fetched_pages_total",
                                        "Pages read from the store for cache misses and read-ahead");
+  Counter& offloaded_pages =
+      get_counter("compute_offloaded_pages_total",
+                  "Pages requested by another event loop than that of commits");
   Counter& compared_pages =
       get_counter("compute_compared_pages_total", "Written pages compared with the store");
   Counter& verified_pages = get_counter("compute_verified_pages_total",

@@ -1,6 +1,8 @@
 #include "compute/relation_catalog.h"
 
+#include "base/test_hook.h"
 #include "compute/cache/relation_file.h"
+#include "compute/metrics.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore::compute {
@@ -9,6 +11,8 @@ namespace {
 using Files = std::vector<std::shared_ptr<RelationFile>>;
 
 constexpr size_t kForksPerBatch = 512;
+// The size of a free space map can need reads of other shards.
+constexpr size_t kMapsPerPrefetch = 64;
 constexpr size_t kConcurrentSizeReadCount = 16;
 
 void append_segments(PageCache& cache, const ForkListing& fork, Files& files) {
@@ -43,16 +47,51 @@ Task<Status> append_main_segments(PageCache& cache, ForkListing init_fork, Files
 
 }  // namespace
 
+// A fork's size changes only after it has been loaded. After a failure, its lookup reads it again.
+Task<> RelationCatalog::prefetch_sizes() {
+  get_metrics().has_prefetched_sizes.Set(0);
+  while (is_test_hook_active("hold.compute.before_size_prefetch"))
+    co_await sleep_for(cache_.get_context().scheduler, 10ms);
+  for (const bool selects_maps : {false, true}) {
+    std::vector<ForkId> fork_ids;
+    for (auto fork = unloaded_forks_.begin(); fork != unloaded_forks_.end();
+         fork = unloaded_forks_.upper_bound(fork_ids.back())) {
+      const size_t max_count = selects_maps ? kMapsPerPrefetch : kForksPerBatch;
+      for (fork_ids.clear(); fork != unloaded_forks_.end() && fork_ids.size() < max_count; ++fork) {
+        if ((fork->first.fork == Fork::kFsm) == selects_maps) fork_ids.push_back(fork->first);
+      }
+      if (fork_ids.empty()) break;
+      const auto sizes = co_await store_.read_unchanged_sizes(fork_ids);
+      for (size_t index = 0; sizes && index < fork_ids.size(); ++index) {
+        if (const auto entry = unloaded_forks_.find(fork_ids[index]);
+            entry != unloaded_forks_.end())
+          entry->second = (*sizes)[index];
+      }
+    }
+  }
+  get_metrics().has_prefetched_sizes.Set(1);
+}
+
+Task<Result<std::vector<ForkListing>>> RelationCatalog::read_sizes(std::vector<ForkId> fork_ids) {
+  std::vector<ForkSize> sizes;
+  for (const ForkId& fork_id : fork_ids) {
+    const std::optional<ForkSize> size = unloaded_forks_.at(fork_id);
+    if (!size) co_return co_await store_.read_initial_sizes(std::move(fork_ids));
+    sizes.push_back(*size);
+  }
+  co_return select_existing_forks(fork_ids, sizes);
+}
+
 Task<Result<bool>> RelationCatalog::load_batch(RelationId first, RelationId last) {
   std::vector<ForkId> fork_ids;
-  for (auto id = unloaded_forks_.lower_bound({first});
-       id != unloaded_forks_.end() && id->relation <= last; ++id) {
-    if (fork_ids.size() >= kForksPerBatch && id->relation != fork_ids.back().relation) break;
-    fork_ids.push_back(*id);
+  for (auto fork = unloaded_forks_.lower_bound({first});
+       fork != unloaded_forks_.end() && fork->first.relation <= last; ++fork) {
+    const ForkId& id = fork->first;
+    if (fork_ids.size() >= kForksPerBatch && id.relation != fork_ids.back().relation) break;
+    fork_ids.push_back(id);
   }
   if (fork_ids.empty()) co_return false;
-  CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks,
-                      co_await store_.read_initial_sizes(fork_ids));
+  CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await read_sizes(fork_ids));
   Files files;
   for (const ForkListing& fork : forks) {
     const auto has_fork = [&](Fork other) {
@@ -75,7 +114,7 @@ Task<Result<bool>> RelationCatalog::load_batch(RelationId first, RelationId last
     // A concurrent call may have added the file, and PostgreSQL may have changed it since.
     const RelationId& relation = file->get_segment().fork_id.relation;
     const auto unloaded_id = unloaded_forks_.lower_bound({relation});
-    if (unloaded_id == unloaded_forks_.end() || unloaded_id->relation != relation) continue;
+    if (unloaded_id == unloaded_forks_.end() || unloaded_id->first.relation != relation) continue;
     tree_.add_file(get_segment_path(file->get_segment(), cache_.get_context().major_version), file);
   }
   for (const ForkId& id : fork_ids) unloaded_forks_.erase(id);
@@ -84,7 +123,7 @@ Task<Result<bool>> RelationCatalog::load_batch(RelationId first, RelationId last
 
 Task<Status> RelationCatalog::create_directories() {
   for (auto id = unloaded_forks_.begin(); id != unloaded_forks_.end();) {
-    const DirectoryId directory = id->relation.directory;
+    const DirectoryId directory = id->first.relation.directory;
     for (bool has_loaded = true;
          has_loaded && tree_.find_node(postgres::get_directory_path(
                            directory, cache_.get_context().major_version)) == nullptr;) {
@@ -116,7 +155,7 @@ Task<Status> RelationCatalog::load_directory(std::string directory_path) {
 Task<Status> RelationCatalog::load_reset_relations() {
   if (has_saved_stop_) co_return {};
   std::vector<RelationId> relations;
-  for (const ForkId& fork_id : unloaded_forks_) {
+  for (const auto& [fork_id, size] : unloaded_forks_) {
     if (fork_id.fork == Fork::kInit) relations.push_back(fork_id.relation);
   }
   bool has_loaded = false;

@@ -1,9 +1,13 @@
 #include "fuse/dispatcher.h"
 
+#include "net/thread_pool.h"
+
 namespace pagestore::fuse {
 namespace {
 
 constexpr double kCacheTimeoutSeconds = 10 * 365 * 24 * 3600;
+// The kernel copies a reply within the system call. A smaller one costs less than a wake-up.
+constexpr size_t kMinOffloadedReplyBytes = 64 * kKiB;
 
 Dispatcher& get_dispatcher(fuse_req_t request) {
   return *static_cast<Dispatcher*>(fuse_req_userdata(request));
@@ -182,10 +186,26 @@ void send_parts(fuse_req_t request, const std::vector<Buffer>& parts) {
   fuse_reply_iov(request, segments.data(), static_cast<int>(segments.size()));
 }
 
+void send_content(fuse_req_t request, const std::vector<Buffer>& parts) {
+  Dispatcher& dispatcher = get_dispatcher(request);
+  size_t byte_count = 0;
+  for (const Buffer& part : parts) byte_count += part.size();
+  if (!dispatcher.tasks || byte_count < kMinOffloadedReplyBytes) return send_parts(request, parts);
+  {
+    const std::lock_guard lock(dispatcher.reply_mutex);
+    ++dispatcher.offloaded_reply_count;
+  }
+  ThreadPool::get_foreground_pool().submit([&dispatcher, request, parts] {
+    send_parts(request, parts);
+    const std::lock_guard lock(dispatcher.reply_mutex);
+    if (--dispatcher.offloaded_reply_count == 0) dispatcher.replies_sent.notify_all();
+  });
+}
+
 void read_file(fuse_req_t request, NodeId node_id, size_t size, off_t offset,
                fuse_file_info* info) {
   start_operation(request, get_file_system(request).read_file({node_id, info->fh}, offset, size),
-                  send_parts);
+                  send_content);
 }
 
 void write_file(fuse_req_t request, NodeId node_id, const char* bytes, size_t size, off_t offset,

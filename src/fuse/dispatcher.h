@@ -6,6 +6,7 @@
 #include <fuse_lowlevel.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 
 #include "fuse/session.h"
@@ -28,6 +29,9 @@ struct Dispatcher {
   absl::node_hash_map<uint64_t, std::vector<DirectoryEntry>> listings;  // By directory handle.
   std::atomic<uint64_t> last_directory_handle = 0;
   std::optional<TaskGroup> tasks;  // Absent if the operations block.
+  std::mutex reply_mutex;
+  std::condition_variable replies_sent;
+  size_t offloaded_reply_count = 0;  // Those that a thread pool has yet to send.
 };
 
 [[nodiscard]] const fuse_lowlevel_ops& get_request_handlers();

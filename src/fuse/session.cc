@@ -64,6 +64,10 @@ Session::~Session() {
   watch_ = nullptr;
   threads_ = nullptr;
   if (dispatcher_->tasks) dispatcher_->tasks->cancel_all();
+  {
+    std::unique_lock lock(dispatcher_->reply_mutex);
+    dispatcher_->replies_sent.wait(lock, [&] { return dispatcher_->offloaded_reply_count == 0; });
+  }
   if (session_ == nullptr) return;
   // libfuse unmounts by path. Either call closes the device, which ends the system calls of
   // kernel_cache_.

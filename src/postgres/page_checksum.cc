@@ -16,16 +16,15 @@ constexpr Row kSeeds{
     0x783125BB, 0x6CA8EAA2, 0xE407EAC6, 0x4B5CFC3E, 0x9FBF8C76, 0x15CA20BE, 0xF2CA9FD3, 0x959BD756};
 constexpr uint32_t kMultiplier = 0x01000193;
 
-void mix_row(Row& hashes, const Row& row) {
+[[gnu::always_inline]] inline void mix_row(Row& hashes, const Row& row) {
   for (size_t column = 0; column < row.size(); ++column) {
     const uint32_t word = hashes[column] ^ row[column];
     hashes[column] = word * kMultiplier ^ word >> 17;
   }
 }
 
-}  // namespace
-
-uint16_t compute_page_checksum(const uint8_t* page, BlockNumber block) {
+// SSE2 has no multiplication of 32-bit words.
+[[gnu::target("sse4.2")]] uint32_t hash_page(const uint8_t* page) {
   Row hashes = kSeeds;
   Row first_row = load<Row>(page);
   first_row[kPageChecksumOffset / sizeof(uint32_t)] &= ~uint32_t{UINT16_MAX};
@@ -35,9 +34,15 @@ uint16_t compute_page_checksum(const uint8_t* page, BlockNumber block) {
   }
   mix_row(hashes, {});
   mix_row(hashes, {});
-  uint32_t combined = block;
+  uint32_t combined = 0;
   for (const uint32_t hash : hashes) combined ^= hash;
-  return combined % UINT16_MAX + 1;
+  return combined;
+}
+
+}  // namespace
+
+uint16_t compute_page_checksum(const uint8_t* page, BlockNumber block) {
+  return (hash_page(page) ^ block) % UINT16_MAX + 1;
 }
 
 void set_page_checksums(BlockNumber first_block, MutableByteSpan pages, Lsn first_changed_lsn) {

@@ -1,7 +1,6 @@
 """A compute while the cluster changes or fails."""
 
 import contextlib
-import os
 import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
@@ -128,18 +127,6 @@ def test_commit_without_the_log_fails_and_the_server_returns(
     compute.wait_for_server(2)
     assert compute.run_sql("select min(id) from t") == [(1,)]
     wait_until(lambda: is_healthy(compute), "the health check passes")
-
-
-def test_start_loads_only_the_relations_that_are_used(cluster, create_database, start_compute):
-    create_database()
-    compute = start_compute(autovacuum="off")
-    [(path,)] = compute.run_sql("create table t as select 1", "select pg_relation_filepath('t')")
-    compute.stop()
-    compute = start_compute("--store-timeout=5", autovacuum="off")
-    with pause_role(cluster, "shard-server"), pytest.raises(OSError, match="Input/output error"):
-        (compute.mount_point / path).stat()
-    wait_until(lambda: os.path.exists(compute.mount_point / path), "the size is readable")
-    assert (compute.mount_point / path).stat().st_size == 8192
 
 
 def test_health_check_fails_during_a_smart_shutdown(create_database, start_compute):

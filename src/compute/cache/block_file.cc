@@ -56,14 +56,24 @@ Task<> BlockFile::write_run(std::vector<BlockPtr> blocks) {
   written_signal_.notify_all();
 }
 
-Task<Result<Buffer>> BlockFile::read_block(BlockPtr block) {
-  if (block->unwritten_bytes_) co_return *block->unwritten_bytes_;
-  Result<Buffer> bytes = co_await block->file_.file_->read(block->slot_ * kPageSize, kPageSize);
-  if (bytes && bytes->size() == kPageSize && compute_crc32c(*bytes) == block->crc_) co_return bytes;
-  get_metrics().damaged_blocks.Increment();
-  co_return make_error(ErrorCode::kCorruption,
-                       "slot={} of a file in the cache directory is damaged: {}", block->slot_,
-                       bytes ? "wrong size or checksum" : bytes.error().message);
+Task<Result<Buffer>> BlockFile::read_block(BlockPtr block) { return read_run({std::move(block)}); }
+
+Task<Result<Buffer>> BlockFile::read_run(std::vector<BlockPtr> blocks) {
+  const Block& first = *blocks.front();
+  if (first.unwritten_bytes_) co_return *first.unwritten_bytes_;
+  const size_t size = blocks.size() * kPageSize;
+  Result<Buffer> bytes = co_await first.file_.file_->read(first.slot_ * kPageSize, size);
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (bytes && bytes->size() == size &&
+        compute_crc32c(ByteSpan(*bytes).subspan(index * kPageSize, kPageSize)) ==
+            blocks[index]->crc_)
+      continue;
+    get_metrics().damaged_blocks.Increment();
+    co_return make_error(
+        ErrorCode::kCorruption, "slot={} of a file in the cache directory is damaged: {}",
+        blocks[index]->slot_, bytes ? "wrong size or checksum" : bytes.error().message);
+  }
+  co_return bytes;
 }
 
 Task<> BlockFile::wait_for_backlog() {

@@ -18,6 +18,12 @@ class Block {
   Block(const Block&) = delete;
   ~Block();
 
+  // Returns true if one read of the file returns this block and then next.
+  [[nodiscard]] bool precedes(const Block& next) const {
+    return &file_ == &next.file_ && slot_ + 1 == next.slot_ && !unwritten_bytes_ &&
+           !next.unwritten_bytes_;
+  }
+
  private:
   friend class BlockFile;
 
@@ -40,6 +46,8 @@ class BlockFile {
   // Returns the added bytes, or kCorruption if the file has lost or changed them. The checksums are
   // in memory, so that includes an older content of the slot.
   static Task<Result<Buffer>> read_block(BlockPtr block);
+  // The same for the concatenation of blocks, each of which precedes the next.
+  static Task<Result<Buffer>> read_run(std::vector<BlockPtr> blocks);
 
   // The memory of unwritten blocks is bounded if callers of add_block use one of these.
   [[nodiscard]] bool is_backlogged() const { return unwritten_count_ >= kMaxUnwrittenCount; }

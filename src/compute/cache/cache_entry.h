@@ -10,11 +10,14 @@ namespace pagestore::compute {
 
 class RelationFile;
 
-// A running read of consecutive pages from the store.
+// A read of consecutive pages from the store, until they enter the cache file.
 struct Fetch {
   BlockNumber first_block = 0;  // In the fork.
-  Signal finished;
+  Signal state_changed;         // At its end, and when unread_count reaches 0.
   std::optional<Result<std::vector<Buffer>>> pages;
+  // The first read of a page continues the read-ahead that has started the fetch, and clears this.
+  BlockNumber window_size = 0;
+  BlockNumber unread_count = 0;
 };
 
 struct ZeroPage {

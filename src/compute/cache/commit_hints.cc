@@ -45,38 +45,48 @@ bool CommitHints::has_only_settled_ids(Page page) const {
   return is_settled;
 }
 
-Task<bool> CommitHints::set_hints(Page& page) {
-  const uint32_t horizon = get_horizon();
-  // Other calls can clear the cache during a read.
-  absl::flat_hash_map<uint32_t, Buffer> pages;
-  uint32_t last_number = UINT32_MAX;
-  add_missing_hints(page, [&](uint32_t id, uint16_t /*committed_bit*/, uint16_t /*aborted_bit*/) {
-    if (precedes(id, horizon) && id / kIdsPerPage != last_number)
-      pages.try_emplace(last_number = id / kIdsPerPage);
-    return uint16_t{0};
-  });
-  if (pages.empty()) co_return false;
-  for (auto& [number, statuses] : pages) {
-    if (cached_horizon_ != get_horizon() || status_pages_.size() >= kMaxCachedPageCount)
-      status_pages_.clear();
-    const uint32_t read_horizon = cached_horizon_ = get_horizon();
-    if (const auto cached = status_pages_.find(number); cached != status_pages_.end()) {
-      statuses = cached->second;
-      continue;
-    }
-    statuses = co_await read_status_(number);
-    if (!statuses.empty() && read_horizon == cached_horizon_) status_pages_[number] = statuses;
-  }
-  co_return add_missing_hints(
+bool StatusSnapshot::set_hints(Page& page, std::set<uint32_t>& missing_numbers) const {
+  uint32_t number = UINT32_MAX;
+  ByteSpan statuses;
+  return add_missing_hints(
       page, [&](uint32_t id, uint16_t committed_bit, uint16_t aborted_bit) -> uint16_t {
         if (!precedes(id, horizon)) return 0;
-        const Buffer& statuses = pages.at(id / kIdsPerPage);
+        if (std::exchange(number, id / kIdsPerPage) != id / kIdsPerPage) {
+          const auto entry = pages.find(number);
+          if (entry == pages.end()) missing_numbers.insert(number);
+          statuses = entry != pages.end() ? ByteSpan(entry->second) : ByteSpan();
+        }
         const size_t index = id % kIdsPerPage / kIdsPerByte;
         if (index >= statuses.size()) return 0;
-        const uint8_t status = statuses.data()[index] >> (id % kIdsPerByte * 2) & 3;
+        const uint8_t status = statuses[index] >> (id % kIdsPerByte * 2) & 3;
         if (status == kCommittedStatus) return committed_bit;
         return status == kAbortedStatus ? aborted_bit : 0;
       });
+}
+
+CommitHints::SnapshotPtr CommitHints::get_snapshot() {
+  if (snapshot_ == nullptr || snapshot_->horizon != get_horizon() ||
+      snapshot_->pages.size() >= kMaxCachedPageCount) {
+    snapshot_ = std::make_shared<StatusSnapshot>(get_horizon());
+  }
+  return snapshot_;
+}
+
+Task<CommitHints::SnapshotPtr> CommitHints::extend_snapshot(SnapshotPtr base,
+                                                            std::set<uint32_t> page_numbers) {
+  const auto result = std::make_shared<StatusSnapshot>(*base);
+  for (const uint32_t number : page_numbers) {
+    Buffer statuses = co_await read_status_(number);
+    result->pages[number] = std::move(statuses);
+  }
+  if (get_snapshot()->horizon != base->horizon) co_return result;
+  // A page whose read has failed is read again.
+  const auto cached = std::make_shared<StatusSnapshot>(*snapshot_);
+  for (const uint32_t number : page_numbers) {
+    if (!result->pages[number].empty()) cached->pages[number] = result->pages[number];
+  }
+  snapshot_ = cached;
+  co_return result;
 }
 
 }  // namespace pagestore::compute

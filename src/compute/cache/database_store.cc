@@ -39,35 +39,27 @@ Status DatabaseStore::check_repaired(const PageKey& key) const {
 Task<Result<std::vector<Buffer>>> DatabaseStore::read_pages(std::vector<PageKey> keys, Lsn lsn,
                                                             Lsn not_modified_since) {
   for (const PageKey& key : keys) CO_RETURN_IF_ERROR(check_repaired(key));
-  auto stored_pages = co_await retry_read([&](TimePoint deadline) {
-    return database_.get_pages(keys, lsn, not_modified_since, deadline);
+  auto pages = co_await retry_read([&](TimePoint deadline) {
+    return read_loops_.read_pages(keys, lsn, not_modified_since, deadline);
   });
-  if (!stored_pages) {
-    report_failure(keys.front(), stored_pages.error());
-    if (stored_pages.error().code != ErrorCode::kCorruption || !std::ranges::all_of(keys, kIsFsm)) {
-      co_return Failure(std::move(stored_pages.error()));
-    }
-    co_return std::vector(keys.size(), get_zero_page());
-  }
-  std::vector<Buffer> pages;
-  pages.reserve(keys.size());
-  for (PageData& page : *stored_pages) {
-    if (set_checksum_) {
-      Bytes bytes(page.bytes);
-      set_checksum_(keys[pages.size()], bytes);
-      page.bytes = std::move(bytes);
-    }
-    pages.push_back(std::move(page.bytes));
-  }
-  co_return pages;
+  if (pages) co_return pages;
+  report_failure(keys.front(), pages.error());
+  if (pages.error().code != ErrorCode::kCorruption || !std::ranges::all_of(keys, kIsFsm))
+    co_return pages;
+  co_return std::vector(keys.size(), get_zero_page());
+}
+
+Task<Result<std::vector<ForkSize>>> DatabaseStore::read_unchanged_sizes(
+    std::vector<ForkId> fork_ids) {
+  co_return co_await retry_read([&](TimePoint deadline) {
+    return database_.get_sizes(fork_ids, get_read_lsn(), start_lsn_, deadline);
+  });
 }
 
 Task<Result<std::vector<ForkListing>>> DatabaseStore::read_initial_sizes(
     std::vector<ForkId> fork_ids) {
   while (true) {
-    const auto sizes = co_await retry_read([&](TimePoint deadline) {
-      return database_.get_sizes(fork_ids, get_read_lsn(), start_lsn_, deadline);
-    });
+    const auto sizes = co_await read_unchanged_sizes(fork_ids);
     if (sizes) co_return select_existing_forks(fork_ids, *sizes);
     report_failure(fork_ids.front(), sizes.error());
     if (sizes.error().code != ErrorCode::kCorruption || std::erase_if(fork_ids, kIsFsm) == 0)

@@ -1,31 +1,31 @@
 #pragma once
 
-#include "client/database.h"
+#include "compute/cache/read_loops.h"
 #include "compute/cache/store.h"
-#include "compute/compute.h"
 #include "compute/wal/server_wal.h"
 
 namespace pagestore::compute {
 
-// Retries each read until timeout, also while a shard is replaying. A free space map that fails its
-// verification is absent, since PostgreSQL rebuilds it.
+// Retries each read until the store timeout, also while a shard is replaying. A free space map that
+// fails its verification is absent, since PostgreSQL rebuilds it.
 class DatabaseStore final : public Store {
  public:
-  DatabaseStore(Scheduler& scheduler, Database& database, const ServerWal& wal,
-                const StartupState& state, Duration timeout)
-      : scheduler_(scheduler),
-        database_(database),
+  DatabaseStore(const ComputeContext& context, const ServerWal& wal, const StartupState& state)
+      : scheduler_(context.runtime),
+        database_(context.database),
         wal_(wal),
-        set_checksum_(state.set_checksum),
+        read_loops_(context, state.set_checksum),
         unchecked_keys_(state.unchecked_keys),
-        timeout_(timeout),
+        timeout_(context.options.store_timeout),
         start_lsn_(wal.get_read_lsn()) {}
 
   [[nodiscard]] Lsn get_read_lsn() const override { return wal_.get_read_lsn(); }
   [[nodiscard]] Lsn get_truncation_bound() const override { return wal_.get_truncation_bound(); }
   Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,
                                                Lsn not_modified_since) override;
-  // Returns those of fork_ids that exist. PostgreSQL must not have opened their relations yet.
+  // PostgreSQL must not have opened the relations yet. Does not report a failure.
+  Task<Result<std::vector<ForkSize>>> read_unchanged_sizes(std::vector<ForkId> fork_ids);
+  // Like that, but returns those of fork_ids that exist, and reports a failure.
   Task<Result<std::vector<ForkListing>>> read_initial_sizes(std::vector<ForkId> fork_ids);
   Task<Result<ForkSize>> read_current_size(ForkId fork_id);
   // Returns a superset of the existing forks of all relations.
@@ -40,7 +40,7 @@ class DatabaseStore final : public Store {
   Scheduler& scheduler_;
   Database& database_;
   const ServerWal& wal_;
-  const ChecksumSetter set_checksum_;
+  ReadLoops read_loops_;
   const std::set<PageKey> unchecked_keys_;
   const Duration timeout_;
   const Lsn start_lsn_;

@@ -7,7 +7,11 @@ namespace pagestore::compute {
 namespace {
 
 constexpr size_t kMaxReserveCount = 16 * kMiB / kPageSize;
-constexpr size_t kMaxReadAheadCount = 4 * kMiB / kPageSize;
+// Two stripes, so that a scan uses several shards.
+constexpr size_t kMaxReadAheadCount = 32 * kMiB / kPageSize;
+// Beyond kMaxFetchPageCount, each reader gets kMinReadAheadCount.
+constexpr int64_t kMaxFetchPageCount = 64 * kMiB / kPageSize;
+constexpr size_t kMinReadAheadCount = 4 * kMiB / kPageSize;
 // A read or a disk write that ends can also free a slot.
 constexpr Duration kSlotPollInterval = 1ms;
 constexpr Duration kFailedEvictionDelay = 100ms;
@@ -26,7 +30,8 @@ PageCache::PageCache(CacheContext context, BlockFile& blocks, uint64_t capacity_
       slot_mutex_(context_.scheduler, 1) {}
 
 BlockNumber PageCache::get_read_ahead_limit() const {
-  return std::min(slot_count_ / 4, kMaxReadAheadCount);
+  return std::min(slot_count_ / 4,
+                  fetch_page_count_ < kMaxFetchPageCount ? kMaxReadAheadCount : kMinReadAheadCount);
 }
 
 void PageCache::start_verification(PageVerifier::Handlers handlers) {

@@ -12,7 +12,10 @@ class PageCache {
   PageCache(CacheContext context, BlockFile& blocks, uint64_t capacity_bytes, Duration timeout);
 
   [[nodiscard]] const CacheContext& get_context() const { return context_; }
+  // Returns the largest window of one reader, which is smaller while fetches hold much memory.
   [[nodiscard]] BlockNumber get_read_ahead_limit() const;
+  // page_count is the change of the number of pages in all Fetch objects.
+  void count_fetch_memory(int64_t page_count) { fetch_page_count_ += page_count; }
 
   // These are only for a primary. hints must be set before the first fetch of a relation.
   void set_hints(CommitHints& hints) { context_.hints = &hints; }
@@ -49,6 +52,7 @@ class PageCache {
   EntryQueue fetched_entries_;
   EntryQueue written_entries_;
   size_t evicting_count_ = 0;
+  int64_t fetch_page_count_ = 0;
   Signal eviction_finished_;
   Semaphore slot_mutex_;
   PageEvictor evictor_{context_, last_written_lsns_};

@@ -6,6 +6,7 @@
 
 #include "compute/cache/relation_file.h"
 #include "compute/files/local_file.h"
+#include "compute/metrics.h"
 #include "postgres/page.h"
 #include "postgres/page_checksum.h"
 #include "postgres/redo/heap_format.h"
@@ -152,6 +153,60 @@ TEST_F(PageCacheTest, FetchesEachBlockOfAScanOnceAndNothingForRandomReads) {
     EXPECT_LE(store.read_page_count, block + 16 + 512);
   }
   EXPECT_EQ(store.read_page_count, 4000);
+}
+
+TEST_F(PageCacheTest, ScanThatWaitsForTheStoreReadsTwoStripesAhead) {
+  slot_count = 16384;
+  create_file(16000);
+  size_t max_window_size = 0;
+  for (BlockNumber block = 0; block < 16000; block += 16) {
+    const auto parts = simulator.run_task(file->read_bytes(block * kPageSize, 16 * kPageSize));
+    ASSERT_TRUE(parts);
+    ASSERT_EQ(parts->back(), make_page(block + 15));
+    max_window_size = std::max(max_window_size, store.read_page_count - block);
+  }
+  EXPECT_EQ(max_window_size, 4096);
+  EXPECT_EQ(store.read_page_count, 16000);
+}
+
+TEST_F(PageCacheTest, SlowScanKeepsASmallWindowAndNeverReadsTheCacheFile) {
+  slot_count = 16384;
+  create_file(4000);
+  const double damaged_count = get_metrics().damaged_blocks.Value();
+  for (BlockNumber block = 0; block < 4000; block += 16) {
+    ASSERT_TRUE(simulator.run_task(page_file->resize(0)));
+    ASSERT_TRUE(simulator.run_task(file->read_bytes(block * kPageSize, 16 * kPageSize)));
+    EXPECT_LE(store.read_page_count, block + 16 + 1024);
+    simulator.run_for(5ms);
+  }
+  EXPECT_EQ(store.read_page_count, 4000);
+  EXPECT_EQ(get_metrics().damaged_blocks.Value(), damaged_count);
+}
+
+TEST_F(PageCacheTest, DamagedSlotInARunIsFetchedAgainAlone) {
+  slot_count = 64;
+  create_file(8);
+  ASSERT_TRUE(simulator.run_task(file->read_bytes(0, 8 * kPageSize)));
+  simulator.run_for(1s);
+  ASSERT_TRUE(simulator.run_task(page_file->write(5 * kPageSize, {make_page(999)})));
+  const auto parts = simulator.run_task(file->read_bytes(0, 8 * kPageSize));
+  ASSERT_TRUE(parts);
+  for (BlockNumber block = 0; block < 8; ++block) EXPECT_EQ(parts->at(block), make_page(block));
+  EXPECT_EQ(store.read_page_count, 9);
+}
+
+TEST_F(PageCacheTest, PageWhoseEvictionWaitsForTheStoreIsSuspect) {
+  create_file(0);
+  store.next_read_delay = 10s;
+  for (BlockNumber block = 0; store.read_page_count == 0; ++block) {
+    store.log_page(block, make_page(block));
+    ASSERT_TRUE(write_page(block, make_page(block)));
+    simulator.run_for(1ms);
+  }
+  const auto& relation = dynamic_cast<const RelationFile&>(*file);
+  EXPECT_EQ(relation.list_suspect_pages().size(), store.read_page_count);
+  simulator.run_for(11s);
+  EXPECT_TRUE(relation.list_suspect_pages().empty());
 }
 
 TEST_F(PageCacheTest, ReadsReturnTheLastWriteWhateverTheStoreHas) {

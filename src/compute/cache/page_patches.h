@@ -27,10 +27,10 @@ class PagePatches {
  public:
   explicit PagePatches(const CacheContext& context) : context_(context) {}
 
-  // Returns the page that PostgreSQL gets for stored_page.
-  Task<Buffer> patch_page(PageKey key, Buffer stored_page) const;
+  // Returns the pages that PostgreSQL gets for the consecutive stored_pages.
+  Task<std::vector<Buffer>> patch_pages(PageKey first_key, std::vector<Buffer> stored_pages) const;
   // stored_page with command is equivalent to written_page, and is about to replace it. Returns
-  // true if patch_page will return exactly written_page.
+  // true if patch_pages will return exactly written_page.
   bool select_patch(const PageKey& key, const Buffer& written_page, const Buffer& stored_page,
                     CommandPatch command);
   [[nodiscard]] CommandPatch get_command(BlockNumber block_in_fork) const;

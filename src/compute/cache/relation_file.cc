@@ -1,5 +1,7 @@
 #include "compute/cache/relation_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "compute/cache/page_cache.h"
 #include "compute/metrics.h"
 #include "fuse/read_ahead.h"
@@ -13,6 +15,16 @@ constexpr Duration kFailureValidity = 200ms;
 constexpr BlockNumber kMaxFetchSize = 64;
 // The kernel requests fewer blocks unless it has seen sequential reads itself.
 constexpr BlockNumber kMinSequentialReadSize = 4;
+// A window grows beyond this only while its reader waits for the store.
+constexpr BlockNumber kBaseWindowSize = 4 * kMiB / kPageSize;
+// Pages that have been read ahead stay in memory until their first read, or for this long.
+constexpr Duration kFirstReadTimeout = 1s;
+
+bool precedes_in_file(const PageSource& source, const PageSource& next_source) {
+  const auto* block = std::get_if<BlockPtr>(&source);
+  const auto* next_block = std::get_if<BlockPtr>(&next_source);
+  return block != nullptr && next_block != nullptr && (*block)->precedes(**next_block);
+}
 
 }  // namespace
 
@@ -68,7 +80,11 @@ std::vector<std::pair<PageKey, PageSource>> RelationFile::list_suspect_pages() c
   if (is_unlogged_) return pages;
   for (const auto& [block, entry] : entries_) {
     const auto* residual = std::get_if<ResidualPtr>(&entry.source);
-    if ((residual != nullptr && ((*residual)->get_cause() == ResidualCause::kUnexplained ||
+    // A comparison waits for the lease of any reported page in its batch.
+    const bool is_being_evicted =
+        entry.is_written && std::holds_alternative<BlockPtr>(entry.source) && !entry.is_linked();
+    if (is_being_evicted ||
+        (residual != nullptr && ((*residual)->get_cause() == ResidualCause::kUnexplained ||
                                  (*residual)->get_cause() == ResidualCause::kStoreError)) ||
         (entry.is_written && cache_.is_retained(get_key(block))))
       pages.emplace_back(get_key(block), entry.source);
@@ -146,20 +162,70 @@ Task<Result<std::vector<Buffer>>> RelationFile::read_blocks(BlockNumber first_bl
                                                             BlockNumber block_count) {
   get_metrics().read_pages.Increment(block_count);
   const BlockRange range{first_block, first_block + block_count};
-  start_fetches(range);
-  std::vector<Task<Result<Buffer>>> reads;
-  for (BlockNumber block = range.first; block < range.end; ++block) {
-    CacheEntry& entry = entries_.at(block);
-    entry.was_read = !std::exchange(entry.awaits_first_read, false);
-    reads.push_back(read_entry(block, entry.source, entry.is_written));
+  const bool is_miss = start_fetches(range);
+  std::vector<EntryRead> reads;
+  BlockNumber window_size = record_read(range, reads);
+  if (is_miss && block_count >= kMinSequentialReadSize) {
+    const auto is_cached = [this](BlockNumber block) { return entries_.contains(block); };
+    window_size = std::max<BlockNumber>(
+        window_size, fuse::count_read_ahead_blocks(range.first, kBaseWindowSize, is_cached));
   }
-  start_read_ahead(range);
-  std::vector<Buffer> pages;
-  for (Result<Buffer>& page :
-       co_await wait_for_all(cache_.get_context().scheduler, std::move(reads))) {
-    CO_ASSIGN_OR_RETURN(pages.emplace_back(), std::move(page));
+  start_read_ahead(range.end, window_size);
+  std::vector<Buffer> pages(block_count);
+  std::vector<Task<Status>> runs;
+  for (size_t first = 0, end = 1; first < reads.size(); first = end++) {
+    if (const auto* fetch = std::get_if<FetchPtr>(&reads[first].source);
+        fetch != nullptr && (*fetch)->pages && *(*fetch)->pages) {
+      pages[first] = (**(*fetch)->pages)[get_key(reads[first].block).block - (*fetch)->first_block];
+      continue;
+    }
+    while (end < reads.size() && precedes_in_file(reads[end - 1].source, reads[end].source)) ++end;
+    runs.push_back(read_run(std::span(reads).subspan(first, end - first),
+                            std::span(pages).subspan(first, end - first)));
+  }
+  for (const Status& status :
+       co_await wait_for_all(cache_.get_context().scheduler, std::move(runs))) {
+    CO_RETURN_IF_ERROR(status);
   }
   co_return pages;
+}
+
+BlockNumber RelationFile::record_read(BlockRange range, std::vector<EntryRead>& reads) {
+  BlockNumber window_size = 0;
+  reads.reserve(range.end - range.first);
+  for (auto iterator = entries_.find(range.first); reads.size() < range.end - range.first;
+       ++iterator) {
+    CacheEntry& entry = iterator->second;
+    CHECK(entry.block == range.first + reads.size());
+    reads.push_back({entry.block, entry.source, entry.is_written});
+    entry.was_read = !std::exchange(entry.awaits_first_read, false);
+    const auto* source = std::get_if<FetchPtr>(&entry.source);
+    if (source == nullptr || entry.was_read) continue;
+    Fetch& fetch = **source;
+    const BlockNumber size = std::exchange(fetch.window_size, 0);
+    window_size = std::max(window_size, !fetch.pages || size < kBaseWindowSize ? 2 * size : size);
+    if (--fetch.unread_count == 0 && fetch.pages) fetch.state_changed.notify_all();
+  }
+  return window_size;
+}
+
+Task<Status> RelationFile::read_run(std::span<const EntryRead> run, std::span<Buffer> pages) {
+  if (run.size() > 1) {
+    std::vector<BlockPtr> blocks;
+    blocks.reserve(run.size());
+    for (const EntryRead& read : run) blocks.push_back(std::get<BlockPtr>(read.source));
+    if (const Result<Buffer> bytes = co_await BlockFile::read_run(std::move(blocks))) {
+      for (size_t index = 0; index < run.size(); ++index)
+        pages[index] = bytes->get_slice(index * kPageSize, kPageSize);
+      co_return {};
+    }
+  }
+  for (size_t index = 0; index < run.size(); ++index) {
+    const EntryRead& read = run[index];
+    CO_ASSIGN_OR_RETURN(pages[index],
+                        co_await read_entry(read.block, read.source, read.is_written));
+  }
+  co_return {};
 }
 
 // The kernel can have written back only one half of a page. PostgreSQL has then written it since
@@ -168,6 +234,7 @@ Task<Result<std::vector<Buffer>>> RelationFile::read_blocks(BlockNumber first_bl
 Task<Reply<std::vector<Buffer>>> RelationFile::read_for_copy(uint64_t offset, size_t byte_count) {
   const uint64_t end_offset = std::min(offset + byte_count, size_ - size_ % kPageSize);
   if (offset >= end_offset) co_return std::vector<Buffer>();
+  if (!entries_.contains(offset / kPageSize)) start_read_ahead(offset / kPageSize, kBaseWindowSize);
   std::vector<BlockNumber> written_blocks;
   for (auto entry = entries_.lower_bound((offset + kPageSize - 1) / kPageSize);
        entry != entries_.end() && entry->first < end_offset / kPageSize; ++entry) {
@@ -190,12 +257,12 @@ Task<Result<Buffer>> RelationFile::read_entry(BlockNumber block, PageSource sour
   if (is_written)
     co_return co_await read_written_page(cache_.get_context(), key, std::move(source));
   if (const auto* fetch = std::get_if<FetchPtr>(&source)) {
-    auto& [first_block, finished, pages] = **fetch;
+    const auto& pages = (*fetch)->pages;
     if (!pages) {
       const DurationObserver observer(get_metrics().miss_durations, cache_.get_context().scheduler);
-      co_await finished.wait();
+      co_await (*fetch)->state_changed.wait();
     }
-    if (*pages) co_return (**pages)[key.block - first_block];
+    if (*pages) co_return (**pages)[key.block - (*fetch)->first_block];
     if (is_transient(pages->error().code)) co_return Failure(pages->error());
   } else if (auto page = co_await BlockFile::read_block(std::get<BlockPtr>(source))) {
     co_return page;
@@ -207,51 +274,62 @@ Task<Result<Buffer>> RelationFile::read_entry(BlockNumber block, PageSource sour
 }
 
 Task<Result<std::vector<Buffer>>> RelationFile::fetch_pages(BlockRange range) {
-  auto pages = co_await cache_.fetch_pages(get_key(range.first), range.end - range.first);
-  for (BlockNumber block = range.first; pages && block < range.end; ++block) {
-    Buffer& page = (*pages)[block - range.first];
-    page = co_await patches_.patch_page(get_key(block), std::move(page));
-  }
-  co_return pages;
+  const PageKey first_key = get_key(range.first);
+  CO_ASSIGN_OR_RETURN(auto pages, co_await cache_.fetch_pages(first_key, range.end - range.first));
+  co_return co_await patches_.patch_pages(first_key, std::move(pages));
 }
 
-void RelationFile::start_read_ahead(BlockRange read) {
-  if (read.end - read.first < kMinSequentialReadSize) return;
-  const BlockNumber max_block_count = cache_.get_read_ahead_limit();
-  const auto is_cached = [this](BlockNumber block) { return entries_.contains(block); };
-  const BlockNumber window_end =
-      read.end + fuse::count_read_ahead_blocks(read.first, max_block_count, is_cached);
-  const BlockNumber chunk_size = std::clamp<BlockNumber>(max_block_count / 2, 1, kMaxFetchSize);
-  for (BlockNumber first = read.end; first < size_ / kPageSize;) {
+void RelationFile::start_read_ahead(BlockNumber first_block, BlockNumber window_size) {
+  const BlockNumber max_window_size = cache_.get_read_ahead_limit();
+  window_size = std::min(window_size, max_window_size);
+  const BlockNumber chunk_size = std::clamp<BlockNumber>(max_window_size / 2, 1, kMaxFetchSize);
+  for (BlockNumber first = first_block; first < size_ / kPageSize;) {
     const BlockNumber end =
         std::min<uint64_t>((first / chunk_size + 1) * chunk_size, size_ / kPageSize);
-    if (end > window_end) return;
-    if (!is_cached(end - 1)) start_fetches({first, end});
+    if (end > first_block + window_size) return;
+    if (!entries_.contains(end - 1)) start_fetches({first, end}, window_size);
     first = end;
   }
 }
 
-void RelationFile::start_fetches(BlockRange range) {
-  for (BlockNumber first = range.first, end = 0; first < range.end;
-       first = std::max(end, first + 1)) {
-    if (entries_.contains(first)) continue;
-    const auto fetch =
-        std::make_shared<Fetch>(get_key(first).block, Signal(cache_.get_context().scheduler));
-    for (end = first; end < std::min(range.end, first + kMaxFetchSize); ++end) {
-      const auto [entry, is_new] = entries_.try_emplace(end, *this, end);
-      if (!is_new) break;
-      set_source(entry->second, fetch);
-      entry->second.awaits_first_read = true;
+bool RelationFile::start_fetches(BlockRange range, BlockNumber window_size) {
+  bool has_started = false;
+  auto next = entries_.lower_bound(range.first);
+  for (BlockNumber block = range.first; block < range.end;) {
+    if (next != entries_.end() && next->first == block) {
+      ++next;
+      ++block;
+      continue;
     }
-    cache_.spawn_task(run_fetch(shared_from_this(), {first, end}, fetch));
+    const BlockRange missing{block, std::min({range.end, block + kMaxFetchSize,
+                                              next != entries_.end() ? next->first : range.end})};
+    const auto fetch =
+        std::make_shared<Fetch>(get_key(block).block, Signal(cache_.get_context().scheduler),
+                                std::nullopt, window_size, missing.end - missing.first);
+    for (; block < missing.end; ++block) {
+      CacheEntry& entry = entries_.try_emplace(next, block, *this, block)->second;
+      set_source(entry, fetch);
+      entry.awaits_first_read = true;
+    }
+    cache_.spawn_task(run_fetch(shared_from_this(), missing, fetch));
+    next = entries_.lower_bound(block);
+    has_started = true;
   }
+  return has_started;
 }
 
 // self keeps the file alive. A write or a truncation during the fetch replaces the entry's source.
 Task<> RelationFile::run_fetch([[maybe_unused]] std::shared_ptr<RelationFile> self,
                                BlockRange range, FetchPtr fetch) {
+  const int64_t page_count = range.end - range.first;
+  cache_.count_fetch_memory(page_count);
+  const absl::Cleanup release_memory = [&] { cache_.count_fetch_memory(-page_count); };
   const auto& pages = fetch->pages.emplace(co_await fetch_pages(range));
-  fetch->finished.notify_all();
+  fetch->state_changed.notify_all();
+  if (pages && fetch->unread_count != 0) {
+    co_await fetch->state_changed.wait_until(cache_.get_context().scheduler.get_time() +
+                                             kFirstReadTimeout);
+  }
   if (!pages && is_transient(pages.error().code)) {
     co_await sleep_for(cache_.get_context().scheduler, kFailureValidity);
   } else if (!pages) {

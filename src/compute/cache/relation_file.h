@@ -47,7 +47,7 @@ class RelationFile final : public MutableContent,
   [[nodiscard]] std::vector<BlockNumber> list_written_blocks() const;
   [[nodiscard]] CacheEntry* find_written_entry(BlockNumber block);
   // Returns the logged pages whose last comparison has had the cause kUnexplained or kStoreError,
-  // and those that have been reported.
+  // those whose first comparison is running, and those that have been reported.
   [[nodiscard]] std::vector<std::pair<PageKey, PageSource>> list_suspect_pages() const;
   // Also removes entry from its queue.
   void set_source(CacheEntry& entry, PageSource source);
@@ -58,6 +58,11 @@ class RelationFile final : public MutableContent,
     BlockNumber first = 0;
     BlockNumber end = 0;
   };
+  struct EntryRead {
+    BlockNumber block = 0;
+    PageSource source;
+    bool is_written = false;
+  };
 
   Task<Result<std::vector<Buffer>>> read_blocks(BlockNumber first_block,
                                                 BlockNumber block_count) override;
@@ -67,9 +72,14 @@ class RelationFile final : public MutableContent,
 
   CacheEntry& reset_written_entry(BlockNumber block);
   Task<Result<std::vector<Buffer>>> fetch_pages(BlockRange range);
-  void start_fetches(BlockRange range);
-  void start_read_ahead(BlockRange read);
+  // Returns true if a block has had no entry. See Fetch for window_size.
+  bool start_fetches(BlockRange range, BlockNumber window_size = 0);
+  // Marks the entries, and returns the window of the read-ahead that the read continues, or 0.
+  BlockNumber record_read(BlockRange range, std::vector<EntryRead>& reads);
+  void start_read_ahead(BlockNumber first_block, BlockNumber window_size);
   Task<> run_fetch(std::shared_ptr<RelationFile> self, BlockRange range, FetchPtr fetch);
+  // run has one entry, or those of consecutive slots.
+  Task<Status> read_run(std::span<const EntryRead> run, std::span<Buffer> pages);
   Task<Result<Buffer>> read_entry(BlockNumber block, PageSource source, bool is_written);
 
   PageCache& cache_;

@@ -79,7 +79,7 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       local_space_(local_blocks_, context.options.local_data_mib * kMiB),
       wal_(wal),
       saved_files_(saved_files),
-      store_(context.runtime, context.database, wal, state, context.options.store_timeout),
+      store_(context, wal, state),
       cache_(make_cache_context(wal.get_start_cursor().major_version, state.set_checksum != nullptr,
                                 on_failure),
              page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
@@ -199,6 +199,7 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
                       fuse::Session::start(context_.runtime, directory_, options.mount_point,
                                            {.allows_other_users = !options.owner.is_process_user(),
                                             .has_writeback_cache = true}));
+  tasks_.spawn(catalog_.prefetch_sizes());
   tasks_.spawn(load_deferred_files());
   const LeaseRequester request_lease =
       make_lease_requester(context_.client, context_.database,
