@@ -32,6 +32,8 @@ struct Metrics {
                 "Time since the log last confirmed this compute as its writer");
   Counter& appended_bytes =
       get_counter("compute_appended_bytes_total", "WAL that the log has acknowledged");
+  Counter& early_appends = get_counter("compute_early_appends_total",
+                                       "Appends from the WAL buffers during an earlier flush");
   Counter& read_requests =
       get_counter("compute_read_requests_total", "Reads of any file that the kernel has requested");
   Counter& read_pages =

@@ -57,6 +57,8 @@ def run_faults(disks, network, cluster, scratch_directory):
     return run
 
 
+# Faults.fill_cache_disk fails a write if the cache file has not reached its full size.
+@pytest.mark.expects_events("cache_write_failed")
 @pytest.mark.parametrize("initdb_options", [(), ("--data-checksums",)], ids=["plain", "checksums"])
 def test_history_has_no_violation(cluster, create_database, run_faults, initdb_options):
     create_database(*initdb_options)

@@ -22,6 +22,8 @@ constexpr uint64_t kCopyHandle = 1;
 // Recovery's handle of a complete WAL segment, and the only one that uses the kernel's cache.
 // Recovery reads one page at a time, so it needs the kernel's read-ahead.
 constexpr uint64_t kRecoveryHandle = 2;
+// Plus the ID of the process that has opened a WAL segment for writing.
+constexpr uint64_t kFirstWriterHandle = 3;
 
 bool is_synced_read_only_path(std::string_view path) {
   return path == kAutomaticSettingsPath || path == "standby.signal";
@@ -388,10 +390,11 @@ Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags
   }
   ++node.kernel_reference_count;  // The kernel can release its references before the close.
   if (is_copy) co_return fuse::OpenResult{.handle = kCopyHandle, .bypasses_kernel_cache = true};
-  if (const auto* segment = dynamic_cast<const WalSegment*>(node.content.get());
-      segment != nullptr && segment->can_be_cached() && (flags & O_ACCMODE) == O_RDONLY &&
-      read_process_kind(caller_id) == ProcessKind::kStartup) {
-    co_return fuse::OpenResult{.handle = kRecoveryHandle};
+  if (const auto* segment = dynamic_cast<const WalSegment*>(node.content.get())) {
+    if ((flags & O_ACCMODE) != O_RDONLY)
+      co_return fuse::OpenResult{kFirstWriterHandle + caller_id, node.bypasses_kernel_cache};
+    if (segment->can_be_cached() && read_process_kind(caller_id) == ProcessKind::kStartup)
+      co_return fuse::OpenResult{.handle = kRecoveryHandle};
   }
   co_return fuse::OpenResult{.bypasses_kernel_cache = node.bypasses_kernel_cache};
 }
@@ -421,6 +424,8 @@ Task<Reply<>> DataDirectory::write_file(fuse::OpenFile file, uint64_t offset, Bu
   if (node.bypasses_kernel_cache) {
     if (const Reply<> reply = content->check_write(offset, bytes); !reply) co_return reply;
   }
+  if (file.handle >= kFirstWriterHandle)
+    parts_.wal.set_writer_id(static_cast<pid_t>(file.handle - kFirstWriterHandle));
   co_return co_await content->write_bytes(offset, std::move(bytes));
 }
 

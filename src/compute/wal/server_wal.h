@@ -1,6 +1,8 @@
 // The WAL of one server, as its data directory sees it.
 #pragma once
 
+#include <sys/types.h>
+
 #include "compute/transaction_tracker.h"
 #include "postgres/wal_cursor.h"
 #include "runtime/task.h"
@@ -25,6 +27,8 @@ class ServerWal {
   [[nodiscard]] virtual bool can_cache_segment(Lsn /*start_lsn*/) const { return false; }
   virtual void record_cached_read(Lsn /*end_lsn*/) {}
 
+  // That process makes the next write.
+  virtual void set_writer_id(pid_t /*process_id*/) {}
   virtual Task<Status> write_bytes(Lsn lsn, Buffer bytes) = 0;
   virtual Task<Status> sync_writes() = 0;
   // Unwritten bytes are zeros. For allows_gaps, see LogReader::read_page_with_gaps; without it, a

@@ -95,6 +95,25 @@ Result<std::vector<ParsedChunk>> WalParser::parse_write(Lsn lsn, ByteSpan pages)
   return chunks;
 }
 
+Bytes WalParser::select_complete_records(Bytes pages) const {
+  const size_t parsed_size = reader_.get_cursor().end_lsn - pages_lsn_;
+  if (pages.size() <= parsed_size || !std::ranges::equal(ByteSpan(pages).first(parsed_size),
+                                                         ByteSpan(pages_).first(parsed_size))) {
+    return {};
+  }
+  postgres::RecordReader reader(postgres::WalDecoder::CrcCheck::kVerify);
+  reader.skip_large_state_effects();
+  reader.start_stream(reader_.get_cursor());
+  reader.set_input(ByteSpan(pages).subspan(parsed_size));
+  size_t size = 0;
+  while (reader.read_record() == Outcome::kRecord && !reader.has_switched_segment())
+    size = reader.get_cursor().end_lsn - pages_lsn_;
+  pages.resize(size);
+  const size_t padding_size = -size % kWalPageSize;
+  std::fill_n(pages.extend(padding_size), padding_size, 0);
+  return pages;
+}
+
 std::optional<IncompleteRecord> WalParser::find_incomplete_record() const {
   const postgres::WalCursor& cursor = reader_.get_cursor();
   const Lsn end_lsn = pages_lsn_ + pages_.size();

@@ -28,6 +28,13 @@ class WalParser {
   // Returns nullopt unless the last write has ended with a segment, and within a record.
   [[nodiscard]] std::optional<IncompleteRecord> find_incomplete_record() const;
 
+  // Returns the start of the first page that has unparsed bytes.
+  [[nodiscard]] Lsn get_page_lsn() const { return pages_lsn_; }
+  // pages is any data. Returns its longest prefix that continues the stream from get_page_lsn with
+  // complete records, before any segment switch. It is padded to a valid argument of parse_write,
+  // or is empty if it has no new record.
+  [[nodiscard]] Bytes select_complete_records(Bytes pages) const;
+
  private:
   Status add_pages(Lsn lsn, ByteSpan pages);
   [[nodiscard]] ByteSpan get_unparsed_bytes() const;

@@ -31,6 +31,10 @@ class WalParserTest : public testing::Test {
     offset -= offset % kWalPageSize;
     Bytes pages(ByteSpan(stream).subspan(offset, end_offset - offset));
     while (pages.size() % kWalPageSize != 0) pages.push_back(0);
+    return write_pages(offset, pages);
+  }
+
+  Status write_pages(size_t offset, ByteSpan pages) {
     ASSIGN_OR_RETURN(const auto chunks, parser.parse_write(start_lsn + offset, pages));
     for (const ParsedChunk& chunk : chunks) {
       EXPECT_EQ(chunk.start_lsn, log_cursor.end_lsn);
@@ -109,6 +113,38 @@ TEST_F(WalParserTest, RecordThatIsBeingCopiedIsParsedWithTheNextWrite) {
   stream[first_end + 60] = 7;
   ASSERT_TRUE(write_range(0, last_end));
   EXPECT_EQ(get_parsed_size(), last_end);
+}
+
+TEST_F(WalParserTest, BufferedRecordsAndLaterWritesGiveEachRecordOnce) {
+  std::mt19937 random(1);
+  std::vector<size_t> end_offsets{0};
+  while (stream.size() < 4 * kMiB)
+    end_offsets.push_back(add_record(random() % (random() % 50 == 0 ? 20'000 : 300)));
+  size_t written_offset = 0;
+  for (size_t index = 0; (index += 1 + random() % 40) < end_offsets.size() - 50;) {
+    if (random() % 2 == 0) {
+      ASSERT_TRUE(
+          write_range(std::exchange(written_offset, end_offsets[index]), end_offsets[index]));
+    } else {
+      // The record after end_offsets[index] is being copied, and later ones are complete.
+      const size_t offset = parser.get_page_lsn() - start_lsn;
+      Bytes pages(ByteSpan(stream).subspan(offset, end_offsets[index + 40] - offset));
+      pages[end_offsets[index + 1] - offset - 8] ^= 1;
+      pages = parser.select_complete_records(std::move(pages));
+      ASSERT_TRUE(write_pages(offset, pages));
+    }
+    ASSERT_EQ(get_parsed_size(), end_offsets[index]);
+  }
+}
+
+TEST_F(WalParserTest, BuffersWithOtherContentHaveNoRecord) {
+  ASSERT_TRUE(write_range(0, add_record(100)));
+  EXPECT_TRUE(parser.select_complete_records(stream).empty());
+  add_record(100);
+  EXPECT_EQ(parser.select_complete_records(stream).size(), kWalPageSize);
+  stream[100] = 0;
+  EXPECT_TRUE(parser.select_complete_records(stream).empty());
+  EXPECT_TRUE(parser.select_complete_records({}).empty());
 }
 
 TEST_F(WalParserTest, InvalidRecordBeforeTheLastPageFails) {
