@@ -48,8 +48,32 @@ pgbench scale 30, 8 clients, 64 MB of shared buffers; all processes on 4 cores o
 | SIGKILL | An operator, and 23.4 s on another machine | 3.54; 3.41 s, of which 2.8 s are the lease |
 | SIGTERM after `CHECKPOINT` | An operator | 0.78; 0.74 s: 0.1 to 0.2 s of shutdown, 0.35 s for the verification of the last written pages and the standby's next request, and 0.2 to 0.3 s for the start |
 
+## The warm cache
+
+| Option | Objection |
+|---|---|
+| Save a list of pages, and fetch them after the takeover | The review measured about 100 MB/s: 17 minutes for 100 GB |
+| Promote a read replica | It caches what replay touches, not what queries read. Its replay limits the writer's rate, and its written pages can differ from the store's |
+| Ask the store at each first use whether the page has changed | That is the round trip to be saved |
+| Fetch the writer's pages in advance, and drop those that the log changes (chosen) | The standby reads the whole log |
+
+The writer lists its cache to the log's leader, up to 16,384 pages every 250 ms, which bounds the time on its event loop. The leader keeps only the last list, in memory, because a lost one is repeated in the next pass.
+The standby runs the shards' own router over the log, so no second piece of code decides which pages a record changes. It replays nothing. A changed page is fetched again when it is next listed, or when the log pauses for 250 ms,
+which it does during the lease before a takeover. A standby that lags does not delay the takeover: its pages are unusable until it has caught up.
+
+`select-only` in the first five seconds after a kill, in thousands a second, with the setup above and a load average of 100 and 60:
+
+| | Before the kill | After the takeover | Pages read from the store |
+|---|---|---|---|
+| Cold | 37; 13 | 2.9, 4.0, 5.8, 7.9, 7.5; 2.7, 3.5, 5.1, 6.2, 7.5 | All of 32,463; 29,845 |
+| Warm | 51; 49 | 16, 26, 28, 36, 41; 10, 17, 26, 39, 48 | 3 of 57,444; 1 of 57,430 |
+
+The loads differ, so only the counts compare. The remaining five seconds are the misses of the kernel's cache, each of which is a FUSE request. They grow with the data that the writer had in memory.
+
 ## What remains
 
+- The kernel's cache and the shared buffers start empty.
+- A page that the writer has only in its memory, because its cache directory is smaller than that, is not listed.
 - A paused virtual machine can still answer between its resumption and its watchdog's first step.
 - A writer whose machine reaches the log, but no shard or no client, keeps its lease.
 - The lease is never lengthened again while a server runs.

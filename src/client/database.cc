@@ -438,6 +438,8 @@ Task<Result<typename Request::Response>> Database::call_leader(Request request) 
 
 template Task<Result<WatchWriterRequest::Response>> Database::call_leader(WatchWriterRequest);
 template Task<Result<TakeOverRequest::Response>> Database::call_leader(TakeOverRequest);
+template Task<Result<EmptyResponse>> Database::call_leader(ShareCachedPagesRequest);
+template Task<Result<GetCachedPagesRequest::Response>> Database::call_leader(GetCachedPagesRequest);
 
 Task<Result<std::unique_ptr<Writer>>> Database::open_writer(std::optional<uint64_t> replaced_epoch,
                                                             bool is_marked) {

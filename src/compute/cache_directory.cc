@@ -10,9 +10,7 @@ namespace {
 // For a killed predecessor that is still exiting.
 constexpr Duration kLockTimeout = 2s;
 
-constexpr std::array kFiles{std::pair("compute-pages", &CacheFiles::pages),
-                            std::pair("compute-local-data", &CacheFiles::local_data),
-                            std::pair("compute-state", &CacheFiles::state)};
+constexpr std::array kFileNames{"compute-pages", "compute-local-data", "compute-state"};
 
 }  // namespace
 
@@ -26,7 +24,7 @@ Result<CacheDirectory> CacheDirectory::lock(const std::string& path) {
 }
 
 Task<Status> CacheDirectory::remove_files(Runtime& runtime) const {
-  for (const auto& [name, member] : kFiles)
+  for (const char* name : kFileNames)
     CO_RETURN_IF_ERROR(co_await runtime.get_disk().remove(path_ / name));
   co_return co_await run_offloaded(runtime, [path = get_startup_path()]() -> Status {
     std::error_code error;
@@ -41,12 +39,12 @@ Task<Result<CacheFiles>> CacheDirectory::create_files(Runtime& runtime) const {
   ::umask(S_IRWXG | S_IRWXO);
   std::error_code error;  // The first open reports it.
   std::filesystem::create_directories(path_, error);
-  CacheFiles files;
-  for (const auto& [name, member] : kFiles) {
-    CO_ASSIGN_OR_RETURN(files.*member,
+  std::vector<std::shared_ptr<File>> files;
+  for (const char* name : kFileNames) {
+    CO_ASSIGN_OR_RETURN(files.emplace_back(),
                         co_await runtime.get_disk().open(path_ / name, {.creates_file = true}));
   }
-  co_return files;
+  co_return CacheFiles{std::make_shared<BlockFile>(runtime, files[0]), files[1], files[2]};
 }
 
 }  // namespace pagestore::compute

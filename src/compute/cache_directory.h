@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "compute/cache/block_file.h"
 #include "node/directory_lock.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -10,7 +11,7 @@
 namespace pagestore::compute {
 
 struct CacheFiles {
-  std::shared_ptr<File> pages;
+  std::shared_ptr<BlockFile> pages;
   std::shared_ptr<File> local_data;
   std::shared_ptr<File> state;
 };

@@ -84,7 +84,7 @@ Task<Status> Instance::start_and_supervise() {
     CO_RETURN_IF_ERROR(co_await check_configuration(context_, cache_directory_, command));
   if (context_.host.should_stop()) co_return {};
   CO_ASSIGN_OR_RETURN(CacheFiles files, co_await cache_directory_.create_files(runtime_));
-  CO_ASSIGN_OR_RETURN(const auto log_end, co_await run_until_stop(role_->attach_to_log()));
+  CO_ASSIGN_OR_RETURN(const auto log_end, co_await run_until_stop(role_->attach_to_log(files)));
   if (!log_end) co_return {};
   CO_RETURN_IF_ERROR(co_await mount_directory(std::move(files), log_end->major_version));
   CO_ASSIGN_OR_RETURN(auto settings, co_await role_->prepare_server());
@@ -114,12 +114,15 @@ Task<Status> Instance::mount_directory(CacheFiles files, uint16_t major_version)
   directory_ = std::make_unique<MountedDirectory>(context_, files, role_->get_wal(),
                                                   role_->find_saved_files(), state,
                                                   std::bind_front(&Instance::record_failure, this));
+  role_->prepare_cache(directory_->get_cache(), state);
   co_return co_await directory_->mount_files(writer.get_directory(),
                                              std::move(state.deferred_files));
 }
 
 Task<Status> Instance::supervise_process(Lsn start_lsn) {
   bool is_stopping = false;
+  TaskGroup tasks;
+  tasks.spawn(role_->serve_standbys(*directory_));
   for (; status_; co_await state_changed_.wait_until(
            runtime_.get_time() + (is_ready_ ? kPollInterval : kTransitionPollInterval))) {
     const std::optional<GuardedProcess::Outcome> outcome = process_->poll_outcome();

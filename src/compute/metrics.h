@@ -23,6 +23,9 @@ struct Metrics {
                                       "Replacements of PostgreSQL and its mount after a failure");
   Gauge& is_standby = get_gauge("compute_standby", "1 while the log answers a waiting standby");
   Counter& takeovers = get_counter("compute_takeovers_total", "Takeovers of this standby");
+  Gauge& warm_pages = get_gauge("compute_warm_pages", "Pages in the cache of this standby");
+  Counter& used_warm_pages = get_counter(
+      "compute_used_warm_pages_total", "Pages that a standby's cache has served after a takeover");
   Counter& lease_expirations = get_counter("compute_lease_expirations_total",
                                            "Suspensions of PostgreSQL for lack of a writer lease");
   Gauge& confirmation_age =

@@ -1,4 +1,5 @@
 #include "base/log.h"
+#include "compute/cached_page_lists.h"
 #include "compute/mismatch_report.h"
 #include "compute/postgres_command.h"
 #include "compute/role.h"
@@ -8,6 +9,7 @@
 #include "compute/startup/move_in.h"
 #include "compute/unlogged_relations.h"
 #include "compute/wal/wal_appender.h"
+#include "compute/warm_pages.h"
 #include "compute/writer_lease.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/state/saved_stop.h"
@@ -19,6 +21,7 @@ namespace {
 
 constexpr size_t kRepairChunkSize = 512 * kKiB;
 constexpr Duration kPredecessorPollInterval = 5ms;
+constexpr Duration kCacheListingInterval = 2s;
 constexpr Duration kExitReportTimeout = 2s;
 
 class PrimaryRole final : public Role {
@@ -29,9 +32,9 @@ class PrimaryRole final : public Role {
         writer_epoch_(history.writer_epoch),
         on_failure_(std::move(on_failure)) {}
 
-  Task<Result<postgres::WalCursor>> attach_to_log() override {
+  Task<Result<postgres::WalCursor>> attach_to_log(const CacheFiles& cache_files) override {
     Database& database = context_.database;
-    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await open_writer());
+    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await open_writer(cache_files));
     writer_epoch_ = writer_->get_epoch();
     appended_lsn_ = writer_->get_initial_cursor().end_lsn;
     CO_ASSIGN_OR_RETURN(ComputeFiles files, co_await database.get_compute_files());
@@ -124,6 +127,12 @@ class PrimaryRole final : public Role {
   [[nodiscard]] ServerWal& get_wal() override { return *appender_; }
   [[nodiscard]] SavedFiles* find_saved_files() override { return &*saved_files_; }
 
+  void prepare_cache(PageCache& cache, const StartupState& state) override {
+    if (!warm_pages_) return;
+    warm_pages_->start_serving(state);
+    cache.set_warm_pages(*warm_pages_);
+  }
+
   Task<Result<std::vector<std::string>>> prepare_server() override {
     // The previous record stays until then, so a successor of this compute waits for that server.
     if (co_await wait_for_predecessor()) {
@@ -148,6 +157,16 @@ class PrimaryRole final : public Role {
   Task<Status> record_readiness() override {
     if (!find_source_checkpoint(saved_files_->get_files())) co_return {};
     co_return co_await saved_files_->save_source_checkpoint(std::nullopt);
+  }
+
+  Task<> serve_standbys(MountedDirectory& directory) override {
+    Scheduler& scheduler = context_.runtime;
+    while (true) {
+      while (!lease_->has_standby()) co_await sleep_for(scheduler, kWriterAnnouncementInterval);
+      co_await share_cached_pages(scheduler, context_.database, directory.get_tree(),
+                                  context_.runtime.get_random());
+      co_await sleep_for(scheduler, kCacheListingInterval);
+    }
   }
 
   Task<Status> report_mismatches(MountedDirectory& directory) override {
@@ -213,13 +232,16 @@ class PrimaryRole final : public Role {
 
  private:
   // Sets writer_, and returns the position of the log before that.
-  Task<Result<WalPosition>> open_writer() {
+  Task<Result<WalPosition>> open_writer(const CacheFiles& cache_files) {
     Database& database = context_.database;
     if (context_.options.is_standby) {
+      warm_pages_.emplace(context_.runtime, database, cache_files.pages,
+                          context_.options.cache_mib * kMiB);
       CO_ASSIGN_OR_RETURN(Takeover takeover, co_await wait_for_takeover(context_, [this] {
                             if (!std::exchange(history_.has_served, true))
                               context_.host.report_standby(context_.options.http_port);
                           }));
+      warm_pages_->stop_fetches();
       writer_ = std::move(takeover.writer);
       co_return takeover.position;
     }
@@ -329,6 +351,7 @@ class PrimaryRole final : public Role {
   InstanceHistory& history_;
   uint64_t& writer_epoch_;
   const FailureHandler on_failure_;
+  std::optional<WarmPages> warm_pages_;
   std::unique_ptr<Writer> writer_;
   postgres::WalWriter startup_wal_;
   Lsn appended_lsn_;

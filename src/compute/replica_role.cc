@@ -17,7 +17,7 @@ class ReplicaRole final : public Role {
   ReplicaRole(const ComputeContext& context, FailureHandler on_failure)
       : context_(context), on_failure_(std::move(on_failure)) {}
 
-  Task<Result<postgres::WalCursor>> attach_to_log() override {
+  Task<Result<postgres::WalCursor>> attach_to_log(const CacheFiles& /*files*/) override {
     const Status status = co_await lease_last_checkpoint();
     if (status) co_return start_.log_end;
     if (status.error().code != ErrorCode::kLsnTooOld) co_return Failure(status.error());

@@ -20,10 +20,12 @@ class Role {
   virtual ~Role() = default;
 
   // Selects the state on which the server starts, and returns the end of the log. Can be cancelled.
-  virtual Task<Result<postgres::WalCursor>> attach_to_log() = 0;
+  virtual Task<Result<postgres::WalCursor>> attach_to_log(const CacheFiles& files) = 0;
   virtual Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer) = 0;
   [[nodiscard]] virtual ServerWal& get_wal() = 0;
   [[nodiscard]] virtual SavedFiles* find_saved_files() { return nullptr; }
+  // Is called before the directory is mounted on state.
+  virtual void prepare_cache(PageCache& /*cache*/, const StartupState& /*state*/) {}
   // Returns further settings of the server, as NAME=VALUE, when it may start.
   virtual Task<Result<std::vector<std::string>>> prepare_server() = 0;
   // Returns the descriptor that the server's processes must inherit, if any.
@@ -39,6 +41,8 @@ class Role {
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
   // Is called once, when the server accepts connections. A failure replaces the server.
   virtual Task<Status> record_readiness() { co_return {}; }
+  // Runs beside the server, and is cancelled before directory is destroyed.
+  virtual Task<> serve_standbys(MountedDirectory& /*directory*/) { co_return; }
   // Is called if the server has exited without a failure, while directory is still mounted.
   virtual Task<Status> report_mismatches(MountedDirectory& /*directory*/) { co_return {}; }
   // Saves what PostgreSQL keeps without WAL, unless the server has crashed. Is called once the

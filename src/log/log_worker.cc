@@ -66,6 +66,7 @@ class LogWorkerImpl final : public LogWorker {
     register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
     register_writer_handlers<OpenMarkedWriterRequest, AnnounceMarkedWriterRequest>();
     register_handlers<CloseMarkedWriterRequest, WatchWriterRequest, TakeOverRequest>();
+    register_handlers<ShareCachedPagesRequest, GetCachedPagesRequest>();
     environment_.on_log_left = [this](DatabaseId database_id) {
       archive_verifier_.remove_log(database_id);
       eraser_.request_erasure();
@@ -383,6 +384,16 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<OpenWriterRequest::Response>> handle(TakeOverRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->open_writer(request.replaced_epoch, nullptr, /*needs_vacancy=*/true);
+  }
+
+  Task<Result<EmptyResponse>> handle(ShareCachedPagesRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return leader->share_cached_pages(std::move(request.list));
+  }
+
+  Task<Result<GetCachedPagesRequest::Response>> handle(GetCachedPagesRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return leader->get_cached_pages(request.known_id);
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {

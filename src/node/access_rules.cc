@@ -58,6 +58,8 @@ size_t estimate_reply_bytes(const Request& request) {
   } else if constexpr (std::same_as<Request, GetSizesRequest>) {
     // Each key can have an error message.
     return kDefaultReplyBytes + std::min(request.keys.size(), kMaxKeysPerRequest) * 2 * kKiB;
+  } else if constexpr (std::same_as<Request, GetCachedPagesRequest>) {
+    return kDefaultReplyBytes + CachedPageList::kMaxRunCount * sizeof(CachedPageList::Run);
   } else if constexpr (std::same_as<Request, ReadLogRequest> ||
                        std::same_as<Request, GetFsmUpdatesRequest> ||
                        std::same_as<Request, ExplainRequest> ||
@@ -134,7 +136,8 @@ AccessRules create_rules() {
   add_rules<AwaitLogRequest>(rules, {kRead});
   add_rules<ListRecordCursorsRequest>(rules, {kRead, kWrite});
   add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
-  add_rules<WatchWriterRequest, TakeOverRequest>(rules, {kWrite});
+  add_rules<WatchWriterRequest, TakeOverRequest, ShareCachedPagesRequest, GetCachedPagesRequest>(
+      rules, {kWrite});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
   add_rules<RecordSourceRequest>(rules, {kWrite});

@@ -30,4 +30,39 @@ struct TakeOverRequest {
   uint64_t replaced_epoch = 0;
 };
 
+// The pages that a writer has cached in one range of keys. It is only a hint.
+struct CachedPageList {
+  static constexpr size_t kMaxRunCount = 4096;
+  static constexpr size_t kMaxPageCount = 16384;
+  struct Run {
+    PageKey first_key;
+    uint32_t page_count = 0;
+  };
+
+  uint64_t id = 0;  // Differs from that of the previous list.
+  PageKey first_key;
+  std::optional<PageKey> next_key;  // Where the next list starts; absent in the last.
+  std::vector<Run> runs;            // In ascending order.
+};
+
+// The leader keeps only the last list, in memory.
+struct ShareCachedPagesRequest {
+  static constexpr uint16_t kType = 427;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  CachedPageList list;
+};
+
+// Returns the last list, unless it has known_id.
+struct GetCachedPagesRequest {
+  static constexpr uint16_t kType = 428;
+  struct Response {
+    std::optional<CachedPageList> list;
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t known_id = 0;
+};
+
 }  // namespace pagestore

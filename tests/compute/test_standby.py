@@ -170,3 +170,38 @@ def test_printed_connection_string_reaches_the_server(create_database, start_com
     connection_string = start_compute().result["connection_string"]
     with act_as_server_user():
         psycopg2.connect(f"{connection_string} user=postgres").close()
+
+
+@pytest.mark.parametrize("initdb_options", [(), ("--data-checksums",)], ids=["plain", "checksums"])
+def test_standby_serves_the_writers_pages_except_the_changed_ones(
+    create_database, start_compute, initdb_options
+):
+    create_database(*initdb_options)
+    writer = start_compute(*LONG_LEASE, autovacuum="off")
+    fill = "insert into {} select id, {} from generate_series(1, 226 * 300) id"
+    names = ["unchanged", "updated", "truncated", "rewritten"]
+    for name in names:
+        writer.run_sql(f"create table {name} (id int, value int)", fill.format(name, 1))
+    writer.run_sql("vacuum freeze", "checkpoint")
+    standby = start_compute("--standby", *LONG_LEASE, cache_mib=32, autovacuum="off")
+    wait_until(lambda: standby.read_metric("warm_pages") >= 1200, "the standby is warm", 120)
+    warm_count = standby.read_metric("warm_pages")
+    # The standby learns of these only after its takeover, or just before.
+    standby.send_signal(signal.SIGSTOP)
+    writer.run_sql("update updated set value = 2 where id % 1000 = 0")
+    writer.run_sql("delete from truncated where id > 100", "vacuum truncated")
+    writer.stop()
+    standby.send_signal(signal.SIGCONT)
+    standby.wait_for_server(1)
+    standby.run_sql(fill.format("truncated", 3))
+    # The eviction of these pages must not uncover their warm versions.
+    standby.run_sql("delete from rewritten", "vacuum rewritten", fill.format("rewritten", 4))
+    used_count = standby.read_metric("used_warm_pages_total")
+    assert standby.run_sql("select sum(value) from unchanged") == [(67800,)]
+    assert 300 <= standby.read_metric("used_warm_pages_total") - used_count <= warm_count
+    assert standby.run_sql("select sum(value) from updated") == [(67800 + 67,)]
+    standby.run_sql("create table filler as select generate_series(1, 226 * 5000)", "checkpoint")
+    standby.drop_kernel_cache()
+    assert standby.run_sql("select sum(value) from truncated") == [(3 * 67800 + 100,)]
+    assert standby.run_sql("select sum(value) from rewritten") == [(4 * 67800,)]
+    standby.check_relations()

@@ -46,7 +46,7 @@ DATABASE_REQUESTS = {
     347: ("shard-server", {"read", "write", "admin"}),
     420: ("log-server", {"read"}),
     421: ("log-server", {"write"}),
-    **{frame_type: ("log-server", {"write"}) for frame_type in (422, 425, 426)},
+    **{frame_type: ("log-server", {"write"}) for frame_type in (422, *range(425, 429))},
     1054: ("controller", {"read"}),
     1081: ("controller", {"admin"}),
     1082: ("controller", {"admin"}),

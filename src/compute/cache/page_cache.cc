@@ -2,6 +2,7 @@
 
 #include "compute/cache/relation_file.h"
 #include "compute/metrics.h"
+#include "compute/warm_pages.h"
 
 namespace pagestore::compute {
 namespace {
@@ -42,9 +43,18 @@ Task<> PageCache::finish_verification() {
   verifier_.reset();
 }
 
+void PageCache::remove_warm_page(const PageKey& key) {
+  if (warm_pages_ != nullptr) warm_pages_->remove_page(key);
+}
+
+bool PageCache::remove_any_warm_page() {
+  return warm_pages_ != nullptr && warm_pages_->remove_any_page();
+}
+
 bool PageCache::try_free_slot() {
   if (blocks_.is_backlogged()) return false;
   while (count_free_slots() == 0) {
+    if (remove_any_warm_page()) continue;
     CacheEntry* entry = fetched_entries_.pop_entry();
     if (entry == nullptr) return false;
     entry->file.remove_entry(*entry);
@@ -85,7 +95,9 @@ void PageCache::add_page(CacheEntry& entry, Buffer bytes) {
 // The clock algorithm, over both queues in the order of age.
 void PageCache::start_evictions() {
   const size_t batch_size = std::min(PageEvictor::kBatchSize, (reserve_count_ + 1) / 2);
-  if (count_free_slots() + evicting_count_ + batch_size > reserve_count_) return;
+  do {  // A warm page is older than any entry.
+    if (count_free_slots() + evicting_count_ + batch_size > reserve_count_) return;
+  } while (remove_any_warm_page());
   std::vector<EntrySnapshot> batch;
   size_t second_chance_count = 8 * batch_size;  // Bounds the duration of this step.
   for (size_t selected_count = 0; selected_count < batch_size;) {
@@ -125,13 +137,24 @@ Task<> PageCache::evict_batch(std::vector<EntrySnapshot> batch) {
 
 Task<Result<std::vector<Buffer>>> PageCache::fetch_pages(PageKey first_key,
                                                          BlockNumber page_count) {
-  get_metrics().fetched_pages.Increment(page_count);
   std::vector<PageKey> keys;
+  for (PageKey key = first_key; keys.size() < page_count; ++key.block) keys.push_back(key);
+  if (warm_pages_ == nullptr) co_return co_await fetch_from_store(std::move(keys));
+  std::vector<Buffer> pages = co_await warm_pages_->take_pages(keys);
+  std::erase_if(keys,
+                [&](const PageKey& key) { return !pages[key.block - first_key.block].empty(); });
+  if (keys.empty()) co_return pages;
+  CO_ASSIGN_OR_RETURN(std::vector<Buffer> stored_pages, co_await fetch_from_store(keys));
+  for (size_t index = 0; index < keys.size(); ++index)
+    pages[keys[index].block - first_key.block] = std::move(stored_pages[index]);
+  co_return pages;
+}
+
+Task<Result<std::vector<Buffer>>> PageCache::fetch_from_store(std::vector<PageKey> keys) {
+  get_metrics().fetched_pages.Increment(static_cast<double>(keys.size()));
   Lsn not_modified_since;
-  for (PageKey key = first_key; keys.size() < page_count; ++key.block) {
-    keys.push_back(key);
+  for (const PageKey& key : keys)
     not_modified_since = std::max(not_modified_since, last_written_lsns_.get_lsn(key));
-  }
   // Retention never passes the end of the log, so only a replica needs a lease for these reads.
   while (true) {
     const Lsn lsn = context_.store.get_read_lsn();

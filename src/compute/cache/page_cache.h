@@ -5,6 +5,8 @@
 
 namespace pagestore::compute {
 
+class WarmPages;
+
 // Must outlive its RelationFiles.
 class PageCache {
  public:
@@ -22,6 +24,11 @@ class PageCache {
     return evictor_.get_retained_keys().contains(key);
   }
 
+  // pages has slots of this cache, and outlives it. Precedes the creation of any RelationFile.
+  void set_warm_pages(WarmPages& pages) { warm_pages_ = &pages; }
+  // Must be called for each written page.
+  void remove_warm_page(const PageKey& key);
+
   // After a success of either, add_page may be called once before the caller suspends.
   [[nodiscard]] bool try_free_slot();
   Task<Status> wait_for_slot();
@@ -37,11 +44,14 @@ class PageCache {
   [[nodiscard]] size_t count_free_slots() const {
     return slot_count_ - blocks_.get_used_bytes() / kPageSize;
   }
+  Task<Result<std::vector<Buffer>>> fetch_from_store(std::vector<PageKey> keys);
+  [[nodiscard]] bool remove_any_warm_page();
   void start_evictions();
   Task<> evict_batch(std::vector<EntrySnapshot> batch);
 
   CacheContext context_;
   BlockFile& blocks_;
+  WarmPages* warm_pages_ = nullptr;
   const size_t slot_count_;
   const size_t reserve_count_;  // Eviction runs while fewer slots are free or about to be.
   const Duration timeout_;

@@ -84,6 +84,14 @@ std::vector<BlockNumber> RelationFile::list_written_blocks() const {
   return blocks;
 }
 
+std::optional<BlockNumber> RelationFile::find_cached_block(BlockNumber first_block) const {
+  if (is_unlogged_) return std::nullopt;
+  for (auto entry = entries_.lower_bound(first_block); entry != entries_.end(); ++entry) {
+    if (std::holds_alternative<BlockPtr>(entry->second.source)) return entry->first;
+  }
+  return std::nullopt;
+}
+
 void RelationFile::set_source(CacheEntry& entry, PageSource source) {
   entry.unlink();
   if (const auto* residual = std::get_if<ResidualPtr>(&entry.source))
@@ -99,6 +107,7 @@ void RelationFile::remove_entry(CacheEntry& entry) {
 }
 
 CacheEntry& RelationFile::reset_written_entry(BlockNumber block) {
+  cache_.remove_warm_page(get_key(block));
   CacheEntry& entry = entries_.try_emplace(block, *this, block).first->second;
   set_source(entry, ZeroPage{++write_count_});
   entry.is_written = true;

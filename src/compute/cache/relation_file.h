@@ -43,6 +43,8 @@ class RelationFile final : public MutableContent,
   }
   // Returns the entry of block if it still has source.
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
+  // Returns the first block from first_block on whose page is logged and has a slot of the cache.
+  [[nodiscard]] std::optional<BlockNumber> find_cached_block(BlockNumber first_block) const;
   // Returns the blocks that can differ from the store's, in ascending order.
   [[nodiscard]] std::vector<BlockNumber> list_written_blocks() const;
   [[nodiscard]] CacheEntry* find_written_entry(BlockNumber block);

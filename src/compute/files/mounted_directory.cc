@@ -73,7 +73,7 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
     : context_(context),
       start_lsn_(state.lsn),
       control_file_(Buffer::copy_from(state.control_file)),
-      page_blocks_(context.runtime, files.pages),
+      page_blocks_(files.pages),
       local_blocks_(context.runtime, files.local_data),
       state_blocks_(context.runtime, files.state),
       local_space_(local_blocks_, context.options.local_data_mib * kMiB),
@@ -82,7 +82,7 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
       store_(context.runtime, context.database, wal, state, context.options.store_timeout),
       cache_(make_cache_context(wal.get_start_cursor().major_version, state.set_checksum != nullptr,
                                 on_failure),
-             page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
+             *page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
       catalog_(store_, cache_, tree_, state),
       template_check_(store_, tree_, wal.get_start_cursor().major_version),
       directory_({tree_, catalog_, template_check_, cache_, state_blocks_, wal, saved_files,
@@ -299,7 +299,7 @@ Task<bool> MountedDirectory::has_initial_control_file() {
 Status MountedDirectory::check_state() {
   const uint64_t local_bytes = local_space_.get_used_bytes();
   const uint64_t quota_bytes = local_space_.get_quota_bytes();
-  get_metrics().cache_bytes.Set(static_cast<double>(page_blocks_.get_used_bytes()));
+  get_metrics().cache_bytes.Set(static_cast<double>(page_blocks_->get_used_bytes()));
   get_metrics().local_bytes.Set(static_cast<double>(local_bytes));
   if (!session_->is_serving()) {
     return make_error(ErrorCode::kIoError, "mount_point={} has been unmounted",

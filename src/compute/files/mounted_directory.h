@@ -61,7 +61,7 @@ class MountedDirectory {
   const ComputeContext& context_;
   const Lsn start_lsn_;
   const Buffer control_file_;
-  BlockFile page_blocks_;
+  const std::shared_ptr<BlockFile> page_blocks_;
   BlockFile local_blocks_;
   BlockFile state_blocks_;
   LocalSpace local_space_;

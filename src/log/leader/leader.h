@@ -54,6 +54,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] WriterContacts& get_writer_contacts() { return writer_contacts_; }
   Task<Result<WatchWriterRequest::Response>> watch_vacancy();
   [[nodiscard]] bool is_vacant() const;
+  Result<EmptyResponse> share_cached_pages(CachedPageList list);
+  [[nodiscard]] GetCachedPagesRequest::Response get_cached_pages(uint64_t known_id) const;
 
   // leader_requests.cc
   // Without replaced_epoch, it replaces any writer. With channel, see OpenMarkedWriterRequest. With
@@ -250,6 +252,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   std::optional<std::set<const RpcChannel*>> writer_channels_;
   int presence_task_count_ = 0;
   WriterContacts writer_contacts_;
+  std::unique_ptr<CachedPageList> cached_pages_;
   // The open channels of watch_marked_writer, each with its highest writer epoch.
   std::map<const RpcChannel*, uint64_t> marked_epochs_by_channel_;
   uint64_t watched_writer_epoch_ = 0;  // The highest of watch_marked_writer.

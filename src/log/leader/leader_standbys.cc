@@ -23,4 +23,18 @@ Task<Result<WatchWriterRequest::Response>> Leader::watch_vacancy() {
   co_return WatchWriterRequest::Response{replica_->get_last_state().tail.writer_epoch, is_vacant()};
 }
 
+Result<EmptyResponse> Leader::share_cached_pages(CachedPageList list) {
+  if (list.runs.size() > CachedPageList::kMaxRunCount) {
+    return make_error(ErrorCode::kInvalidArgument, "run_count={} exceeds the limit of {}",
+                      list.runs.size(), CachedPageList::kMaxRunCount);
+  }
+  cached_pages_ = std::make_unique<CachedPageList>(std::move(list));
+  return EmptyResponse{};
+}
+
+GetCachedPagesRequest::Response Leader::get_cached_pages(uint64_t known_id) const {
+  if (!cached_pages_ || cached_pages_->id == known_id) return {};
+  return {*cached_pages_};
+}
+
 }  // namespace pagestore
