@@ -97,25 +97,30 @@ class CommandHost final : public compute::ComputeHost {
   }
 
   void report_ready(Lsn start_lsn, std::string connection_string,
-                    std::optional<uint16_t> http_port) override {
+                    const compute::ComputeOptions& options) override {
     print_result({{"lsn", to_string(start_lsn)}, {"connection_string", connection_string}},
                  fmt::format("PostgreSQL is running on {}, from {}\nConnect with: {}",
                              options_.mount_point, start_lsn, connection_string),
-                 http_port);
+                 options);
   }
 
-  void report_standby(std::optional<uint16_t> http_port) override {
+  void report_standby(const compute::ComputeOptions& options) override {
     print_result({{"lsn", nullptr}, {"connection_string", nullptr}},
-                 "The standby is waiting for its takeover", http_port);
+                 "The standby is waiting for its takeover", options);
   }
 
   [[nodiscard]] bool should_stop() const override { return is_stop_requested(); }
 
  private:
-  void print_result(Json result, const std::string& text, std::optional<uint16_t> http_port) const {
+  void print_result(Json result, const std::string& text,
+                    const compute::ComputeOptions& options) const {
     result["mount_point"] = options_.mount_point;
-    result["http_port"] = http_port ? Json(*http_port) : Json();
-    context_.options.print_result(result, text);
+    result["http_port"] = options.http_port ? Json(*options.http_port) : Json();
+    result["listen_port"] = options.listen_port ? Json(*options.listen_port) : Json();
+    context_.options.print_result(
+        result, options.listen_port
+                    ? fmt::format("{}\nListening on port {}", text, *options.listen_port)
+                    : text);
   }
 
   Task<Result<compute::StartupState>> write_state(std::shared_ptr<SnapshotReader> reader,
@@ -186,6 +191,16 @@ class ComputeCommand : public DatabaseCommand {
                          "How long PostgreSQL answers without an answer from the log; the default "
                          "is 2 if the database has a standby, and otherwise --store-timeout");
     arguments.require_range(1, 30);
+    arguments.add_option("--idle-timeout", "SECONDS", idle_timeout_seconds_,
+                         "Stop PostgreSQL after this time without a connection; exit unless "
+                         "--listen is given");
+    arguments.require_range(1, 1e6);
+    arguments.add_option("--listen", "HOST:PORT", options_.listen_address,
+                         "Relay the connections of this address to PostgreSQL, hold them while it "
+                         "does not run, and start it for them");
+    arguments.add_option("--listen-descriptor", "N", options_.listen_descriptor,
+                         "The same for an inherited socket, which is 3 with a systemd socket unit");
+    arguments.require_minimum(3);
     arguments.add_flag("--read-only", options_.is_read_only,
                        "Run a hot standby that follows the log, and fence no writer");
     arguments.add_option("--source-directory", "DIR", options_.source_directory,
@@ -214,6 +229,15 @@ class ComputeCommand : public DatabaseCommand {
       return make_error(ErrorCode::kInvalidArgument,
                         "--standby excludes --read-only, --replace-writer and --source-directory");
     }
+    if (options_.is_standby && (idle_timeout_seconds_ || options_.has_listener())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--standby excludes --idle-timeout, --listen and --listen-descriptor");
+    }
+    if (options_.listen_descriptor && (options_.listen_address || options_.replaces_other_writer)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--listen-descriptor excludes --listen and --replace-writer");
+    }
+    if (idle_timeout_seconds_) options_.idle_timeout = std::chrono::seconds(*idle_timeout_seconds_);
     if (writer_lease_seconds_) {
       options_.writer_lease = std::chrono::seconds(*writer_lease_seconds_);
       if (options_.is_read_only || options_.writer_lease > options_.store_timeout) {
@@ -242,6 +266,7 @@ class ComputeCommand : public DatabaseCommand {
   compute::ComputeOptions options_;
   std::optional<std::string> owner_name_;
   std::optional<uint32_t> writer_lease_seconds_;
+  std::optional<uint32_t> idle_timeout_seconds_;
 };
 
 const CommandRegistration<ComputeCommand> kRegistration(

@@ -16,6 +16,8 @@
 namespace pagestore::compute {
 
 struct ComputeOptions {
+  [[nodiscard]] bool has_listener() const { return listen_address || listen_descriptor; }
+
   std::string cache_directory;
   std::string mount_point;
   uint64_t cache_mib = 0;
@@ -25,6 +27,10 @@ struct ComputeOptions {
   std::optional<Duration> writer_lease;
   bool is_read_only = false;
   bool is_standby = false;
+  std::optional<Duration> idle_timeout;
+  std::optional<std::string> listen_address;
+  std::optional<uint16_t> listen_descriptor;
+  std::optional<uint16_t> listen_port;  // run_compute sets it for listen_address.
   bool replaces_other_writer = false;
   std::optional<std::string> source_directory;
   fuse::FileOwner owner;
@@ -83,10 +89,10 @@ class ComputeHost {
                                                      RecoveryStart start) = 0;
   virtual Task<Result<StartupChanges>> read_startup_changes(Lsn lsn) = 0;
   // One of these is called, once: when PostgreSQL first accepts connections, or when the log first
-  // answers a standby.
+  // answers a standby. options have the selected ports.
   virtual void report_ready(Lsn start_lsn, std::string connection_string,
-                            std::optional<uint16_t> http_port) = 0;
-  virtual void report_standby(std::optional<uint16_t> http_port) = 0;
+                            const ComputeOptions& options) = 0;
+  virtual void report_standby(const ComputeOptions& options) = 0;
   [[nodiscard]] virtual bool should_stop() const = 0;
 };
 

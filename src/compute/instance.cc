@@ -21,10 +21,11 @@ constexpr Duration kStartRetryDelay = GuardedProcess::kTerminationTimeout * 2 / 
 }  // namespace
 
 Instance::Instance(const ComputeContext& context, const CacheDirectory& cache_directory,
-                   InstanceHistory& history)
+                   ConnectionRelay* relay, InstanceHistory& history)
     : context_(context),
       runtime_(context.runtime),
       cache_directory_(cache_directory),
+      relay_(relay),
       history_(history) {
   const FailureHandler on_failure = std::bind_front(&Instance::record_failure, this);
   role_ = context.options.is_read_only ? make_replica_role(context, on_failure)
@@ -121,6 +122,7 @@ Task<Status> Instance::mount_directory(CacheFiles files, uint16_t major_version)
 
 Task<Status> Instance::supervise_process(Lsn start_lsn) {
   bool is_stopping = false;
+  TaskGroup relay_task;
   TaskGroup tasks;
   tasks.spawn(role_->serve_standbys(*directory_));
   for (; status_; co_await state_changed_.wait_until(
@@ -143,7 +145,10 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
                                        1.0s);
     CO_RETURN_IF_ERROR(directory_->check_state());
     CO_RETURN_IF_ERROR(co_await role_->check_server(*directory_));
-    is_stopping = context_.host.should_stop();
+    check_activity();
+    is_stopping = context_.host.should_stop() || is_idle_;
+    // No connection is accepted between that check and the signal.
+    if (is_stopping) relay_task.cancel_all();
     // Is repeated, because the server can ignore it before its program has started.
     if (is_stopping) process_->send_signal(SIGINT);
     co_await update_server_status();
@@ -154,13 +159,18 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
                                 {"writer_epoch", history_.writer_epoch},
                                 {"pid", process_->get_server_id()}});
     }
+    if (relay_ != nullptr && accepts_connections_ && !is_stopping &&
+        relay_task.get_task_count() == 0) {
+      if (const std::optional<uint16_t> port = co_await directory_->find_server_port())
+        relay_task.spawn(relay_->accept_connections(*port));
+    }
     if (is_ready_ && (update_size_limit_settings() || directory_->take_reload_request()))
       process_->send_signal(SIGHUP);
     get_metrics().is_ready.Set(accepts_connections_ && !is_stopping && !is_suspended_ ? 1 : 0);
     if (is_ready_ && !std::exchange(history_.has_served, true)) {
       context_.host.report_ready(
           start_lsn, format_connection_string(co_await directory_->read_server_status()),
-          context_.options.http_port);
+          context_.options);
     }
     if (!status_) break;
   }
@@ -171,6 +181,20 @@ GuardedProcess::Deadlines Instance::get_deadlines() const {
   const TimePoint time = role_->get_confirmation_time();
   const Duration timeout = context_.options.store_timeout;
   return {time + role_->find_lease().value_or(timeout), time + timeout};
+}
+
+// Autovacuum only delays the stop, because its workers start all the time.
+void Instance::check_activity() {
+  using enum ServerSessions::Activity;
+  const bool has_relayed = relay_ != nullptr && relay_->take_activity();
+  const std::optional<Duration>& timeout = context_.options.idle_timeout;
+  if (!timeout || is_idle_) return;
+  const ServerSessions::Activity activity = directory_->get_sessions().take_activity();
+  // A standby would take over from a stopped writer.
+  if (!is_ready_ || has_relayed || activity == kClient || role_->has_standby())
+    activity_time_ = runtime_.get_time();
+  is_idle_ = activity == kNone && runtime_.get_time() - activity_time_ >= *timeout;
+  if (is_idle_) log_info("server_idle", {{"idle_timeout_s", *timeout / 1s}});
 }
 
 void Instance::record_suspension(bool is_suspended) {

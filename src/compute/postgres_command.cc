@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <array>
 
+#include "compute/connection_relay.h"
+
 namespace pagestore::compute {
 namespace {
 
@@ -88,6 +90,9 @@ std::vector<std::string> make_postgres_command(const std::string& program,
   }
   command.insert(command.end(), options.postgres_options.begin(), options.postgres_options.end());
   for (const char* setting : kRequiredSettings) command.insert(command.end(), {"-c", setting});
+  // With a second address, the server would also start if another program had the port on this one.
+  if (options.has_listener())
+    command.insert(command.end(), {"-c", fmt::format("listen_addresses={}", kServerHost)});
   command.insert(command.end(), {"-c", "data_directory=" + options.mount_point});
   return command;
 }

@@ -49,6 +49,7 @@ class PrimaryRole final : public Role {
     saved_files_.emplace(context_.runtime, database, writer_epoch_,
                          writer_->get_initial_cursor().segment_size, std::move(files));
     CO_RETURN_IF_ERROR(co_await saved_files_->adopt_slots(writer_->get_initial_cursor()));
+    if (has_source) CO_RETURN_IF_ERROR(co_await saved_files_->save_statistics(nullptr));
     if (move_in == MoveIn::kPending && !context_.options.replaces_other_writer) {
       CO_RETURN_IF_ERROR(co_await saved_files_->save_source_checkpoint(
           writer_->get_initial_cursor().last_record_lsn));
@@ -155,6 +156,7 @@ class PrimaryRole final : public Role {
   }
 
   Task<Status> record_readiness() override {
+    CO_RETURN_IF_ERROR(co_await saved_files_->save_statistics(nullptr));
     if (!find_source_checkpoint(saved_files_->get_files())) co_return {};
     co_return co_await saved_files_->save_source_checkpoint(std::nullopt);
   }
@@ -181,6 +183,9 @@ class PrimaryRole final : public Role {
       const auto control = postgres::parse_control_file(co_await directory->read_control_file());
       if (!control || !control->is_shut_down) co_return {};
       checkpoint = control->checkpoint;
+      if (const Status saved = co_await saved_files_->save_statistics(&directory->get_tree());
+          !saved)
+        log_warning("statistics_not_saved", {{"error", saved.error()}});
       CO_ASSIGN_OR_RETURN(relations, co_await list_unlogged_relations(*directory));
     }
     if (!checkpoint || (relations.empty() && !has_saved_stop_)) co_return {};
@@ -216,6 +221,7 @@ class PrimaryRole final : public Role {
   }
 
   [[nodiscard]] std::optional<Duration> find_lease() const override { return server_->lease; }
+  [[nodiscard]] bool has_standby() const override { return lease_->has_standby(); }
   [[nodiscard]] bool exceeds_size_limit() const override { return lease_->exceeds_size_limit(); }
 
   Task<Status> check_server(MountedDirectory& directory) override {
@@ -239,17 +245,20 @@ class PrimaryRole final : public Role {
                           context_.options.cache_mib * kMiB);
       CO_ASSIGN_OR_RETURN(Takeover takeover, co_await wait_for_takeover(context_, [this] {
                             if (!std::exchange(history_.has_served, true))
-                              context_.host.report_standby(context_.options.http_port);
+                              context_.host.report_standby(context_.options);
                           }));
       warm_pages_->stop_fetches();
       writer_ = std::move(takeover.writer);
       co_return takeover.position;
     }
     CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
+    Fencing fencing =
+        context_.options.replaces_other_writer ? Fencing::kAnyWriter : Fencing::kCompute;
+    if (history_.is_woken) fencing = Fencing::kNone;
     CO_ASSIGN_OR_RETURN(
-        writer_, co_await (writer_epoch_ == 0
-                               ? open_first_writer(database, context_.options.replaces_other_writer)
-                               : reopen_writer(context_.runtime, database, writer_epoch_)));
+        writer_,
+        co_await (writer_epoch_ == 0 ? open_first_writer(database, fencing)
+                                     : reopen_writer(context_.runtime, database, writer_epoch_)));
     co_return position;
   }
 

@@ -13,6 +13,8 @@ struct InstanceHistory {
   std::string program;        // Empty until the first instance has checked it.
   uint64_t writer_epoch = 0;  // 0 before the first primary.
   bool has_served = false;    // Or has been a standby.
+  // A connection, not an operator, has caused this start, so it fences no running compute.
+  bool is_woken = false;
 };
 
 class Role {
@@ -37,6 +39,7 @@ class Role {
   // ComputeOptions::store_timeout limits it.
   [[nodiscard]] virtual std::optional<Duration> find_lease() const { return std::nullopt; }
   [[nodiscard]] virtual bool exceeds_size_limit() const { return false; }
+  [[nodiscard]] virtual bool has_standby() const { return false; }
   // Is called every few milliseconds. A failure replaces the server.
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
   // Is called once, when the server accepts connections. A failure replaces the server.

@@ -9,6 +9,7 @@ namespace {
 constexpr double kMaxConfirmationAgeSeconds = 5;
 
 HttpServerResponse make_health_response(const Metrics& metrics) {
+  if (metrics.is_idle.Value() != 0) return {200, "text/plain", "idle\n"};
   if (metrics.is_standby.Value() != 0)
     return make_error_response({ErrorCode::kUnavailable, "this compute is a standby"});
   if (metrics.is_ready.Value() == 0) {

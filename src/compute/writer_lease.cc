@@ -5,10 +5,14 @@
 
 namespace pagestore::compute {
 
-Task<Result<std::unique_ptr<Writer>>> open_first_writer(Database& database,
-                                                        bool replaces_other_writer) {
+Task<Result<std::unique_ptr<Writer>>> open_first_writer(Database& database, Fencing fencing) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await database.announce_compute(0));
-  if (response.has_other_writer && !replaces_other_writer) {
+  if (fencing == Fencing::kNone && (response.has_predecessor || response.has_other_writer)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "another writer of database '{}' is running, and a connection fences none",
+                         database.get_route().name);
+  }
+  if (response.has_other_writer && fencing != Fencing::kAnyWriter) {
     co_return make_error(
         ErrorCode::kConflict,
         "a follower or another writer of database '{}' is running; stop the source and then that "

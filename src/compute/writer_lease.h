@@ -5,9 +5,11 @@
 
 namespace pagestore::compute {
 
-// Fences another compute. Fences a running writer of another kind only if replaces_other_writer.
-Task<Result<std::unique_ptr<Writer>>> open_first_writer(Database& database,
-                                                        bool replaces_other_writer);
+// The running writers that a start may fence.
+enum class Fencing : uint8_t { kNone, kCompute, kAnyWriter };
+
+// Fails with kConflict if another kind of writer is running.
+Task<Result<std::unique_ptr<Writer>>> open_first_writer(Database& database, Fencing fencing);
 // For the compute that had previous_epoch. Fails with kFenced if it has a successor.
 Task<Result<std::unique_ptr<Writer>>> reopen_writer(Scheduler& scheduler, Database& database,
                                                     uint64_t previous_epoch);

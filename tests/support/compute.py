@@ -6,6 +6,7 @@ import json
 import os
 import pwd
 import signal
+import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -84,11 +85,14 @@ class Compute:
         cache_mib: int = 64,
         settings: postgres.Settings | None = None,
         group_id: int | None = None,
+        listener: socket.socket | None = None,
     ) -> None:
         """Returns when the server is ready or stands by, or raises RuntimeError with the log."""
         command = [str(self.cluster.program), "--json", "compute", self.database_name, *options]
         command += [f"--cache-directory={self.cache_directory}", f"--cache-mib={cache_mib}"]
         command += [f"--mount-point={self.mount_point}", "--http-port=0"]
+        descriptors = [listener.fileno()] if listener else []
+        command += [f"--listen-descriptor={descriptor}" for descriptor in descriptors]
         command += ["--", "-k", str(self.directory), "-p", "5432", "-c", "listen_addresses="]
         command += [f"--{name}={value}" for name, value in (settings or {}).items()]
         search_path = f"{postgres.BIN_DIRECTORY}:{os.environ['PATH']}"
@@ -99,6 +103,7 @@ class Compute:
                 stdout=subprocess.PIPE,
                 stderr=log_file,
                 group=group_id,
+                pass_fds=descriptors,
             )
         assert process.stdout
         output = os.read(process.stdout.fileno(), 65536)

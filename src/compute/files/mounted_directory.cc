@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/compression.h"
 #include "base/log.h"
 #include "base/parse_number.h"
 #include "client/retention_lease.h"
@@ -155,10 +156,14 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
   settings->content = Buffer::copy_from(to_bytes(text));
   if (saved_files_ != nullptr) {
     for (const auto& [path, content] : saved_files_->get_files()) {
-      if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
-          path != kServerRecordPath && path != kSlotOwnerPath && path != kNoStockClientsPath &&
-          path != kSourceCheckpointPath)
+      if (path == kSavedStatisticsPath) {
+        CO_ASSIGN_OR_RETURN(Buffer statistics, decode_frames(Buffer::copy_from(to_bytes(content))));
+        files.push_back({std::string(kStatisticsPath), std::move(statistics)});
+      } else if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
+                 path != kServerRecordPath && path != kSlotOwnerPath &&
+                 path != kNoStockClientsPath && path != kSourceCheckpointPath) {
         files.push_back({path, Buffer::copy_from(to_bytes(content))});
+      }
     }
   }
   for (const auto& [path, content] : files) {
@@ -229,6 +234,7 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
 }
 
 Task<Reply<>> MountedDirectory::record_open(const Node& node, int flags, pid_t caller_id) {
+  if (context_.options.idle_timeout) sessions_.record_open(node, caller_id);
   if (image_policy_) co_return co_await image_policy_->record_open(node, flags, caller_id);
   replica_clients_.record_open(node, flags, caller_id);
   co_return {};

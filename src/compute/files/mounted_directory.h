@@ -5,6 +5,7 @@
 #include "compute/files/data_directory.h"
 #include "compute/files/local_file.h"
 #include "compute/images/page_image_policy.h"
+#include "compute/server_sessions.h"
 
 namespace pagestore::compute {
 
@@ -28,6 +29,8 @@ class MountedDirectory {
     return image_policy_ && image_policy_->take_reload_request();
   }
   [[nodiscard]] PageCache& get_cache() { return cache_; }
+  // Is empty without ComputeOptions::idle_timeout.
+  [[nodiscard]] ServerSessions& get_sessions() { return sessions_; }
   [[nodiscard]] FileTree& get_tree() { return tree_; }
   [[nodiscard]] RelationCatalog& get_catalog() { return catalog_; }
   [[nodiscard]] DatabaseStore& get_store() { return store_; }
@@ -80,6 +83,7 @@ class MountedDirectory {
   const std::shared_ptr<SwitchedSetting> size_limit_setting_ =
       std::make_shared<SwitchedSetting>("", "default_transaction_read_only = on");
   std::vector<std::string> overrides_;
+  ServerSessions sessions_;
   std::optional<PageImagePolicy> image_policy_;  // Of a primary.
   StockClients replica_clients_{wal_.get_start_cursor().major_version, /*is_replica=*/true};
   std::unique_ptr<fuse::Session> session_;

@@ -23,8 +23,13 @@ ProcessKind parse_process_title(std::string_view title) {
     return lacks_database ? ProcessKind::kWalSenderWithoutDatabase
                           : ProcessKind::kWalSenderWithDatabase;
   }
-  if (absl::EndsWith(absl::StripTrailingAsciiWhitespace(text), ": checkpointer"))
-    return ProcessKind::kCheckpointer;
+  const auto has_type = [&text](const char* suffix) {
+    return absl::EndsWith(absl::StripTrailingAsciiWhitespace(text), suffix);
+  };
+  if (has_type(": checkpointer")) return ProcessKind::kCheckpointer;
+  if (has_type(": autovacuum launcher") || has_type(": logical replication launcher"))
+    return ProcessKind::kLauncher;
+  if (text.find(": autovacuum worker ") != std::string::npos) return ProcessKind::kAutovacuumWorker;
   return text.find(": startup ") != std::string::npos ? ProcessKind::kStartup : ProcessKind::kOther;
 }
 

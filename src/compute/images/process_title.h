@@ -12,6 +12,8 @@ enum class ProcessKind : uint8_t {
   kOther,
   kCheckpointer,
   kStartup,
+  kLauncher,  // Of autovacuum or of logical replication.
+  kAutovacuumWorker,
   // Before PostgreSQL 16, no sender's title has a database.
   kWalSenderWithoutDatabase,
   kWalSenderWithDatabase,

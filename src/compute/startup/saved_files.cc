@@ -1,5 +1,6 @@
 #include "compute/startup/saved_files.h"
 
+#include "base/compression.h"
 #include "base/log.h"
 #include "base/parse_number.h"
 #include "base/test_hook.h"
@@ -226,6 +227,22 @@ Task<Status> SavedFiles::save_incomplete_record(IncompleteRecord record) {
 Task<Status> SavedFiles::save_server_record(std::optional<ServerRecord> record) {
   return replace_file(kServerRecordPath,
                       record ? std::optional(record->format_text()) : std::nullopt);
+}
+
+Task<Status> SavedFiles::save_statistics(FileTree* tree) {
+  FileList files;
+  if (tree != nullptr)
+    CO_RETURN_IF_ERROR(co_await append_file(*tree, std::string(kStatisticsPath), files));
+  if (files.empty()) co_return co_await replace_file(kSavedStatisticsPath, std::nullopt);
+  Bytes frame;
+  append_frame(frame, to_bytes(files.front().content), Compression::kZstd);
+  if (const size_t size = encode_tagged(saved_).size() + frame.size();
+      size > kMaxComputeFileBytes - kReservedBytes) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "with compressed_size={}, the saved files exceed the limit of {} bytes",
+                         frame.size(), kMaxComputeFileBytes);
+  }
+  co_return co_await replace_file(kSavedStatisticsPath, std::string(to_text(frame)));
 }
 
 Task<Status> SavedFiles::remove_source_marks() {

@@ -13,6 +13,10 @@ namespace pagestore::compute {
 
 // Exists while no stock server can replay the log, and has the last writer that has watched that.
 constexpr std::string_view kNoStockClientsPath = "pagestore_no_stock_clients";
+// The file that PostgreSQL writes at its shutdown, and reads and removes at its start.
+constexpr std::string_view kStatisticsPath = "pg_stat/pgstat.stat";
+// Its compressed copy, from a clean stop until the next server is ready.
+constexpr std::string_view kSavedStatisticsPath = "pagestore_statistics";
 // Exists from the check of a move-in until its first server is ready.
 constexpr std::string_view kSourceCheckpointPath = "pagestore_source_checkpoint";
 
@@ -64,6 +68,8 @@ class SavedFiles {
   Task<Status> save_incomplete_record(IncompleteRecord record);
   // nullopt removes the record.
   Task<Status> save_server_record(std::optional<ServerRecord> record);
+  // Saves the file kStatisticsPath of a server that has shut down. A null tree removes the copy.
+  Task<Status> save_statistics(FileTree* tree);
   Task<Status> remove_source_marks();
   // nullopt removes it. See find_source_checkpoint.
   Task<Status> save_source_checkpoint(std::optional<Lsn> lsn);

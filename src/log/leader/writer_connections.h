@@ -51,7 +51,7 @@ class WriterConnections {
     return has_peer(request.database_id, [&](const Peer& peer) {
       return peer.compute_epoch > 0U &&
              (request.writer_epoch == 0 || peer.compute_epoch < request.writer_epoch) &&
-             now - peer.request_time < kComputeSilenceTimeout;
+             now - peer.request_time < kWriterSilenceTimeout;
     });
   }
 
@@ -68,8 +68,6 @@ class WriterConnections {
   };
 
   static constexpr Duration kWriterSilenceTimeout = 10s;
-  // A successor waits this long for a silent compute of release 0.3.0, which has no server record.
-  static constexpr Duration kComputeSilenceTimeout = 4 * kWriterAnnouncementInterval;
 
   template <typename Predicate>
   [[nodiscard]] bool has_peer(DatabaseId database_id, Predicate is_selected) const {
