@@ -121,7 +121,7 @@ def test_two_generators_with_floors_and_faults(start_deployment, tmp_path):
     deployment.run_action("wait-until-ready", indexes=[6])
     workload = tmp_path / "workload.toml"
     workload.write_text(
-        'floor_seconds = 0\nwarmup_seconds = 0\n[[databases]]\nname = "small"\ncount = 2\n'
+        'floor_seconds = 600\nwarmup_seconds = 0\n[[databases]]\nname = "small"\ncount = 2\n'
         "log_mb_per_s = 0.1\nappend_interval_ms = 20\nreads = { just_acknowledged = 20 }"
     )
     deployment.run_action("bench", workload, "--duration=2")

@@ -6,6 +6,7 @@ import functools
 import gzip
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -201,9 +202,9 @@ class LocalHost:
         if self.host.role != "generator":
             return 0
         prefix = self.result_directory / self.host.name
-        shutil.copy(workload_path, f"{prefix}.toml")
+        Path(f"{prefix}.toml").write_text(disable_local_floors(workload_path.read_text()))
         Path(f"{prefix}.arguments").write_text(json.dumps(arguments))
-        command = ["pagestore", "bench", "--json", f"--workload={workload_path}", *arguments]
+        command = ["pagestore", "bench", "--json", f"--workload={prefix}.toml", *arguments]
         command += [f"--part={self.host.role_index + 1}/{len(self.list_hosts('generator'))}"]
         command += [f"--save-result={prefix}.result"]
         with (
@@ -259,6 +260,11 @@ class LocalHost:
                 self.collect_results(options.output_directory)
             case "erase":
                 self.erase_host()
+
+
+def disable_local_floors(workload: str) -> str:
+    """Those would measure the generator's own disk, and take two of its cores during the load."""
+    return "floor_seconds = 0\n" + re.sub(r"(?m)^\s*floor_seconds\s*=.*$", "", workload)
 
 
 def retry_until(send_request: Callable[[], object], deadline: float, server_name: str) -> None:
