@@ -83,7 +83,8 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
   const std::string_view s3_code = document.child("Error").child_value("Code");
   const int status = response.status_code;
   ErrorCode code = ErrorCode::kInvalidArgument;
-  if (status == kNotFound && (s3_code == "NoSuchKey" || request.method == "HEAD")) {
+  if (status == kNotFound && (s3_code == "NoSuchKey" || request.method == "HEAD" ||
+                              (s3_code == "NoSuchUpload" && request.method == "DELETE"))) {
     code = ErrorCode::kNotFound;
   } else if (status == kTooManyRequests || is_throttling_code(s3_code)) {
     code = ErrorCode::kOverloaded;
@@ -99,7 +100,9 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
   if (status == kInsufficientStorage || s3_code.ends_with("QuotaExceeded")) {
     code = ErrorCode::kUnavailable;
     reason = ErrorReason::kNoSpace;
-  } else if (code == ErrorCode::kNotFound || s3_code == "NoSuchBucket") {
+  } else if (code == ErrorCode::kNotFound || code == ErrorCode::kOverloaded ||
+             (status >= kInternalServerError && status != kNotImplemented) ||
+             s3_code == "NoSuchBucket") {
     reason = ErrorReason::kNone;
   }
   return make_error(code, reason, "{} {}: status_code={} {}: {}", request.method, request.url,

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "object_store/s3_credential_source.h"
 #include "object_store/s3_messages.h"
+#include "object_store/s3_store.h"
 #include "runtime/concurrency.h"
 #include "simulation/simulator.h"
 
@@ -59,6 +60,20 @@ class S3RequestTest : public testing::Test {
   SimulatedNode* node_ = nullptr;
   ObjectStore* store_ = nullptr;
 };
+
+TEST(S3MessageTest, OnlyPermanentErrorsAreRefusals) {
+  const auto make_abort_error = [](int status_code, std::string_view code) {
+    const std::string body = fmt::format("<Error><Code>{}</Code></Error>", code);
+    return make_response_error({.method = "DELETE"},
+                               {status_code, Buffer::copy_from(to_bytes(body))})
+        .value();
+  };
+  EXPECT_EQ(make_abort_error(404, "NoSuchUpload").code, ErrorCode::kNotFound);
+  EXPECT_FALSE(is_s3_refusal(make_abort_error(503, "SlowDown")));
+  EXPECT_FALSE(is_s3_refusal(make_abort_error(500, "InternalError")));
+  EXPECT_TRUE(is_s3_refusal(make_abort_error(501, "NotImplemented")));
+  EXPECT_TRUE(is_s3_refusal(make_abort_error(403, "AccessDenied")));
+}
 
 TEST_F(S3RequestTest, OneReceiptAndOneListingConfirmEachDirectory) {
   std::vector<std::string> names = add_objects("a", 500);

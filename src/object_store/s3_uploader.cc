@@ -130,28 +130,42 @@ Task<Status> S3Uploader::upload_parts(std::string url, std::string path, File& f
 }
 
 Task<Status> S3Uploader::abort_upload(std::string url, std::string upload_id) {
-  CO_RETURN_IF_ERROR(
+  const Result<HttpResponse> response =
       co_await client_.send_request({.method = "DELETE",
                                      .url = url + "?uploadId=" + percent_encode(upload_id),
-                                     .timeout = kSmallRequestTimeout}));
-  co_return {};
+                                     .timeout = kSmallRequestTimeout});
+  // The uploader can have completed or aborted it meanwhile.
+  if (response || response.error().code == ErrorCode::kNotFound) co_return {};
+  co_return Failure(response.error());
 }
 
 // One page has 1,000 uploads, and each is the remainder of a crash.
-Task<Status> S3Uploader::abort_uploads(std::string prefix) {
-  const std::string query = "prefix=" + percent_encode(address_.key_prefix + prefix) + "&uploads=";
-  const Result<HttpResponse> response = co_await client_.send_request(
-      {.url = address_.make_bucket_url(query), .timeout = kLargeRequestTimeout});
-  Status status = response.transform([](const HttpResponse&) {});
+Task<Status> S3Uploader::abort_listed_uploads(std::string prefix, std::string query) {
+  CO_ASSIGN_OR_RETURN(const HttpResponse response,
+                      co_await client_.send_request({.url = address_.make_bucket_url(query),
+                                                     .timeout = kLargeRequestTimeout}));
   pugi::xml_document document;
-  if (response) document.load_buffer(response->body.data(), response->body.size());
+  document.load_buffer(response.body.data(), response.body.size());
   for (const pugi::xml_node upload : document.document_element().children("Upload")) {
     const std::string key = upload.child_value("Key");
-    if (!status || !key.starts_with(address_.key_prefix + prefix)) continue;
-    status = co_await abort_upload(address_.make_object_url(key.substr(address_.key_prefix.size())),
-                                   upload.child_value("UploadId"));
+    if (!key.starts_with(address_.key_prefix + prefix)) continue;
+    CO_RETURN_IF_ERROR(
+        co_await abort_upload(address_.make_object_url(key.substr(address_.key_prefix.size())),
+                              upload.child_value("UploadId")));
   }
-  if (status || !is_s3_refusal(status.error())) co_return status;
+  co_return {};
+}
+
+Task<Status> S3Uploader::abort_uploads(std::string prefix) {
+  Status status = co_await abort_listed_uploads(
+      prefix, "prefix=" + percent_encode(address_.key_prefix + prefix) + "&uploads=");
+  // MinIO takes a prefix for a whole key. Without one, it lists the uploads since its last start.
+  // A policy can restrict listings to the cluster's prefix.
+  if (status) {
+    status = co_await abort_listed_uploads(prefix, "prefix=&uploads=");
+    co_return !status && is_s3_refusal(status.error()) ? Status() : status;
+  }
+  if (!is_s3_refusal(status.error())) co_return status;
   // The objects themselves must be removed under a policy that was written for an earlier release.
   log_warning("s3_upload_abort_refused", {{"prefix", prefix}, {"error", status.error().message}});
   co_return {};

@@ -27,6 +27,7 @@ class S3Uploader {
   // request has a body_path and its range.
   Task<Result<Part>> send_file_range(HttpRequest request, File& file);
   Task<Status> upload_parts(std::string url, std::string path, File& file, uint64_t byte_count);
+  Task<Status> abort_listed_uploads(std::string prefix, std::string query);
   Task<Status> abort_upload(std::string url, std::string upload_id);
 
   Runtime& runtime_;

@@ -4,10 +4,8 @@ from tests.faults.minio import CREDENTIALS
 from tests.faults.recovering import create_loaded_database
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
 
 
-@open_bug("bug-minio-keeps-parts-of-deleted-database")
 def test_deletion_removes_the_parts_of_an_interrupted_upload(minio, start_cluster, monkeypatch):
     def list_parts():
         return minio.find_paths("../.minio.sys/multipart/*/*/*/part.1")
@@ -29,4 +27,4 @@ def test_deletion_removes_the_parts_of_an_interrupted_upload(minio, start_cluste
     # A deletion aborts the uploads before it removes the objects.
     cluster.run("database", "delete", "db", "--force")
     wait_until(lambda: not minio.find_paths("databases/1/**/*.layer"), "no layer exists", 120)
-    check_promise(not list_parts(), "the store has a part of a layer of the deleted database")
+    assert not list_parts()
