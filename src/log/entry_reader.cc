@@ -194,8 +194,8 @@ Task<Result<std::vector<Buffer>>> read_committed_payloads(ReplicaPtr replica, ui
   }
   permit.reset();
   permit.emplace(co_await replica->get_environment().archive_read_permits.acquire());
-  co_return co_await replica->get_environment().archive.read_payloads(replica->get_database_id(),
-                                                                      first_index, max_bytes);
+  co_return co_await replica->get_environment().archive.scan_payloads(
+      replica->get_database_id(), first_index, max_bytes, replica->get_base_index());
 }
 
 // Stops after kMaxReadBytes, which compressed payloads can exceed.

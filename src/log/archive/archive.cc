@@ -195,16 +195,21 @@ Task<Result<std::string>> Archive::write_unconfirmed_object(DatabaseId database_
   co_return name;
 }
 
+Archive::OpenObjectPtr Archive::find_recent_object(DatabaseId database_id, uint64_t index) const {
+  const auto recent = std::ranges::find_if(recent_objects_, [&](const OpenObjectPtr& object) {
+    return object->index.database_id == database_id && object->range.first_index <= index &&
+           index <= object->range.last_index;
+  });
+  return recent != recent_objects_.end() ? *recent : nullptr;
+}
+
 Task<Result<std::vector<Buffer>>> Archive::read_payloads(DatabaseId database_id,
                                                          uint64_t first_index, size_t max_bytes) {
   const auto is_covering = [first_index](const ObjectRange& range) {
     return range.first_index <= first_index && first_index <= range.last_index;
   };
-  const auto recent = std::ranges::find_if(recent_objects_, [&](const OpenObjectPtr& object) {
-    return object->index.database_id == database_id && is_covering(object->range);
-  });
-  if (recent != recent_objects_.end()) {
-    auto payloads = co_await read_object(*recent, first_index, max_bytes);
+  if (const OpenObjectPtr recent = find_recent_object(database_id, first_index)) {
+    auto payloads = co_await read_object(recent, first_index, max_bytes);
     if (payloads || is_transient(payloads.error().code)) co_return payloads;
   }
   CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
@@ -224,7 +229,7 @@ Task<Result<std::vector<Buffer>>> Archive::read_payloads(DatabaseId database_id,
 Task<Result<std::vector<Buffer>>> Archive::read_covering_object(DatabaseId database_id,
                                                                 std::vector<ObjectRange> ranges,
                                                                 uint64_t first_index,
-                                                                size_t max_bytes) {
+                                                                size_t max_bytes, bool is_scan) {
   Failure failure = make_error(ErrorCode::kNotFound, "the archive of database_id={} lacks index={}",
                                database_id, first_index);
   std::erase_if(ranges, [&](const ObjectRange& range) {
@@ -233,10 +238,10 @@ Task<Result<std::vector<Buffer>>> Archive::read_covering_object(DatabaseId datab
   std::vector<Buffer> common_payloads;
   const ObjectRange* source = nullptr;
   for (const ObjectRange& range : ranges) {
-    const Result<OpenObjectPtr> object = co_await open_object(database_id, range);
+    const Result<OpenObjectPtr> object = co_await open_object(database_id, range, is_scan);
     Result<std::vector<Buffer>> payloads;
     if (object) {
-      payloads = co_await read_object(*object, first_index, max_bytes);
+      payloads = co_await read_object(*object, first_index, max_bytes, is_scan);
     } else {
       payloads = Failure(object.error());
     }
@@ -265,14 +270,20 @@ Task<Result<std::vector<Buffer>>> Archive::read_covering_object(DatabaseId datab
   co_return common_payloads;
 }
 
-Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id,
-                                                          ObjectRange range) {
+Task<Result<Buffer>> Archive::get_range(std::string name, uint64_t offset, size_t byte_count,
+                                        bool is_scan) {
+  return is_scan ? prefetcher_.get_range(std::move(name), offset, byte_count)
+                 : store_.get_range(std::move(name), offset, byte_count, IoClass::kRecovery);
+}
+
+Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id, ObjectRange range,
+                                                          bool is_scan) {
   store_.close_object(range.name);  // A repair replaces the object.
-  CO_ASSIGN_OR_RETURN(Buffer head, co_await store_.get_range(range.name, 0, kFirstReadBytes));
+  CO_ASSIGN_OR_RETURN(Buffer head, co_await get_range(range.name, 0, kFirstReadBytes, is_scan));
   const size_t index_bytes = ByteReader(head).read_fixed<uint32_t>();
   const size_t payload_offset = sizeof(uint32_t) + index_bytes;
   if (payload_offset > head.size()) {
-    CO_ASSIGN_OR_RETURN(head, co_await store_.get_range(range.name, 0, payload_offset));
+    CO_ASSIGN_OR_RETURN(head, co_await get_range(range.name, 0, payload_offset, is_scan));
   }
   co_return parse_head(database_id, std::move(range), head);
 }
@@ -299,7 +310,7 @@ Result<Archive::OpenObjectPtr> Archive::parse_head(DatabaseId database_id, Objec
 }
 
 Task<Result<std::vector<Buffer>>> Archive::read_object(OpenObjectPtr object, uint64_t first_index,
-                                                       size_t max_bytes) {
+                                                       size_t max_bytes, bool is_scan) {
   const ObjectIndex& index = object->index;
   const size_t begin = first_index - index.first_index;
   const uint64_t start_offset = index.get_start_offset(begin);
@@ -313,10 +324,9 @@ Task<Result<std::vector<Buffer>>> Archive::read_object(OpenObjectPtr object, uin
       last_bytes >= kMinLargePayloadBytes) {
     permit.emplace(co_await large_read_bytes_.acquire_bytes(last_bytes));
   }
-  CO_ASSIGN_OR_RETURN(
-      const Buffer bytes,
-      co_await store_.get_range(object->range.name, object->payload_offset + start_offset,
-                                index.get_start_offset(end) - start_offset, IoClass::kRecovery));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await get_range(object->range.name, object->payload_offset + start_offset,
+                                         index.get_start_offset(end) - start_offset, is_scan));
   co_return co_await run_offloaded(scheduler_, [object, bytes, begin, end] {
     return object->split_payloads(bytes, begin, end);
   });

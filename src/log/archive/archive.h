@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "integrity/scrub_pacer.h"
+#include "log/archive/object_prefetcher.h"
 #include "log/log_options.h"
-#include "object_store/object_store.h"
 #include "protocol/log_entry.h"
 #include "runtime/byte_semaphore.h"
 
@@ -50,6 +50,10 @@ class Archive {
   // if two objects disagree on the entry at first_index.
   Task<Result<std::vector<Buffer>>> read_payloads(DatabaseId database_id, uint64_t first_index,
                                                   size_t max_bytes);
+  // The same, for an index up to archived_index, which has been archived. If the read continues a
+  // recent one, it requests the following objects ahead. See journal/archive-read-ahead.md.
+  Task<Result<std::vector<Buffer>>> scan_payloads(DatabaseId database_id, uint64_t first_index,
+                                                  size_t max_bytes, uint64_t archived_index);
 
   // Lists the directory that holds index, or every directory. The result is sorted by first index.
   Task<Result<std::vector<ObjectRange>>> list_objects(DatabaseId database_id,
@@ -68,20 +72,39 @@ class Archive {
   struct OpenObject;
   using OpenObjectPtr = std::shared_ptr<const OpenObject>;
 
+  // Where a call of scan_payloads has ended.
+  struct Scan {
+    DatabaseId database_id = DatabaseId::kNone;
+    uint64_t next_index = 0;
+    TimePoint time;
+    uint64_t byte_count = 0;  // Of all its reads.
+    // A listing that has followed the upload of every entry from next_index to last_listed_index.
+    std::vector<ObjectRange> ranges;
+    uint64_t last_listed_index = 0;
+  };
+
+  Task<Result<std::vector<Buffer>>> continue_scan(Scan& scan, size_t max_bytes,
+                                                  uint64_t archived_index);
+  [[nodiscard]] OpenObjectPtr find_recent_object(DatabaseId database_id, uint64_t index) const;
   [[nodiscard]] std::string get_directory(DatabaseId database_id, uint64_t index) const;
   static std::vector<ObjectRange> parse_objects(const std::vector<ObjectInfo>& objects);
   // Returns the entries on which all intact objects of ranges that hold first_index agree.
   Task<Result<std::vector<Buffer>>> read_covering_object(DatabaseId database_id,
                                                          std::vector<ObjectRange> ranges,
-                                                         uint64_t first_index, size_t max_bytes);
+                                                         uint64_t first_index, size_t max_bytes,
+                                                         bool is_scan = false);
   // head is a prefix of the object.
   static Result<OpenObjectPtr> parse_head(DatabaseId database_id, ObjectRange range,
                                           const Buffer& head);
   static Status check_content(DatabaseId database_id, ObjectRange range, const Buffer& content,
                               const LogPosition& committed_position);
-  Task<Result<OpenObjectPtr>> open_object(DatabaseId database_id, ObjectRange range);
+  Task<Result<OpenObjectPtr>> open_object(DatabaseId database_id, ObjectRange range,
+                                          bool is_scan = false);
   Task<Result<std::vector<Buffer>>> read_object(OpenObjectPtr object, uint64_t first_index,
-                                                size_t max_bytes);
+                                                size_t max_bytes, bool is_scan = false);
+  // Only a scan uses prefetched objects, so that every check reads the store.
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count,
+                                 bool is_scan);
 
   Scheduler& scheduler_;
   ObjectStore& store_;
@@ -89,6 +112,8 @@ class Archive {
   ByteSemaphore large_read_bytes_{scheduler_, options_.max_large_reply_bytes};
   // Each was the only object with an entry that has been read, so it is of the present history.
   std::deque<OpenObjectPtr> recent_objects_;
+  std::deque<Scan> scans_;  // Oldest first.
+  ObjectPrefetcher prefetcher_{scheduler_, store_, options_.max_large_reply_bytes / 4};
 };
 
 }  // namespace pagestore

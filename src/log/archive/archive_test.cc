@@ -115,6 +115,88 @@ TEST_P(ArchiveTest, ReleaseDoesNotTakeTheLsnOfAnAbandonedObject) {
   EXPECT_EQ(release.error().code, ErrorCode::kUnavailable);
 }
 
+class ArchiveScanTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kObjectEntryCount = 16;
+  static constexpr uint64_t kEntryCount = 64 * kObjectEntryCount;
+  static constexpr size_t kEntryBytes = 2 * kKiB;
+  static constexpr Duration kLatency = 40ms;
+
+  ArchiveScanTest() {
+    for (uint64_t end = kObjectEntryCount; end <= kEntryCount; end += kObjectEntryCount) {
+      write_object(end - kObjectEntryCount + 1, end);
+    }
+    store_.faults.min_latency = store_.faults.max_latency = kLatency;
+    store_.call_count = 0;
+  }
+
+  static Buffer make_payload(uint64_t index) {
+    return Buffer::copy_from(to_bytes(fmt::format("{:{}}", index, kEntryBytes)));
+  }
+
+  // The entries differ from the expected ones if index_offset is not 0.
+  void write_object(uint64_t first_index, uint64_t last_index, uint64_t index_offset = 0) {
+    std::vector<Buffer> payloads;
+    for (uint64_t index = first_index; index <= last_index; ++index) {
+      payloads.push_back(make_payload(index + index_offset));
+    }
+    ASSERT_TRUE(
+        simulator_.run_task(archive_.write_object(kDatabaseId, {.index = last_index}, payloads)));
+  }
+
+  Status scan_entries(uint64_t first_index, uint64_t last_index,
+                      uint64_t archived_index = kEntryCount) {
+    for (uint64_t index = first_index; index <= last_index; ++index) {
+      ASSIGN_OR_RETURN(const auto payloads, simulator_.run_task(archive_.scan_payloads(
+                                                kDatabaseId, index, kEntryBytes, archived_index)));
+      EXPECT_EQ(payloads, std::vector{make_payload(index)});
+    }
+    return {};
+  }
+
+  Simulator simulator_;
+  ObjectStoreState& store_ = simulator_.get_object_store_state();
+  SimulatedNode& node_ = simulator_.add_node("log");
+  const LogOptions options_{.archive_object_bytes = 33 * kKiB,
+                            .archive_compression = Compression::kNone};
+  Archive archive_{node_.get_runtime(), node_.get_object_store(), options_};
+};
+
+TEST_F(ArchiveScanTest, ScanFetchesEachObjectOnceAndSeveralAtATime) {
+  const TimePoint start_time = simulator_.get_time();
+  ASSERT_TRUE(scan_entries(1, kEntryCount));
+  fmt::print("round_trip_count={}\n", (simulator_.get_time() - start_time) / kLatency);
+  EXPECT_LT(store_.call_count, 64 + 8);
+  EXPECT_LT((simulator_.get_time() - start_time) / kLatency, 64 / 2);
+}
+
+TEST_F(ArchiveScanTest, ReadsWithPausesFetchNothingAhead) {
+  for (uint64_t index = 1; index <= kObjectEntryCount; ++index) {
+    ASSERT_TRUE(scan_entries(index, index));
+    simulator_.run_for(2s);
+  }
+  EXPECT_EQ(store_.call_count, 2 + kObjectEntryCount);
+}
+
+TEST_F(ArchiveScanTest, RepairedObjectReplacesItsPrefetchedCopy) {
+  Buffer& content = std::next(store_.objects.begin())->second;
+  const Buffer intact_content = std::exchange(content, Buffer::copy_from(Bytes(content.size())));
+  ASSERT_TRUE(scan_entries(1, kObjectEntryCount));
+  simulator_.run_for(2 * kLatency);
+  content = intact_content;
+  EXPECT_TRUE(scan_entries(kObjectEntryCount + 1, kEntryCount));
+}
+
+// An object of an abandoned history is alone until the present history reaches its indexes.
+TEST_F(ArchiveScanTest, ListingIsNotUsedForEntriesThatWereArchivedAfterIt) {
+  write_object(kEntryCount + 1, kEntryCount + 4, /*index_offset=*/1000);
+  ASSERT_TRUE(scan_entries(1, kEntryCount));
+  write_object(kEntryCount + 1, kEntryCount + 2);
+  const Status status = scan_entries(kEntryCount + 1, kEntryCount + 1, kEntryCount + 2);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kUnavailable);
+}
+
 INSTANTIATE_TEST_SUITE_P(Codecs, ArchiveTest,
                          testing::Values(Compression::kNone, Compression::kLz4,
                                          Compression::kZstd));
