@@ -48,7 +48,7 @@ The limit bounds what a replacing replica must read, and that replica reads the 
 
 A shard with less than 1/48 of the hash space now multiplies the limit in proportion, by at most 8. Nothing changes up to 48 shards, and up to 64 the journal still covers the limit. A narrow shard that is busy reaches 128 MiB of its own first.
 
-**Cost.** With 384 shards at 120 MB/s, a cold shard's replacement reads up to 7 GB of log instead of 1 GiB, most of it from the archive. That failover was not timed.
+**Cost.** With 384 shards at 120 MB/s, a cold shard's replacement reads up to 7 GB of log instead of 1 GiB, most of it [from the archive](archive-read-ahead.md). That failover was not timed.
 
 | Option | Result |
 |---|---|
@@ -63,6 +63,13 @@ Since [the read-back](read-back.md), a journal verifies an archive object before
 This deleted the leader's pins, the report of each open primary every minute, the followers' reports of their trims, and the copying of published tails in the journal. A closed shard still flushes once when its tail has left the leader's journal, so that its first read needs no archive object.
 
 **Cost.** [An earlier fix](bugs/bug-archive-is-only-copy-of-tail.md) covered one more fault. A tail is now lost if its object is damaged *after* the read-back, and the shard's server also loses it, in memory and in its spool, before the next flush, at most an hour later. A closed shard depends on the object from the trim until its flush.
+
+## Collection and usage
+
+A collection now runs beside the rounds of retention, as a release does, and keeps the permit of the round that started it. A backup that a step of retention has overtaken starts again; it failed the release before, in most rounds with a window of 60 s.
+
+`database usage` lists the archive's directories 64 at a time, and remembers the size of each that is complete. Seven days of 120 MB/s are about 18,000 directories: 10 s for a controller's first call (calculated), and two listings for each later one, beside those of the layers.
+A counter in the log's state was rejected: three replicas upload, objects overlap, and the controller removes them, so it would drift from the bill.
 
 ## What is left
 

@@ -53,6 +53,6 @@ After a takeover, the first round of each idle database has separate permits. Wi
 
 - A flush, a merge and a restore on an idle machine have not been timed, and Amazon S3 itself has not been tried. [The archive has been timed](first-timed-runs-of-version-9.md#archive-of-one-log).
 - A copy takes its layers one after another, with three round trips for each. A restarted primary with an empty disk copies nothing ahead of its reads.
-- The family's lock still covers the upload of a branch's manifests, and a creation waits for two backups in sequence.
-- Each idle database still costs about 20 requests after a takeover. `database usage` still lists every object, and collection still runs inside the round of retention.
+- Branches and creations: see [their round trips](creation-latency.md).
+- Each idle database still costs about 20 requests after a takeover.
 - The request rate has one pacer for a worker, not one for each prefix.

@@ -22,6 +22,9 @@ const CounterFamily kBackups("controller_backups_total", "Backups of metadata in
                               {"outcome", {"stored", "failed"}}});
 
 constexpr Duration kMinClusterBackupInterval = 1s;
+// The backup of a database that has just changed often requests one of the cluster, and would then
+// have to wait for two.
+constexpr Duration kClusterBackupDelay = 100ms;
 constexpr size_t kConcurrentReadCount = 16;
 
 Task<Result<DatabaseBackup::Shard>> load_shard(ObjectStore& object_store, ShardPointer entry) {
@@ -86,19 +89,6 @@ std::vector<ServerRecord> list_former_disks(const Catalog& catalog) {
   return disks;
 }
 
-// Fails if a recovery has begun a later generation than that of term.
-Task<Status> check_generation(ObjectStore& object_store, uint64_t term) {
-  CO_ASSIGN_OR_RETURN(const auto backups,
-                      co_await list_backups(object_store, kClusterBackupPrefix));
-  if (backups.empty())
-    co_return make_error(ErrorCode::kUnavailable, "prefix={} has no backup", kClusterBackupPrefix);
-  CO_ASSIGN_OR_RETURN(const HistoryPosition position,
-                      parse_cluster_backup_name(backups.back().name));
-  if (get_generation_base(position.term) <= term) co_return {};
-  co_return make_error(ErrorCode::kUnavailable, "a recovery has replaced term={} by term={}", term,
-                       position.term);
-}
-
 // Like check_cluster_backup, and refuses a copy of the store, which has the cluster's identity, but
 // not the backups of later terms.
 Task<Result<std::vector<ObjectInfo>>> list_current_backups(const TermContext& context,
@@ -125,27 +115,32 @@ void BackupWriter::schedule_cluster_backup() {
   if (tasks_.get_task_count() == 0) tasks_.spawn(save_cluster_changes());
 }
 
+bool BackupWriter::has_saved_servers() const {
+  return saved_server_digest_ == compute_server_digest(context_.catalog, controller_removal_count_);
+}
+
 Future<Status> BackupWriter::request_server_backup() {
-  if (saved_server_digest_ == compute_server_digest(context_.catalog, controller_removal_count_)) {
-    return make_ready_future<Status>({});
-  }
-  return request_cluster_backup();
+  return has_saved_servers() ? make_ready_future<Status>({}) : request_cluster_backup();
 }
 
 Task<> BackupWriter::save_cluster_changes() {
   co_await yield_to_io(context_.runtime);  // The rest of the transaction is applied first.
-  while (std::exchange(is_cluster_backup_due_, false)) {
-    if (former_disks_ && !former_disks_->empty()) former_disks_.reset();
-    const Status status = co_await cluster_saving_.request_execution();
-    count_backup("cluster", status);
-    if (!status) log_warning("cluster_backup_failed", {{"error", status.error()}});
-    is_cluster_backup_due_ |= !status;
-    co_await sleep_for(context_.runtime, kMinClusterBackupInterval);
+  while (is_cluster_backup_due_) {
+    if (has_saved_servers()) co_await sleep_for(context_.runtime, kClusterBackupDelay);
+    if (is_cluster_backup_due_) std::ignore = co_await cluster_saving_.request_execution();
+    co_await sleep_for(context_.runtime, kMinClusterBackupInterval - kClusterBackupDelay);
   }
 }
 
 Task<Status> BackupWriter::save_cluster() {
+  const bool is_due = std::exchange(is_cluster_backup_due_, false);
+  if (is_due && former_disks_ && !former_disks_->empty()) former_disks_.reset();
   const Status status = co_await store_cluster();
+  if (is_due) count_backup("cluster", status);
+  if (is_due && !status) {
+    log_warning("cluster_backup_failed", {{"error", status.error()}});
+    schedule_cluster_backup();
+  }
   has_ended_backup_ = true;
   co_return history_guard_ != nullptr ? history_guard_->stop_if_fenced(status) : status;
 }
@@ -193,8 +188,21 @@ Task<Status> BackupWriter::store_cluster() {
     CO_RETURN_IF_ERROR(co_await store_version_object(context_.object_store, get_active_version()));
   }
   CO_RETURN_IF_ERROR(co_await save_lost_disks(store, context_.object_store));
+  // This term's backups need no check of their format, and no caller waits for their removal.
+  std::vector<std::string> replaced_names;
+  std::erase_if(previous, [&](const ObjectInfo& object) {
+    const Result<HistoryPosition> position = parse_cluster_backup_name(object.name);
+    if (!position || position->term_id != backup.position.term_id) return false;
+    if (object.name < make_cluster_backup_name(backup.position)) {
+      replaced_names.push_back(object.name);
+    }
+    return true;
+  });
   CO_RETURN_IF_ERROR(
       co_await store_cluster_backup(context_.object_store, backup, std::move(previous)));
+  // The next backup repeats a failed removal.
+  std::ignore = start_task(context_.runtime, removal_tasks_,
+                           context_.object_store.remove_objects(std::move(replaced_names)));
   // The object then existed before any rollback of etcd, so each later check finds it.
   CO_RETURN_IF_ERROR(co_await check_history(store, backup.position, "this node"));
   saved_server_digest_ = server_digest;
@@ -330,8 +338,8 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_current_state(Databas
   CO_ASSIGN_OR_RETURN(const DatabaseRecord current, copy_record(database_id));
   if (current.retention.lsn != database.retention.lsn ||
       current.is_deleted != database.is_deleted) {
-    co_return make_error(ErrorCode::kUnavailable, "database_id={} changed during its backup",
-                         database_id);
+    // The next step of retention needs a backup, and so waits for this one.
+    co_return co_await save_current_state(database_id);
   }
   const HistoryPosition position = term_.get_committed_position();
   const std::string name = make_database_backup_name(database_id, position);
@@ -349,11 +357,23 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_current_state(Databas
   co_return pointers;
 }
 
-Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord database,
-                                          std::vector<ShardPointer> pointers) {
+// Fails if a recovery has begun a later generation than that of this term.
+Task<Status> BackupWriter::check_generation() {
+  CO_ASSIGN_OR_RETURN(const auto backups,
+                      co_await list_backups(context_.object_store, kClusterBackupPrefix));
+  if (backups.empty())
+    co_return make_error(ErrorCode::kUnavailable, "prefix={} has no backup", kClusterBackupPrefix);
+  CO_ASSIGN_OR_RETURN(const HistoryPosition position,
+                      parse_cluster_backup_name(backups.back().name));
+  if (get_generation_base(position.term) <= term_.get_number()) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "a recovery has replaced term={} by term={}",
+                       term_.get_number(), position.term);
+}
+
+Task<Result<BackupWriter::PreparedBackup>> BackupWriter::prepare_backup(
+    std::string name, DatabaseRecord database, std::vector<ShardPointer> pointers) {
   ObjectStore& object_store = context_.object_store;
   std::erase_if(pointers, [&](const auto& entry) { return !database.find_shard(entry.shard_id); });
-  CO_RETURN_IF_ERROR(co_await cluster_saving_.request_execution());
   CO_ASSIGN_OR_RETURN(
       std::vector<ObjectInfo> previous,
       co_await list_backups(object_store, make_database_backup_prefix(database.id)));
@@ -368,7 +388,7 @@ Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord datab
     const Result<DatabaseBackup> stored = co_await load_database_backup(object_store, database.id);
     if (stored && stored->encoded_record == encode_record(database) &&
         compute_digest(database, stored->shards) == compute_digest(database, pointers)) {
-      co_return {};
+      co_return PreparedBackup{};
     }
   }
   CO_ASSIGN_OR_RETURN(DatabaseBackup backup,
@@ -376,11 +396,31 @@ Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord datab
   Buffer content = co_await run_offloaded(context_.runtime, [backup = std::move(backup)] {
     return encode_versioned(DatabaseBackup::kFormat, backup);
   });
-  CO_RETURN_IF_ERROR(co_await replace_backup(object_store, DatabaseBackup::kFormat, std::move(name),
-                                             std::move(content), std::move(previous)));
-  // A recovery advances the cluster's backup before it reads those of the databases. So either it
-  // finds this backup, or the callers delete nothing.
-  co_return co_await check_generation(object_store, term_.get_number());
+  co_return PreparedBackup{std::move(content), std::move(previous)};
+}
+
+// A recovery advances the cluster's backup before it reads those of the databases, and
+// check_generation follows the upload. So either the recovery finds this backup, or the callers
+// delete nothing.
+Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord database,
+                                          std::vector<ShardPointer> pointers) {
+  ObjectStore& object_store = context_.object_store;
+  const Future<Status> cluster_backup = cluster_saving_.request_execution();
+  Result<PreparedBackup> backup =
+      co_await prepare_backup(name, std::move(database), std::move(pointers));
+  CO_RETURN_IF_ERROR(co_await cluster_backup);
+  CO_RETURN_IF_ERROR(backup);
+  if (backup->content.empty()) co_return {};
+  if (!backup->previous.empty()) {
+    CO_RETURN_IF_ERROR(co_await replace_backup(object_store, DatabaseBackup::kFormat, name,
+                                               backup->content, std::move(backup->previous)));
+    co_return co_await generation_check_.request_execution();
+  }
+  // A client waits for a database's first backup.
+  CO_RETURN_IF_ERROR(co_await object_store.put_unconfirmed(name, {.content = backup->content}));
+  const Future<Status> generation = generation_check_.request_execution();
+  CO_RETURN_IF_ERROR((co_await object_store.confirm_uploads({std::move(name)})).front());
+  co_return co_await generation;
 }
 
 // In ascending order, so that the record of the deletion is the last to go.

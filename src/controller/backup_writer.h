@@ -68,6 +68,12 @@ class BackupWriter {
     bool has_record_copy = false;
   };
 
+  struct PreparedBackup {
+    Buffer content;  // Empty if the stored backup has the same.
+    std::vector<ObjectInfo> previous;
+  };
+
+  [[nodiscard]] bool has_saved_servers() const;
   // Returns nullptr unless the stored backup covers database.
   [[nodiscard]] std::shared_ptr<SavedRetention> find_covering_retention(
       const DatabaseRecord& database) const;
@@ -80,6 +86,10 @@ class BackupWriter {
   Task<Status> refresh_controllers();
   Task<Result<std::vector<ShardPointer>>> save_current_state(DatabaseId database_id);
   [[nodiscard]] Result<DatabaseRecord> copy_record(DatabaseId database_id) const;
+  Task<Status> check_generation();
+  // Changes nothing in the object store.
+  Task<Result<PreparedBackup>> prepare_backup(std::string name, DatabaseRecord database,
+                                              std::vector<ShardPointer> pointers);
   Task<Status> store_database(std::string name, DatabaseRecord database,
                               std::vector<ShardPointer> pointers);
 
@@ -102,6 +112,8 @@ class BackupWriter {
   absl::btree_set<DatabaseId> checked_copy_ids_;      // They have a record copy, or need none.
   absl::btree_set<DatabaseId> retention_change_ids_;  // With a running save_retention_change.
   Signal save_signal_{context_.runtime};
+  TaskGroup removal_tasks_;
+  CoalescedOperation generation_check_{context_.runtime, [this] { return check_generation(); }};
   CoalescedOperation cluster_saving_{context_.runtime, [this] { return save_cluster(); }};
   TaskGroup tasks_;
 };

@@ -357,7 +357,7 @@ class S3Store final : public ObjectStore {
                              "cannot confirm a listing: {}", copy.error().message);
       }
       Result<ListingPage> page = co_await list_once();
-      std::ignore = co_await remove_key(receipt_name, get_header(*copy, kVersionHeader));
+      receipt_removals_.spawn(remove_receipt(receipt_name, get_header(*copy, kVersionHeader)));
       CO_RETURN_IF_ERROR(page);
       if (page->needs_token()) co_return page;
       if (!has_object(page->objects, receipt_name)) continue;

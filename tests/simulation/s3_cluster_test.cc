@@ -90,11 +90,54 @@ TEST_F(S3ClusterTest, ConcurrentBranchesShareTheFlushesOfTheirParent) {
     ASSERT_TRUE(branch) << to_string(branch.error());
   }
   fmt::print("duration_ms={}\n", (simulator.get_time() - start_time) / 1ms);
+  EXPECT_LT(simulator.get_time() - start_time, 3s);
   const auto is_parent_manifest = [&](const auto& object) {
     return object.first.starts_with(fmt::format("databases/{}/", parent_id)) &&
            object.first.ends_with(".manifest");
   };
   EXPECT_LE(std::ranges::count_if(store.objects, is_parent_manifest), 3);
+}
+
+TEST_F(S3ClusterTest, CreationAndBranchTakeFewRoundTrips) {
+  constexpr Duration kLatency = 35ms;
+  store.s3_model->stall_probability = 0;
+  store.faults.min_latency = store.faults.max_latency = kLatency;
+  start_cluster();
+  for (int number = 2; number <= 8; ++number) {
+    add_server(fmt::format("shard{}", number).c_str(), NodeRole::kShardServer);
+  }
+  simulator.run_for(3s);
+  Source& source = create_source({.name = "parent", .shard_count = 8, .stripe_size_pages = 1});
+  tasks.spawn(append_rows(source, 8, 50ms));
+  const auto count_round_trips = [&](Task<Result<std::unique_ptr<Database>>> creation) {
+    simulator.run_for(5s);
+    const TimePoint start_time = simulator.get_time();
+    EXPECT_TRUE(simulator.run_task(std::move(creation)));
+    fmt::print("duration_ms={}\n", (simulator.get_time() - start_time) / 1ms);
+    return (simulator.get_time() - start_time) / kLatency;
+  };
+  EXPECT_LE(count_round_trips(client->create_database({.name = "a", .shard_count = 8})), 18);
+  const DatabaseId parent_id = source.database->get_route().database_id;
+  // A worker's first upload also checks the cluster's backup.
+  EXPECT_LE(count_round_trips(client->create_branch({.name = "b", .parent_id = parent_id})), 50);
+  EXPECT_LE(count_round_trips(client->create_branch({.name = "c", .parent_id = parent_id})), 40);
+}
+
+TEST_F(S3ClusterTest, ConcurrentCreationsShareTheirRequests) {
+  constexpr size_t kDatabaseCount = 1000;
+  start_cluster();
+  create_source({.name = "first", .shard_count = 1});
+  const uint64_t first_call_count = store.call_count;
+  const TimePoint start_time = simulator.get_time();
+  const auto create = [&](size_t index) -> Task<Status> {
+    CO_RETURN_IF_ERROR(
+        co_await client->create_database({.name = fmt::format("d{}", index), .shard_count = 1}));
+    co_return {};
+  };
+  ASSERT_TRUE(simulator.run_task(run_concurrently(runtime, kDatabaseCount, 500, create)));
+  fmt::print("duration_ms={} call_count={}\n", (simulator.get_time() - start_time) / 1ms,
+             store.call_count - first_call_count);
+  EXPECT_LT(store.call_count - first_call_count, 8 * kDatabaseCount);
 }
 
 TEST_F(S3ClusterTest, IdleDatabasesDoNotDelayRetentionAfterATakeover) {

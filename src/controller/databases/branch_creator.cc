@@ -1,7 +1,5 @@
 #include "controller/databases/branch_creator.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/log.h"
 #include "base/quote.h"
 #include "controller/retention/retention_rules.h"
@@ -55,10 +53,6 @@ Task<> BranchCreator::run_attempt(CreateBranchRequest request, Outcome outcome) 
   if (const auto entry = default_lsns_.extract(request.request_token)) {
     default_lsn = entry.mapped().lsn;
   }
-  // One flush of the parent then covers all requests that wait for the family's lock.
-  if (!request.lsn && !default_lsn && running_attempts_.size() > 1) {
-    default_lsn = co_await find_default_lsn(context_, request.parent_id);
-  }
   const bool has_earlier_lsn = default_lsn.has_value();
   Status status = co_await plan_and_install(request, default_lsn);
   if (!status && has_earlier_lsn && status.error().code == ErrorCode::kLsnTooOld) {
@@ -80,12 +74,10 @@ Task<Status> BranchCreator::plan_and_install(CreateBranchRequest request,
   CO_RETURN_IF_ERROR(context_.catalog.check_name_is_free(request.name));
   const DatabaseRecord* const parent = context_.catalog.find_database(request.parent_id);
   if (parent == nullptr) co_return make_missing_database_error(request.parent_id);
-  const auto lock = co_await families_.lock_family(BranchFamilies::get_root_id(*parent));
-  const absl::Cleanup remove_limit = [&] {
-    families_.set_retention_limit(request.parent_id, kMaxLsn);
-  };
+  const auto creation =
+      co_await families_.begin_creation(BranchFamilies::get_root_id(*parent), request.parent_id);
   CO_ASSIGN_OR_RETURN(BranchPlan plan,
-                      co_await plan_branch(context_, families_, request, default_lsn));
+                      co_await plan_branch(context_, *creation, request, default_lsn));
   co_await context_.hold_at_hook("hold.branch.planned");
   co_return co_await install_branch(std::move(plan));
 }
@@ -116,10 +108,16 @@ Task<Status> BranchCreator::fill_reservation(BranchPlan plan) {
       context_.runtime, shards.size(), kConcurrentUploadCount, [&, branch_lsn = lsn](size_t index) {
         const storage::BranchShard shard{record.id, shards[index].id, branch_lsn,
                                          record.retention.lsn};
-        return store_result(storage::store_branch_manifest(context_.object_store, shard,
-                                                           std::move(plan.manifests[index])),
+        return store_result(storage::put_unconfirmed_branch_manifest(
+                                context_.object_store, shard, std::move(plan.manifests[index])),
                             pointers[index]);
       }));
+  std::vector<std::string> names;
+  names.reserve(pointers.size());
+  for (const ManifestPointer& pointer : pointers) names.push_back(pointer.object_name);
+  for (const Status& status : co_await context_.object_store.confirm_uploads(std::move(names))) {
+    CO_RETURN_IF_ERROR(status);
+  }
 
   // The last pointers share the transaction of the record.
   std::vector<Transaction::Write> writes;

@@ -40,6 +40,20 @@ void BranchFamilies::remove_database(const DatabaseRecord& database) {
   branches_.erase({get_root_id(database), database.id});
 }
 
+Task<std::unique_ptr<BranchFamilies::Creation>> BranchFamilies::begin_creation(
+    DatabaseId root_id, DatabaseId parent_id) {
+  const Lock lock = co_await mutexes_.acquire_lock(root_id);
+  co_return std::make_unique<Creation>(*this, root_id, parent_id);
+}
+
+Task<BranchFamilies::Lock> BranchFamilies::lock_family(DatabaseId root_id) {
+  Lock lock = co_await mutexes_.acquire_lock(root_id);
+  while (std::ranges::count(creations_, root_id, &CreationState::root_id) > 0) {
+    co_await creation_signal_.wait();
+  }
+  co_return lock;
+}
+
 // Most members are visited without the lock, so that a large family does not delay creations.
 Task<Status> BranchFamilies::visit_relatives(DatabaseId database_id, Visitor visit) {
   const auto entry = context_.catalog.get_databases().find(database_id);
@@ -84,16 +98,11 @@ std::vector<const DatabaseRecord*> BranchFamilies::list_descendants(
 }
 
 Lsn BranchFamilies::get_retention_limit(DatabaseId database_id) const {
-  const auto entry = retention_limits_.find(database_id);
-  return entry != retention_limits_.end() ? entry->second : kMaxLsn;
-}
-
-void BranchFamilies::set_retention_limit(DatabaseId database_id, Lsn lsn) {
-  if (lsn == kMaxLsn) {
-    retention_limits_.erase(database_id);
-  } else {
-    retention_limits_[database_id] = lsn;
+  Lsn limit = kMaxLsn;
+  for (const CreationState& creation : creations_) {
+    if (creation.parent_id == database_id) limit = std::min(limit, creation.retention_limit);
   }
+  return limit;
 }
 
 }  // namespace pagestore

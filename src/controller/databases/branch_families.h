@@ -3,7 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <functional>
-#include <map>
+#include <list>
 
 #include "controller/term_context.h"
 #include "storage/read/mutex_table.h"
@@ -14,9 +14,35 @@ namespace pagestore {
 [[nodiscard]] Lsn compute_shared_lsn(const DatabaseRecord& left, const DatabaseRecord& right);
 
 // A family is a database that is no branch, its root, with all of its descendants. The creations of
-// a family's branches are serialized with each other, and with the last step of visit_relatives.
+// a family's branches run concurrently, but not during the last step of visit_relatives.
 class BranchFamilies {
+  struct CreationState {
+    DatabaseId root_id = DatabaseId::kNone;
+    DatabaseId parent_id = DatabaseId::kNone;
+    Lsn retention_limit = kMaxLsn;
+  };
+
  public:
+  // Exists from before a creation reads its parent's state until its record is committed.
+  class Creation {
+   public:
+    Creation(BranchFamilies& families, DatabaseId root_id, DatabaseId parent_id)
+        : families_(families),
+          state_(families.creations_.insert(families.creations_.end(), {root_id, parent_id})) {}
+    Creation(const Creation&) = delete;
+    ~Creation() {
+      families_.creations_.erase(state_);
+      families_.creation_signal_.notify_all();
+    }
+
+    // The parent's retention LSN stays at or below lsn.
+    void set_retention_limit(Lsn lsn) { state_->retention_limit = lsn; }
+
+   private:
+    BranchFamilies& families_;
+    std::list<CreationState>::iterator state_;
+  };
+
   using Lock = storage::MutexTable<DatabaseId>::Lock;
   using Visitor = std::function<Task<Status>(DatabaseId)>;
 
@@ -33,8 +59,10 @@ class BranchFamilies {
     return branches_.contains({get_root_id(database), database.id});
   }
 
-  // A creation holds this from before it reads its parent's state until its record is committed.
-  Task<Lock> lock_family(DatabaseId root_id) { return mutexes_.acquire_lock(root_id); }
+  // Waits for the earlier calls of lock_family.
+  Task<std::unique_ptr<Creation>> begin_creation(DatabaseId root_id, DatabaseId parent_id);
+  // Waits for the family's creations, and excludes further ones.
+  Task<Lock> lock_family(DatabaseId root_id);
   // Calls visit once for each other member of the family. A branch that it has not visited has
   // read its parent's state after the last of those calls.
   Task<Status> visit_relatives(DatabaseId database_id, Visitor visit);
@@ -43,10 +71,8 @@ class BranchFamilies {
   [[nodiscard]] std::vector<const DatabaseRecord*> list_descendants(
       const DatabaseRecord& database) const;
 
-  // While a branch of the database is being created, its retention LSN stays at or below this.
+  // Returns the lowest limit of the creations with this parent, or kMaxLsn.
   [[nodiscard]] Lsn get_retention_limit(DatabaseId database_id) const;
-  // kMaxLsn removes the limit.
-  void set_retention_limit(DatabaseId database_id, Lsn lsn);
 
  private:
   Task<Status> visit_new_members(DatabaseId root_id, absl::btree_set<DatabaseId>& visited_ids,
@@ -54,7 +80,8 @@ class BranchFamilies {
 
   const TermContext& context_;
   absl::btree_set<std::pair<DatabaseId, DatabaseId>> branches_;  // The root and the branch.
-  std::map<DatabaseId, Lsn> retention_limits_;
+  std::list<CreationState> creations_;
+  Signal creation_signal_{context_.runtime};
   storage::MutexTable<DatabaseId> mutexes_{context_.runtime};
 };
 

@@ -115,13 +115,7 @@ Task<Status> load_branch_manifest(const TermContext& context, const DatabaseReco
 
 }  // namespace
 
-Task<std::optional<Lsn>> find_default_lsn(const TermContext& context, DatabaseId parent_id) {
-  const auto log = co_await prepare_log(context, {parent_id});
-  if (!log || !log->point) co_return std::nullopt;
-  co_return log->point->cursor.end_lsn;
-}
-
-Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies& families,
+Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies::Creation& creation,
                                      CreateBranchRequest request, std::optional<Lsn>& default_lsn) {
   const DatabaseId parent_id = request.parent_id;
   CO_ASSIGN_OR_RETURN(DatabaseRecord parent, copy_database(context, parent_id));
@@ -129,7 +123,7 @@ Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies&
                                  : check_readable(*parent.validation, parent.name));
   const bool uses_default_lsn = !request.lsn;
   if (uses_default_lsn) request.lsn = default_lsn;
-  families.set_retention_limit(parent_id, request.lsn.value_or(parent.retention.target_lsn));
+  creation.set_retention_limit(request.lsn.value_or(parent.retention.target_lsn));
   CO_ASSIGN_OR_RETURN(auto log, co_await prepare_log(context, {parent_id, request.lsn}));
   if (!log.point) {
     CO_ASSIGN_OR_RETURN(log.point,

@@ -13,14 +13,10 @@ struct BranchPlan {
   std::vector<storage::Manifest> manifests;
 };
 
-// Returns the branch point of a request without an LSN, if the parent's log answers. Needs no lock.
-Task<std::optional<Lsn>> find_default_lsn(const TermContext& context, DatabaseId parent_id);
-
-// The caller holds the lock of the parent's family until the plan is installed, and afterwards
-// removes the parent's retention limit.
+// The caller keeps creation until the plan is installed.
 // default_lsn replaces an absent request.lsn. If both are absent, it is set to the end of the
 // parent's log, also if the plan fails later.
-Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies& families,
+Task<Result<BranchPlan>> plan_branch(const TermContext& context, BranchFamilies::Creation& creation,
                                      CreateBranchRequest request, std::optional<Lsn>& default_lsn);
 
 }  // namespace pagestore

@@ -64,10 +64,12 @@ Task<> UsageManager::run_measurement(GetUsageRequest request, Outcome outcome) {
 Task<Result<DatabaseUsage>> UsageManager::measure_usage(DatabaseId database_id) {
   const Semaphore::Permit permit = co_await request_permits_.acquire();
   CO_ASSIGN_OR_RETURN(DatabaseUsage usage, co_await measure_size(database_id));
+  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await context_.call_log_leader(
+                                               GetLogStatusRequest{database_id},
+                                               context_.runtime.get_time() + kCallTimeout));
   CO_ASSIGN_OR_RETURN(
-      const std::vector<ObjectInfo> objects,
-      co_await context_.object_store.list_unconfirmed(fmt::format("databases/{}/", database_id)));
-  for (const ObjectInfo& object : objects) usage.stored_bytes += object.byte_count;
+      usage.stored_bytes,
+      co_await stored_bytes_.count_bytes(database_id, log.first_index, log.commit_position.index));
   // Only a stored count is reported, so that no takeover lowers it.
   CO_RETURN_IF_ERROR(co_await save_reads(database_id));
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
@@ -158,6 +160,7 @@ void UsageManager::on_database_change(const DatabaseRecord* previous,
                                       const DatabaseRecord& current) {
   if (current.is_deleted) {
     sizes_.erase(current.id);
+    stored_bytes_.remove_database(current.id);
     unsaved_read_counts_.erase(current.id);
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/backup_writer.h"
+#include "controller/databases/stored_byte_counter.h"
 #include "protocol/usage_messages.h"
 
 namespace pagestore {
@@ -45,6 +46,7 @@ class UsageManager {
 
   const TermContext& context_;
   BackupWriter& backups_;
+  StoredByteCounter stored_bytes_{context_.runtime, context_.object_store};
   absl::btree_map<DatabaseId, Size> sizes_;  // The last measurements.
   std::map<DatabaseId, SizeWatch> size_watches_;
   // The next values of DatabaseRecord::read_count.

@@ -285,13 +285,13 @@ Task<> RetentionManager::dispatch_takeover_rounds() {
   }
 }
 
-Task<> RetentionManager::run_round(DatabaseId database_id, Semaphore::Permit /*permit*/) {
+Task<> RetentionManager::run_round(DatabaseId database_id, Semaphore::Permit permit) {
   DatabaseState& state = states_.at(database_id);
   unvisited_ids_.erase(database_id);
   state.due_time = TimePoint::max();
   state.is_running = true;
   state.requested_delay = Duration::max();
-  const Status status = co_await maintain_database(database_id, state);
+  const Status status = co_await maintain_database(database_id, state, permit);
   if (!status && is_damage(status.error())) (void)co_await repair_manifests(context_, database_id);
   state.is_running = false;
   if (!status && context_.catalog.find_database(database_id) != nullptr) {
@@ -304,7 +304,7 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
                                            bool has_failed) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) {
-    if (!state.is_releasing) states_.erase(database_id);
+    if (!state.has_task()) states_.erase(database_id);
     return;
   }
   const RetentionRecord& retention = database->retention;
@@ -315,7 +315,7 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
     delay = state.requested_delay;
   } else if (is_settled) {
     if (retention.samples.empty()) {
-      if (!state.is_releasing) states_.erase(database_id);
+      if (!state.has_task()) states_.erase(database_id);
       return;
     }
     uint64_t due_ms =
@@ -333,7 +333,8 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
   schedule_round(database_id, now + delay);
 }
 
-Task<Status> RetentionManager::maintain_database(DatabaseId database_id, DatabaseState& state) {
+Task<Status> RetentionManager::maintain_database(DatabaseId database_id, DatabaseState& state,
+                                                 Semaphore::Permit& permit) {
   CO_ASSIGN_OR_RETURN(const LogStatus log,
                       co_await context_.call_log_leader(GetLogStatusRequest{database_id},
                                                         context_.runtime.get_time() + 2s));
@@ -366,7 +367,9 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
   }
   // Only the release needs the log's leader to reach the object store.
   const Status release_status = co_await release_log(database_id, state, pointers, log);
-  CO_RETURN_IF_ERROR(co_await collect_garbage(database_id, state, pointers));
+  if (const DatabaseRecord* database = context_.catalog.find_database(database_id)) {
+    start_collection(*database, state, pointers, permit);
+  }
   co_return release_status;
 }
 
@@ -425,33 +428,55 @@ Task<> RetentionManager::run_release(ReleaseLogRequest request, uint64_t first_i
   const Status status =
       co_await read_back_and_release(context_, backups_, families_, request, first_index);
   state.is_releasing = false;
-  const bool needs_round = std::exchange(state.has_deferred_release, false) || !status;
   if (!status) state.released_bound = {};
+  finish_task(database_id, state, status, std::exchange(state.has_deferred_release, false));
+}
+
+void RetentionManager::finish_task(DatabaseId database_id, DatabaseState& state,
+                                   const Status& status, bool needs_round) {
   if (const DatabaseRecord* database = context_.catalog.find_database(database_id)) {
-    if (needs_round) request_round(*database, get_round_interval(*database));
+    if (needs_round || !status) request_round(*database, get_round_interval(*database));
     if (!status) {
       log_warning("retention_failed", {{"database_id", database_id}, {"error", status.error()}});
     }
   }
-  if (!state.is_running && state.due_time == TimePoint::max()) states_.erase(database_id);
+  if (!state.has_task() && state.due_time == TimePoint::max()) states_.erase(database_id);
 }
 
-Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseState& state,
-                                               const std::vector<ShardPointer>& pointers) {
-  std::pair<uint64_t, size_t> version(0, pointers.size());
+void RetentionManager::start_collection(const DatabaseRecord& database, DatabaseState& state,
+                                        const std::vector<ShardPointer>& pointers,
+                                        Semaphore::Permit& permit) {
+  PointerVersion version(0, pointers.size());
   for (const ShardPointer& entry : pointers) {
     version.first = std::max(version.first, entry.pointer.revision);
   }
-  if (std::exchange(state.has_released_references, false)) state.collected_version = {};
-  if (version == state.collected_version) co_return {};
-  const TimePoint now = context_.runtime.get_time();
-  const DatabaseRecord* database = context_.catalog.find_database(database_id);
-  if (database == nullptr) co_return make_missing_database_error(database_id);
-  if (state.collection_time > now - context_.options.collection_interval ||
-      has_unplaced_merge(*database)) {
-    request_round(*database, get_round_interval(*database));
-    co_return {};
+  if (version == state.collected_version && !state.has_released_references) return;
+  if (state.is_collecting || has_unplaced_merge(database) ||
+      state.collection_time > context_.runtime.get_time() - context_.options.collection_interval) {
+    request_round(database, get_round_interval(database));
+    return;
   }
+  state.has_released_references = false;
+  state.collected_version = {};
+  state.is_collecting = true;
+  tasks_.spawn(run_collection(database.id, state, version, std::move(permit)));
+}
+
+Task<> RetentionManager::run_collection(DatabaseId database_id, DatabaseState& state,
+                                        PointerVersion version, Semaphore::Permit /*permit*/) {
+  const TimePoint start_time = context_.runtime.get_time();
+  const Status status = co_await collect_garbage(database_id);
+  if (status) {
+    state.collected_version = version;
+    state.collection_time = start_time;
+  } else if (is_damage(status.error())) {
+    std::ignore = co_await repair_manifests(context_, database_id);
+  }
+  state.is_collecting = false;
+  finish_task(database_id, state, status, /*needs_round=*/false);
+}
+
+Task<Status> RetentionManager::collect_garbage(DatabaseId database_id) {
   CO_ASSIGN_OR_RETURN(const size_t deleted_count,
                       co_await collect_objects(context_.runtime, context_.object_store, database_id,
                                                [this, database_id] {
@@ -459,10 +484,7 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
                                                                    shared_objects_, database_id);
                                                }));
   collected_objects_counter.Increment(static_cast<double>(deleted_count));
-  CO_RETURN_IF_ERROR(co_await shared_objects_.refresh_references(database_id));
-  state.collected_version = version;
-  state.collection_time = now;
-  co_return {};
+  co_return co_await shared_objects_.refresh_references(database_id);
 }
 
 }  // namespace pagestore

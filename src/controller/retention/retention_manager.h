@@ -29,11 +29,18 @@ class RetentionManager {
   void on_references_released(DatabaseId database_id);
 
  private:
+  // The highest pointer revision and the placed shard count.
+  using PointerVersion = std::pair<uint64_t, size_t>;
+
   struct DatabaseState {
+    // Such a task refers to this state.
+    [[nodiscard]] bool has_task() const { return is_running || is_releasing || is_collecting; }
+
     TimePoint due_time = TimePoint::max();
     TimePoint collection_time = TimePoint::min();
     bool is_running = false;
-    bool is_releasing = false;             // run_release refers to this state.
+    bool is_releasing = false;
+    bool is_collecting = false;
     bool has_deferred_release = false;     // A round has found a later bound meanwhile.
     bool has_unsaved_members = false;      // Of the log.
     bool has_released_references = false;  // By a branch, since the last collection started.
@@ -41,8 +48,7 @@ class RetentionManager {
     Duration requested_delay = Duration::max();
     Lsn commit_lsn;    // At the last round, or at the first activity.
     Lsn archived_lsn;  // A lower bound of the archive's end.
-    // The highest pointer revision and the placed shard count at the last collection.
-    std::pair<uint64_t, size_t> collected_version;
+    PointerVersion collected_version;
     std::pair<uint64_t, Lsn> released_bound;  // Of the last release, unless that has failed.
     // When a round has first seen each LeaseRecord::grant_id, which is after that grant.
     std::map<uint64_t, TimePoint> grant_times;
@@ -58,15 +64,24 @@ class RetentionManager {
   Task<> dispatch_rounds();
   Task<> dispatch_takeover_rounds();
   Task<> run_round(DatabaseId database_id, Semaphore::Permit permit);
-  Task<Status> maintain_database(DatabaseId database_id, DatabaseState& state);
+  Task<Status> maintain_database(DatabaseId database_id, DatabaseState& state,
+                                 Semaphore::Permit& permit);
   void remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state,
                              LeaseExpiry expiry) const;
   Task<Status> release_log(DatabaseId database_id, DatabaseState& state,
                            const std::vector<ShardPointer>& pointers, const LogStatus& log);
   // Runs beside the rounds, because a read-back or a repair can take hours.
   Task<> run_release(ReleaseLogRequest request, uint64_t first_index, DatabaseState& state);
-  Task<Status> collect_garbage(DatabaseId database_id, DatabaseState& state,
-                               const std::vector<ShardPointer>& pointers);
+  // Takes the round's permit if a collection is due.
+  void start_collection(const DatabaseRecord& database, DatabaseState& state,
+                        const std::vector<ShardPointer>& pointers, Semaphore::Permit& permit);
+  // Runs beside the rounds too, so that a long listing does not delay retention.
+  Task<> run_collection(DatabaseId database_id, DatabaseState& state, PointerVersion version,
+                        Semaphore::Permit permit);
+  Task<Status> collect_garbage(DatabaseId database_id);
+  // Ends a release or a collection. Can destroy state.
+  void finish_task(DatabaseId database_id, DatabaseState& state, const Status& status,
+                   bool needs_round);
 
   const TermContext& context_;
   BackupWriter& backups_;

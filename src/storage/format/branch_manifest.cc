@@ -58,17 +58,29 @@ Manifest make_branch_manifest(Manifest manifest, DatabaseId parent_id, Lsn lsn) 
   return manifest;
 }
 
-Task<Result<ManifestPointer>> store_branch_manifest(ObjectStore& object_store, BranchShard shard,
-                                                    Manifest manifest) {
+Task<Result<ManifestPointer>> put_unconfirmed_branch_manifest(ObjectStore& object_store,
+                                                              BranchShard shard,
+                                                              Manifest manifest) {
   // No server writes in term 0, because each claim takes the next one.
   ManifestPointer pointer{
       .object_name = make_object_name(shard.database_id, {shard.shard_id, 0, 0}, "manifest"),
       .position = {.index = kInheritedLogIndex, .lsn = shard.branch_lsn},
       .prepared_lsn = shard.retention_lsn,
       .first_pending_sequence = 1};
-  CO_RETURN_IF_ERROR(co_await store_manifest(object_store,
-                                             encode_versioned(kManifestFormat, manifest),
-                                             !manifest.quarantine.is_empty(), pointer));
+  const Buffer content = encode_versioned(kManifestFormat, manifest);
+  pointer.crc = compute_crc32c(content);
+  CO_RETURN_IF_ERROR(
+      co_await (manifest.quarantine.is_empty()
+                    ? object_store.put_unconfirmed(pointer.object_name, {.content = content})
+                    : store_manifest(object_store, content, /*has_quarantine=*/true, pointer)));
+  co_return pointer;
+}
+
+Task<Result<ManifestPointer>> store_branch_manifest(ObjectStore& object_store, BranchShard shard,
+                                                    Manifest manifest) {
+  CO_ASSIGN_OR_RETURN(ManifestPointer pointer, co_await put_unconfirmed_branch_manifest(
+                                                   object_store, shard, std::move(manifest)));
+  CO_RETURN_IF_ERROR((co_await object_store.confirm_uploads({pointer.object_name})).front());
   co_return pointer;
 }
 

@@ -22,5 +22,8 @@ struct BranchShard {
 // Stores a result of make_branch_manifest, and returns the shard's first pointer.
 Task<Result<ManifestPointer>> store_branch_manifest(ObjectStore& object_store, BranchShard shard,
                                                     Manifest manifest);
+// The same, but the pointer's object still needs ObjectStore::confirm_uploads.
+Task<Result<ManifestPointer>> put_unconfirmed_branch_manifest(ObjectStore& object_store,
+                                                              BranchShard shard, Manifest manifest);
 
 }  // namespace pagestore::storage
