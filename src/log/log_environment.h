@@ -79,8 +79,6 @@ struct LogEnvironment {
     link_relief_end_time = runtime.get_time() + options.link_limit.relief_duration;
   }
 
-  // The archive's uploads, and its read-backs, each hold the bytes of this many whole objects.
-  static constexpr size_t kTransferredObjectCount = 8;
   static constexpr size_t kMaxConcurrentCatchUpReads = 4;
   static constexpr size_t kMaxConcurrentArchiveReads = 32;
 
@@ -103,7 +101,7 @@ struct LogEnvironment {
   Journal journal;
   Archive archive;
   PayloadCache cache;
-  ByteSemaphore upload_bytes{runtime, kTransferredObjectCount* options.archive_object_bytes};
+  ByteSemaphore upload_bytes{runtime, options.get_archive_transfer_bytes()};
   // After the restart of a shard server, thousands of cursors would otherwise queue their disk
   // reads and their routing ahead of the appends.
   Semaphore catch_up_permits{runtime, kMaxConcurrentCatchUpReads};

@@ -75,6 +75,11 @@ struct LogOptions {
 
   // Target size of one archive object.
   size_t archive_object_bytes = 16 * kMiB;
+  // The archive's uploads, and its read-backs, each hold the bytes of this many whole objects.
+  size_t transferred_object_count = 16;
+  [[nodiscard]] size_t get_archive_transfer_bytes() const {
+    return transferred_object_count * archive_object_bytes;
+  }
   Compression archive_compression = Compression::kZstd;  // See journal/layer-compression.md.
   // An archive directory holds this many consecutive entries. Part of the stored format.
   uint64_t archive_directory_entry_count = 65536;

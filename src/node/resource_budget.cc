@@ -48,8 +48,9 @@ void set_log_budgets(const WorkerResources& resources, LogOptions& log, StreamOp
   lower_limit(log.max_announced_bytes, memory_bytes / 16);
   lower_limit(log.max_large_reply_bytes, memory_bytes / 8);
   lower_limit(log.replication_window_bytes, memory_bytes / 64);
-  // Each of 8 uploads holds its entries and their compressed copy.
+  // Each of at least 8 uploads holds its entries and their compressed copy.
   lower_limit(log.archive_object_bytes, memory_bytes / 128);
+  lower_limit(log.transferred_object_count, memory_bytes / 16 / log.archive_object_bytes);
   lower_limit(streams.max_queued_bytes, memory_bytes / 32);
   lower_limit(streams.max_catch_up_bytes, memory_bytes / 32);
   lower_limit(streams.catch_up_step_bytes, memory_bytes / 2048);

@@ -24,8 +24,8 @@ TEST_F(S3ClusterTest, JournalStopsGrowingUnderOneLogOf400MegabytesASecond) {
   start_cluster();
   Source& source = create_source({.name = "busy", .shard_count = 1});
   tasks.spawn(append_rows(source, 16, 10ms));
-  expect_bounded_journal(30s);  // Seven times its target size.
-  EXPECT_GT(source.row_count, 30 * 1550);
+  expect_bounded_journal(60s);  // 15 times its target size.
+  EXPECT_GT(source.row_count, 60 * 1550);
 }
 
 TEST_F(S3ClusterTest, GigabyteOfLogTakesFewBilledRequests) {

@@ -49,9 +49,8 @@ Task<Status> ArchiveVerifier::verify_entries(ReplicaPtr replica, uint64_t last_i
   // In steps, each of which the leader's worker finishes well within the request's timeout.
   for (uint64_t index = get_verified_index(*replica);
        index < std::min(last_index, replica->get_commit_index());) {
-    index = replica->find_batch_end(
-        index + 1, std::min(last_index, replica->get_commit_index()),
-        LogEnvironment::kTransferredObjectCount * environment_.options.archive_object_bytes);
+    index = replica->find_batch_end(index + 1, std::min(last_index, replica->get_commit_index()),
+                                    environment_.options.get_archive_transfer_bytes());
     co_await request_read_back(*replica, index);
     if (get_verified_index(*replica) < index) break;
     index = get_verified_index(*replica);

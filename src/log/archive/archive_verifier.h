@@ -69,9 +69,8 @@ class ArchiveVerifier {
   // The workers whose last request has failed are not asked again until these times.
   absl::btree_map<Address, TimePoint> retry_times_;
   TimePoint failure_time_ = TimePoint::min();  // Of the last read-back for this worker.
-  ByteSemaphore read_bytes_{
-      environment_.runtime,
-      LogEnvironment::kTransferredObjectCount* environment_.options.archive_object_bytes};
+  ByteSemaphore read_bytes_{environment_.runtime,
+                            environment_.options.get_archive_transfer_bytes()};
 };
 
 }  // namespace pagestore
