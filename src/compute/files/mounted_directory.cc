@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/compression.h"
 #include "base/log.h"
 #include "base/parse_number.h"
 #include "client/retention_lease.h"
@@ -73,16 +74,16 @@ MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFil
     : context_(context),
       start_lsn_(state.lsn),
       control_file_(Buffer::copy_from(state.control_file)),
-      page_blocks_(context.runtime, files.pages),
+      page_blocks_(files.pages),
       local_blocks_(context.runtime, files.local_data),
       state_blocks_(context.runtime, files.state),
       local_space_(local_blocks_, context.options.local_data_mib * kMiB),
       wal_(wal),
       saved_files_(saved_files),
-      store_(context.runtime, context.database, wal, state, context.options.store_timeout),
+      store_(context, wal, state),
       cache_(make_cache_context(wal.get_start_cursor().major_version, state.set_checksum != nullptr,
                                 on_failure),
-             page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
+             *page_blocks_, context.options.cache_mib * kMiB, context.options.store_timeout),
       catalog_(store_, cache_, tree_, state),
       template_check_(store_, tree_, wal.get_start_cursor().major_version),
       directory_({tree_, catalog_, template_check_, cache_, state_blocks_, wal, saved_files,
@@ -155,10 +156,14 @@ Task<Status> MountedDirectory::import_files(fs::path startup_path) {
   settings->content = Buffer::copy_from(to_bytes(text));
   if (saved_files_ != nullptr) {
     for (const auto& [path, content] : saved_files_->get_files()) {
-      if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
-          path != kServerRecordPath && path != kSlotOwnerPath && path != kNoStockClientsPath &&
-          path != kSourceCheckpointPath)
+      if (path == kSavedStatisticsPath) {
+        CO_ASSIGN_OR_RETURN(Buffer statistics, decode_frames(Buffer::copy_from(to_bytes(content))));
+        files.push_back({std::string(kStatisticsPath), std::move(statistics)});
+      } else if (path != kAutomaticSettingsPath && path != kIncompleteRecordPath &&
+                 path != kServerRecordPath && path != kSlotOwnerPath &&
+                 path != kNoStockClientsPath && path != kSourceCheckpointPath) {
         files.push_back({path, Buffer::copy_from(to_bytes(content))});
+      }
     }
   }
   for (const auto& [path, content] : files) {
@@ -199,6 +204,7 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
                       fuse::Session::start(context_.runtime, directory_, options.mount_point,
                                            {.allows_other_users = !options.owner.is_process_user(),
                                             .has_writeback_cache = true}));
+  tasks_.spawn(catalog_.prefetch_sizes());
   tasks_.spawn(load_deferred_files());
   const LeaseRequester request_lease =
       make_lease_requester(context_.client, context_.database,
@@ -229,6 +235,7 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
 }
 
 Task<Reply<>> MountedDirectory::record_open(const Node& node, int flags, pid_t caller_id) {
+  if (context_.options.idle_timeout) sessions_.record_open(node, caller_id);
   if (image_policy_) co_return co_await image_policy_->record_open(node, flags, caller_id);
   replica_clients_.record_open(node, flags, caller_id);
   co_return {};
@@ -299,7 +306,7 @@ Task<bool> MountedDirectory::has_initial_control_file() {
 Status MountedDirectory::check_state() {
   const uint64_t local_bytes = local_space_.get_used_bytes();
   const uint64_t quota_bytes = local_space_.get_quota_bytes();
-  get_metrics().cache_bytes.Set(static_cast<double>(page_blocks_.get_used_bytes()));
+  get_metrics().cache_bytes.Set(static_cast<double>(page_blocks_->get_used_bytes()));
   get_metrics().local_bytes.Set(static_cast<double>(local_bytes));
   if (!session_->is_serving()) {
     return make_error(ErrorCode::kIoError, "mount_point={} has been unmounted",
