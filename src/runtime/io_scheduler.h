@@ -42,6 +42,10 @@ class IoScheduler {
   // Any byte_count is granted eventually, but a large operation delays the higher classes inside
   // the resource, so callers divide it. A task that holds a permit must not wait for another.
   Future<Permit> acquire_bytes(IoClass io_class, size_t byte_count);
+  // For an operation that another queue has admitted. It starts at once, and lower classes yield.
+  Permit add_admitted_bytes(IoClass io_class, size_t byte_count) {
+    return {*this, io_class, std::max(byte_count, window_.get_options().min_operation_bytes)};
+  }
 
   [[nodiscard]] size_t get_window_bytes() const { return window_.get_byte_count(); }
   [[nodiscard]] size_t get_active_bytes(IoClass io_class) const {

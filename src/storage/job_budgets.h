@@ -1,14 +1,14 @@
 #pragma once
 
-#include "integrity/scrub_pacer.h"
 #include "storage/read/device_read_budget.h"
 #include "storage/read/read_context.h"
 
 namespace pagestore::storage {
 
-// Limits the concurrency and the rates of the background jobs of one worker's stores.
+// Limits the concurrency, and so the memory, of the background jobs of one worker's stores.
 struct JobBudgets {
   static constexpr size_t kConcurrentReadBackCount = 4;
+  static constexpr size_t kConcurrentMergeCount = 4;
 
   Runtime& runtime;
   const StorageOptions& options;
@@ -17,9 +17,9 @@ struct JobBudgets {
   // Until then, flushes hardly wait for the bases of images, because such a wait has timed out.
   TimePoint slow_bases_end_time{};
   // Separate, so that merges of many gigabytes never delay those of new layers.
-  Semaphore small_merge_permits{runtime, 2};
-  Semaphore large_merge_permits{runtime, 2};
-  size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
+  Semaphore small_merge_permits{runtime, kConcurrentMergeCount / 2};
+  Semaphore large_merge_permits{runtime, kConcurrentMergeCount / 2};
+  size_t running_merge_count = 0;  // The holders of either.
   // For unpublished layers. In an outage, compactions hold their permits while they wait to upload.
   Semaphore local_merge_permits{runtime, 2};
   Semaphore orphan_rewrite_permits{runtime, 2};
@@ -45,7 +45,6 @@ struct JobBudgets {
 
   Semaphore repair_permits{runtime, 2};
   Semaphore read_back_permits{runtime, kConcurrentReadBackCount};
-  ScrubPacer read_back_pacer{runtime, options.read_back_bytes_per_second};
 };
 
 }  // namespace pagestore::storage

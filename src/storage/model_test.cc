@@ -59,7 +59,6 @@ StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
   options.compaction_fanout = random.draw_between(2, 5);
   options.idle_timeout = random.draw_duration(50ms, 1s);
   options.layer_compression = static_cast<Compression>(random.draw_below(3));
-  options.min_merge_bytes_per_second = random.draw_between(1, 100) * 256 * kKiB;
   if (level == FaultLevel::kOutages)
     options.write_buffer_bytes = random.draw_between(20, 100) * kKiB;
   if (level == FaultLevel::kObjectLoss) options.repair_timeout = random.draw_duration(200ms, 5s);

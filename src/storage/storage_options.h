@@ -62,7 +62,9 @@ struct StorageOptions {
   Compression layer_compression = Compression::kLz4;
   size_t index_leaf_entry_count = 128;
   size_t target_file_bytes = 256 * kMiB;
-  size_t merge_step_bytes = 1 * kMiB;  // Of pieces that one offloaded step of a merge encodes.
+  // Of pieces that one offloaded step of a merge encodes. A compaction also takes the memory of
+  // those that could run beside it and do not.
+  size_t merge_step_bytes = 1 * kMiB;
 
   // A key gets an image after this many deltas. See journal/storage-images.md.
   size_t image_delta_count = 256;
@@ -88,8 +90,6 @@ struct StorageOptions {
   // A merge of more pieces than this many times flush_threshold_bytes writes a summary layer, and
   // keeps its inputs. See journal/summary-layers.md.
   size_t max_plain_merge_flush_count = 8;
-  // A merge is spread over a quarter of the age of its oldest input, but reads at least this fast.
-  size_t min_merge_bytes_per_second = 48 * kMiB;
   // The longest time for which the pages of dropped relations outlast the retention LSN.
   Duration barrier_reclaim_interval = 24h;
 
@@ -98,8 +98,6 @@ struct StorageOptions {
   // After this long, blocks without a copy are given up as lost, so that compaction and retention
   // continue. Until then, a missing object may merely be an object store that is not mounted.
   Duration repair_timeout = 1h;
-  // The limit for reading back layers before their last other source is deleted.
-  size_t read_back_bytes_per_second = 400 * kMiB;
   // Between two rebuilds of a shard's quarantined keys, each of which rewrites layers.
   Duration key_rebuild_interval = 1min;
 

@@ -204,7 +204,11 @@ Duration DiskCache::get_pending_io_duration() const {
 }
 
 Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
-                                                       std::vector<BlockExtent> extents) {
+                                                       std::vector<BlockExtent> extents,
+                                                       IoClass io_class) {
+  // The device has one of the extents at a time.
+  const IoScheduler::Permit permit = co_await device_.acquire_bytes(
+      io_class, std::ranges::max(extents, {}, &BlockExtent::byte_count).byte_count);
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> handle, co_await open_file(file));
   std::vector<FileRange> ranges;
@@ -218,7 +222,15 @@ Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
   co_return contents;
 }
 
-Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool counts_as_use) {
+Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, IoClass io_class,
+                                           bool counts_as_use) {
+  const size_t byte_count = extent.end - extent.offset;
+  std::optional<IoScheduler::Permit> permit;
+  if (io_class == IoClass::kRead) {
+    permit.emplace(device_.add_admitted_bytes(io_class, byte_count));
+  } else {
+    permit.emplace(co_await device_.acquire_bytes(io_class, byte_count));
+  }
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
   std::shared_ptr<File> handle = file.handle_;
   if (handle) {
@@ -230,13 +242,19 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool 
     local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
     file.is_covered_ = false;
   }
-  co_return co_await handle->read(extent.offset, extent.end - extent.offset);
+  Future<Result<Buffer>> read = handle->read(extent.offset, byte_count);
+  // A large read runs on a thread, also if the kernel's cache has the bytes.
+  const bool measures_device =
+      options_.uses_direct_io || (!read.is_ready() && io_class == IoClass::kRead);
+  Result<Buffer> bytes = co_await read;
+  if (bytes && measures_device) permit->record_completion();
+  co_return bytes;
 }
 
-Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent) {
+Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent, IoClass io_class) {
   Backoff backoff(runtime_, 10ms, 100ms);
   for (int read_count = 1;; ++read_count) {
-    Result<Buffer> bytes = co_await read_local(file, extent);
+    Result<Buffer> bytes = co_await read_local(file, extent, io_class);
     if (bytes) co_return bytes;
     if (read_count == kSoleCopyReadCount) {
       file.is_lost_ |= file.is_pinned_ && !file.is_uploaded_;
@@ -247,13 +265,13 @@ Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent) {
 }
 
 Task<Result<Buffer>> DiskCache::read_block(LayerFile& file, BlockReference block,
-                                           ReadPattern pattern) {
+                                           ReadPattern pattern, IoClass io_class) {
   const IndexEntry entry{.block = block};
-  co_return co_await read_blocks(file, {&entry, 1}, pattern);
+  co_return co_await read_blocks(file, {&entry, 1}, pattern, io_class);
 }
 
 Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
-                                            ReadPattern pattern) {
+                                            ReadPattern pattern, IoClass io_class) {
   while (!is_directory_listed_) co_await directory_listed_.wait();
   bool is_corrupt = false;
   bool is_unreadable = false;
@@ -262,8 +280,9 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
     (pattern == ReadPattern::kScan ? scan_read_bytes : point_read_bytes)
         .Increment(get_block_extent(blocks).byte_count);
     (pattern == ReadPattern::kScan ? scan_reads : point_reads).Increment();
-    Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
-    if (!bytes && !file.is_uploaded_) bytes = co_await read_sole_copy(file, get_extent(blocks));
+    Result<Buffer> bytes = co_await read_local(file, get_extent(blocks), io_class);
+    if (!bytes && !file.is_uploaded_)
+      bytes = co_await read_sole_copy(file, get_extent(blocks), io_class);
     if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
       co_return bytes;
     is_corrupt = bytes.has_value();
@@ -313,7 +332,10 @@ bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
   return true;
 }
 
-Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes) {
+Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes,
+                                    IoClass io_class) {
+  // Its duration does not measure the device, because DeviceBudget spaces writes beside a journal.
+  const IoScheduler::Permit permit = co_await device_.acquire_bytes(io_class, bytes.size());
   const uint64_t eviction_count = file.eviction_count_;
   const Extent extent = align_extent({offset, offset + bytes.size()}, options_.fetch_chunk_bytes);
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
@@ -347,11 +369,12 @@ Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer byt
   co_return status;
 }
 
-Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc) {
+Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc,
+                                       IoClass io_class) {
   make_space(bytes.size());
   const uint64_t offset = std::exchange(file.byte_count_, file.byte_count_ + bytes.size());
   file.crc_ = file_crc;
-  const Status status = co_await write_local(file, offset, std::move(bytes));
+  const Status status = co_await write_local(file, offset, std::move(bytes), io_class);
   if (!status) ++append_failure_count_;
   co_return status;
 }
@@ -390,7 +413,8 @@ Task<Status> DiskCache::verify_local_file(LayerFile& file) {
   uint32_t crc = 0;
   for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
     const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);
-    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_sole_copy(file, {offset, end}));
+    CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                        co_await read_sole_copy(file, {offset, end}, IoClass::kFlush));
     crc = co_await run_offloaded(runtime_, [bytes, crc] { return compute_crc32c(bytes, crc); });
   }
   if (crc == file.crc_) co_return {};

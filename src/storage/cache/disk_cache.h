@@ -14,6 +14,7 @@
 #include "object_store/object_store.h"
 #include "protocol/manifest_copy_messages.h"
 #include "protocol/shard_messages.h"
+#include "runtime/io_scheduler.h"
 #include "runtime/synchronization.h"
 #include "storage/cache/peer_source.h"
 #include "storage/format/layer_format.h"
@@ -150,12 +151,14 @@ class DiskCache {
   // Returns the bytes from the start of the first block to the end of the last, which are all
   // verified. Returns kNotFound if the object has been deleted.
   Task<Result<Buffer>> read_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
-                                   ReadPattern pattern);
+                                   ReadPattern pattern, IoClass io_class = IoClass::kRead);
   Task<Result<Buffer>> read_block(LayerFile& file, BlockReference block,
-                                  ReadPattern pattern = ReadPattern::kPoint);
+                                  ReadPattern pattern = ReadPattern::kPoint,
+                                  IoClass io_class = IoClass::kRead);
   // Returns the unverified local bytes of extents, for which has_blocks is true, as
   // File::read_in_background does. After an error or a mismatch, the caller uses read_blocks.
-  Task<Result<RangeContents>> read_unverified(LayerFile& file, std::vector<BlockExtent> extents);
+  Task<Result<RangeContents>> read_unverified(LayerFile& file, std::vector<BlockExtent> extents,
+                                              IoClass io_class);
   // Returns true if the blocks are read in place, or have been stored locally by this process.
   [[nodiscard]] bool has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const;
 
@@ -185,7 +188,7 @@ class DiskCache {
   // Returns a new empty file. It is pinned: it stays on the disk while it has a reference.
   [[nodiscard]] LayerFilePtr create_file(const std::string& name);
   // file_crc covers the whole file, bytes included.
-  Task<Status> append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc);
+  Task<Status> append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc, IoClass io_class);
   // Stores the file in the object store, and checks that the local copy was intact.
   // is_provisional selects ObjectStore::put_provisional_file.
   Task<Status> upload_file(LayerFile& file, bool is_provisional = false);
@@ -216,6 +219,8 @@ class DiskCache {
   // Returns the age of the oldest local read or write in progress, or zero.
   [[nodiscard]] Duration get_pending_io_duration() const;
   [[nodiscard]] size_t get_fetch_count() const { return fetch_count_; }
+  // Orders this worker's I/O on the cache's device. Reads of IoClass::kRead never wait for it.
+  [[nodiscard]] IoScheduler& get_device() { return device_; }
   [[nodiscard]] bool reads_in_place() const { return reads_in_place_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] FileCacheState get_file_state(const std::string& object_name,
@@ -248,9 +253,10 @@ class DiskCache {
   Task<Result<std::shared_ptr<File>>> open_file(LayerFile& file);
   Task<Result<std::shared_ptr<File>>> open_local_file(std::string path);
   void close_file(LayerFile& file);
-  Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
+  Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, IoClass io_class,
+                                  bool counts_as_use = true);
   // For a file that is not uploaded. Marks it as lost if the read keeps failing.
-  Task<Result<Buffer>> read_sole_copy(LayerFile& file, Extent extent);
+  Task<Result<Buffer>> read_sole_copy(LayerFile& file, Extent extent, IoClass io_class);
   // In disk_cache_fetch.cc.
   Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                     ReadPattern pattern);
@@ -275,7 +281,7 @@ class DiskCache {
   Task<> run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch, uint64_t required_end,
                    ReadPattern pattern);
   Task<> store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes);
-  Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes);
+  Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes, IoClass io_class);
   // bytes start at a chunk, or continue the previous write.
   void update_chunk_crcs(LayerFile& file, uint64_t offset, ByteSpan bytes) const;
   Task<Status> verify_local_file(LayerFile& file);
@@ -299,6 +305,9 @@ class DiskCache {
   const StorageOptions& options_;
   StorageMetrics& metrics_;
   FindingLog& findings_;
+  // A busy event loop looks like a slow device, and so has the minimum window. That leaves merges
+  // room beside the reads of misses. See journal/merge-pipeline.md.
+  IoScheduler device_{runtime_, {.min_window_bytes = 2 * kMiB}};
   PeerSource* peers_ = nullptr;
   std::map<std::string, LayerFilePtr> files_;  // By path.
   std::set<std::string> released_paths_;       // The candidates of remove_unused_files.

@@ -181,7 +181,7 @@ std::vector<DiskCache::ReadPart> DiskCache::plan_read(LayerFile& file, Extent ex
 // A local part that cannot be read is empty, and so fails the caller's check.
 Task<Result<Buffer>> DiskCache::read_part(LayerFile& file, ReadPart part) {
   const auto& [extent, fetch] = part;
-  if (!fetch) co_return (co_await read_local(file, extent)).value_or(Buffer());
+  if (!fetch) co_return (co_await read_local(file, extent, IoClass::kRead)).value_or(Buffer());
   if (!fetch->chunks && !file.has_completed_fetch_) {
     const TimePoint start_time = runtime_.get_time();
     co_await fetch->finished.wait_until(start_time + kFirstFetchProbeDelay);
@@ -268,7 +268,7 @@ Task<> DiskCache::store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer
   if (pending_store_count_ >= kMaxPendingStoreCount) co_return;
   ++pending_store_count_;
   const std::shared_ptr<void> counter_guard(nullptr, [this](void*) { --pending_store_count_; });
-  (void)co_await write_local(*file, offset, std::move(bytes));
+  (void)co_await write_local(*file, offset, std::move(bytes), IoClass::kRecovery);
 }
 
 }  // namespace pagestore::storage

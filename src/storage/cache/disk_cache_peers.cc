@@ -39,7 +39,8 @@ Task<Result<Buffer>> DiskCache::read_cached_range(ReadCachedRangeRequest request
   Buffer bytes;
   if (!crcs.empty()) {
     const Extent extent{offset, std::min(file->byte_count_, offset + crcs.size() * chunk_bytes)};
-    CO_ASSIGN_OR_RETURN(bytes, co_await read_local(*file, extent, /*counts_as_use=*/false));
+    CO_ASSIGN_OR_RETURN(
+        bytes, co_await read_local(*file, extent, IoClass::kRead, /*counts_as_use=*/false));
   }
   size_t intact_bytes = 0;
   for (const uint32_t crc : crcs) {

@@ -39,7 +39,8 @@ Task<std::vector<CachedChunk>> DiskCache::read_cached_chunks(LayerFile& file, ui
   if (chunks.empty()) co_return chunks;
   const uint64_t eviction_count = file.eviction_count_;
   // A scrub must not protect a file from eviction.
-  const Result<Buffer> bytes = co_await read_local(file, {offset, end}, /*counts_as_use=*/false);
+  const Result<Buffer> bytes =
+      co_await read_local(file, {offset, end}, IoClass::kBackground, /*counts_as_use=*/false);
   if (!bytes || file.eviction_count_ != eviction_count) co_return std::vector<CachedChunk>();
   for (CachedChunk& chunk : chunks) {
     const size_t start = chunk.offset - offset;
@@ -86,7 +87,8 @@ Task<Result<Buffer>> DiskCache::read_cached_part(ObjectPart part) {
                          part.offset);
   }
   const LayerFilePtr file = entry->second;
-  co_return co_await read_local(*file, {part.offset, end}, /*counts_as_use=*/false);
+  co_return co_await read_local(*file, {part.offset, end}, IoClass::kRecovery,
+                                /*counts_as_use=*/false);
 }
 
 }  // namespace pagestore::storage

@@ -57,12 +57,6 @@ TEST(CompactionPolicyTest, CutoffStopsAtCopyThatIsNotMaterialized) {
   EXPECT_EQ(compute_cutoff_lsn(layers, {400}), Lsn{400});
 }
 
-TEST(CompactionPolicyTest, MergeTakesAQuarterOfTheAgeOfItsInputsUnlessThatIsTooSlow) {
-  EXPECT_EQ(choose_merge_rate(1e9, 20s, kOptions), 2e8);
-  EXPECT_EQ(choose_merge_rate(1e9, 1h, kOptions), kOptions.min_merge_bytes_per_second);
-  EXPECT_GT(choose_merge_rate(1e9, -5s, kOptions), 1e12);  // The clock has gone backwards.
-}
-
 TEST(MergePlannerTest, MergesTheLongestWindowThatReadsHavePaidFor) {
   std::vector<LayerStatistics> layers{
       {.history_bytes = 1e10, .merge_savings_bytes = 1e9, .end_index = 1},

@@ -1,6 +1,7 @@
 #include "storage/compaction/layer_builder.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "runtime/concurrency.h"
 #include "storage/compaction/compaction_policy.h"
@@ -12,7 +13,6 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kConcurrentBaseCount = 8;
-constexpr size_t kConcurrentInputCount = 4;
 // Images are optional, so a flush goes on without them while the object store is unavailable.
 constexpr Duration kMaxBaseWait = 2s;
 // A flush waits only this long for the next base while the write buffer is nearly full,
@@ -24,17 +24,24 @@ constexpr Duration kMaxRollWait = 20ms;  // After the layer has been written.
 
 using Bases = std::vector<std::optional<Chain>>;
 
-// Holds the requests of a planned step, or the output of an encoded one.
 struct StepResult {
-  std::vector<BaseRequest> requests;
   std::vector<FileChunk> chunks;
+  std::vector<BaseRequest> requests;  // Of a planned step that is not yet encoded.
 };
 
-Result<StepResult> plan_and_try_encoding(Merger& merger) {
-  ASSIGN_OR_RETURN(std::vector<BaseRequest> requests, merger.plan_step());
-  if (!requests.empty()) return StepResult{.requests = std::move(requests)};
+// Encodes the planned step, if it has requested bases, and plans the next. Encodes that too if it
+// needs none. One call does it all, because each call waits for an iteration of the event loop.
+Result<StepResult> run_merger(Merger& merger, const Bases& bases, size_t step_bytes) {
+  StepResult result;
+  if (!bases.empty()) {
+    ASSIGN_OR_RETURN(result.chunks, merger.encode_step(bases));
+    if (merger.is_finished()) return result;
+  }
+  ASSIGN_OR_RETURN(result.requests, merger.plan_step(step_bytes));
+  if (!result.requests.empty()) return result;
   ASSIGN_OR_RETURN(std::vector<FileChunk> chunks, merger.encode_step({}));
-  return StepResult{.chunks = std::move(chunks)};
+  std::ranges::move(chunks, std::back_inserter(result.chunks));
+  return result;
 }
 
 std::string_view get_extension(const FileChunk& chunk, bool is_summary) {
@@ -64,21 +71,20 @@ class LayerBuilder {
       const HashRange range =
           job_.input_ranges.empty() ? state.identity.range : job_.input_ranges[scanners_.size()];
       input.limit_last_source(range, job_.last_lsn);
-      scanners_.emplace_back(context_, entry.layer, KeySelection{range});
+      add_scanner(entry.layer, {range});
     }
     if (job_.duplicate_salvager != nullptr) {
       input.add_stored_source({}, job_.omitted_keys);
-      scanners_.push_back(scanners_.front());  // Unused, as is the first.
+      add_scanner(sources_.front().layer, {});  // Unused, as is the first.
     }
     for (const LayerPtr& layer : job_.replayed_layers.value_or(std::vector<LayerPtr>())) {
       input.add_stored_source({}, {});
-      scanners_.emplace_back(context_, layer, KeySelection{state.identity.range});
+      add_scanner(layer, {state.identity.range});
     }
     for (const StoredLayerEntry& entry : job_.stored_inputs) {
       if (!derives_fsm_entries(*entry.layer)) continue;
       input.add_fsm_entry_source(entry.covered_lsn);
-      scanners_.emplace_back(context_, entry.layer,
-                             KeySelection{state.identity.range, KeyClass::kPage, KeyClass::kPage});
+      add_scanner(entry.layer, {state.identity.range, KeyClass::kPage, KeyClass::kPage});
     }
     // Later in-memory layers are irrelevant to the bases, and must not be kept alive.
     layers_.memory_layers.clear();
@@ -112,13 +118,14 @@ class LayerBuilder {
       roll_group.spawn(roll_cached_pages(rolled));
     TaskGroup write_group;
     Future<Status> previous_write = make_ready_future(Status());
+    std::vector<BaseRequest> requests;
     do {
-      CO_ASSIGN_OR_RETURN(std::vector<FileChunk> chunks, co_await run_step());
+      CO_ASSIGN_OR_RETURN(StepResult step, co_await run_step(requests));
+      requests = std::move(step.requests);
+      if (step.chunks.empty()) continue;
       CO_RETURN_IF_ERROR(co_await previous_write);
-      previous_write = start_task(context_.runtime, write_group, write_chunks(std::move(chunks)));
-      if (!job_.get_pause || merger_->is_finished()) continue;
-      const Duration pause = job_.get_pause(merger_->get_statistics().input_bytes);
-      if (pause > 0s) co_await sleep_for(context_.runtime, pause);
+      previous_write =
+          start_task(context_.runtime, write_group, write_chunks(std::move(step.chunks)));
     } while (!merger_->is_finished());
     CO_RETURN_IF_ERROR(co_await previous_write);
     if (roll_group.get_task_count() > 0) {
@@ -140,6 +147,11 @@ class LayerBuilder {
   }
 
  private:
+  void add_scanner(const LayerPtr& layer, KeySelection selection) {
+    scanners_.emplace_back(context_, layer, selection, job_.io_class);
+    input_sizes_.push_back(layer->count_piece_bytes(state_.identity.range) + 1);
+  }
+
   void select_sources() {
     const LayerSelection sources(job_.stored_inputs, job_.is_summary ? kMaxLsn : job_.cutoff_lsn);
     sources_.assign(sources.begin(), sources.end());
@@ -281,11 +293,15 @@ class LayerBuilder {
     co_return blocks;
   }
 
-  Task<Status> fill_input(size_t index) {
+  // Each input queues its share of a step, so that none ends the step early.
+  Task<Status> fill_input(size_t index, size_t step_bytes) {
     MergeInput& input = merger_->get_input();
     const std::array salvagers{job_.salvager, job_.duplicate_salvager};
     LayerSalvager* const salvager = index < salvagers.size() ? salvagers[index] : nullptr;
-    while (input.needs_blocks(index, context_.options.merge_step_bytes)) {
+    const auto target_bytes = static_cast<size_t>(
+        step_bytes * input_sizes_[index] / std::reduce(input_sizes_.begin(), input_sizes_.end()));
+    scanners_[index].set_read_bytes(std::max(target_bytes, context_.options.scan_read_bytes));
+    while (input.needs_blocks(index, target_bytes)) {
       Task<Result<Buffer>> read =
           salvager != nullptr ? salvager->read_next_blocks() : take_next_blocks(index);
       CO_ASSIGN_OR_RETURN(Buffer blocks, co_await read);
@@ -294,30 +310,39 @@ class LayerBuilder {
     co_return {};
   }
 
-  Task<Result<std::vector<FileChunk>>> run_step() {
+  // A step waits for a few iterations of the event loop, so its size sets the rate on a busy one.
+  [[nodiscard]] size_t choose_step_bytes() const {
+    const StorageOptions& options = context_.options;
+    if (!job_.is_deferrable || options.is_under_memory_pressure()) return options.merge_step_bytes;
+    return options.merge_step_bytes * JobBudgets::kConcurrentMergeCount /
+           std::max<size_t>(1, context_.jobs.running_merge_count);
+  }
+
+  // requests are those of the previous step.
+  Task<Result<StepResult>> run_step(std::span<const BaseRequest> requests) {
     CO_RETURN_IF_ERROR(check_role());
+    const size_t step_bytes = choose_step_bytes();
+    const auto fill_one_input = [&](size_t index) { return fill_input(index, step_bytes); };
+    TaskGroup fill_group;
+    Future<Status> filled = make_ready_future(Status());
     if (!scanners_.empty()) {
-      CO_RETURN_IF_ERROR(
-          co_await run_concurrently(context_.runtime, scanners_.size(), kConcurrentInputCount,
-                                    [this](size_t index) { return fill_input(index); }));
+      filled = start_task(
+          context_.runtime, fill_group,
+          run_concurrently(context_.runtime, scanners_.size(), scanners_.size(), fill_one_input));
     }
-    CO_ASSIGN_OR_RETURN(StepResult step,
-                        co_await run_offloaded(context_.runtime, [merger = merger_] {
-                          return plan_and_try_encoding(*merger);
-                        }));
-    if (step.requests.empty()) co_return std::move(step.chunks);
-    Bases bases = co_await load_bases(step.requests);
-    co_return co_await run_offloaded(context_.runtime,
-                                     [merger = merger_, bases = std::move(bases)]() mutable {
-                                       return merger->encode_step(std::exchange(bases, {}));
-                                     });
+    Bases bases;
+    if (!requests.empty()) bases = co_await load_bases(requests);
+    CO_RETURN_IF_ERROR(co_await filled);
+    co_return co_await run_offloaded(
+        context_.runtime, [merger = merger_, bases = std::move(bases), step_bytes]() mutable {
+          return run_merger(*merger, std::exchange(bases, {}), step_bytes);
+        });
   }
 
   struct BaseLoad {
     std::span<const BaseRequest> requests;
     Bases bases;
     Signal progress;
-    Semaphore start_mutex;
     size_t started_count = 0;
   };
 
@@ -325,11 +350,7 @@ class LayerBuilder {
     while (load.started_count < load.requests.size()) {
       const size_t index = load.started_count++;
       if (load.bases[index]) continue;
-      {
-        // At most one load starts in each iteration of the event loop.
-        const Semaphore::Permit permit = co_await load.start_mutex.acquire();
-        co_await yield_to_io(context_.runtime);
-      }
+      co_await context_.background_slicer.wait_for_turn();
       const auto& [key, lsn] = load.requests[index];
       const LayerSet& layers =
           job_.get_base_layers
@@ -347,8 +368,8 @@ class LayerBuilder {
     versions.reserve(requests.size());
     for (const auto& [key, lsn] : requests) versions.push_back({key, lsn});
     if (!shared_layers_) shared_layers_ = std::make_shared<LayerSet>(layers_);
-    co_return (
-        co_await state_.reader.load_chains(shared_layers_, versions, /*uses_page_cache=*/true))
+    co_return (co_await state_.reader.load_chains(shared_layers_, versions,
+                                                  /*uses_page_cache=*/true, job_.io_class))
         .chains;
   }
 
@@ -366,8 +387,7 @@ class LayerBuilder {
   }
 
   Task<Bases> load_bases(std::span<const BaseRequest> requests) {
-    BaseLoad load{requests, Bases(requests.size()), Signal(context_.runtime),
-                  Semaphore(context_.runtime, 1)};
+    BaseLoad load{requests, Bases(requests.size()), Signal(context_.runtime)};
     if (job_.is_compaction && !job_.get_base_layers)
       load.bases = co_await load_local_bases(requests);
     TaskGroup loaders;
@@ -418,8 +438,8 @@ class LayerBuilder {
             disk_cache.create_file(job_.allocate_name(get_extension(chunk, job_.is_summary)));
       if (job_.is_summary) open_file->mark_as_summary();
       get_written_bytes_counter().Increment(chunk.bytes.size());
-      CO_RETURN_IF_ERROR(
-          co_await disk_cache.append_to_file(*open_file, std::move(chunk.bytes), chunk.file_crc));
+      CO_RETURN_IF_ERROR(co_await disk_cache.append_to_file(*open_file, std::move(chunk.bytes),
+                                                            chunk.file_crc, job_.io_class));
       if (chunk.is_duplicate) chunk.indexes.clear();
       // The first reads would otherwise wait for the root, a leaf and a data block in turn.
       for (auto& [block, index] : chunk.indexes) {
@@ -483,6 +503,7 @@ class LayerBuilder {
   LayerSetPtr shared_layers_;  // A copy for jobs on the thread pool, which can outlast the builder.
   std::vector<StoredLayerEntry> sources_;  // The stored inputs, or summaries in their place.
   std::vector<LayerScanner> scanners_;
+  std::vector<double> input_sizes_;                                // One for each scanner.
   std::vector<std::optional<Future<Result<Buffer>>>> next_reads_;  // One for each scanner.
   TaskGroup read_group_;
   std::shared_ptr<Merger> merger_;

@@ -27,8 +27,7 @@ struct MergeJob {
   // Returns a new object name with the given extension.
   absl::AnyInvocable<std::string(std::string_view)> allocate_name;
   bool creates_images = true;
-  // If set, returns the time for which to pause after this many bytes of pieces in all.
-  absl::AnyInvocable<Duration(uint64_t)> get_pause;
+  IoClass io_class = IoClass::kFlush;  // Of its device reads and writes.
 
   // For the merge of two shards: the part of each stored input that is read, and the last LSN of
   // all.

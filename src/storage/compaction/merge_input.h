@@ -39,11 +39,10 @@ class MergeInput {
   }
   void add_memory_source(const MemoryLayerEntry& entry);
 
-  // The sources together queue about twice target_bytes.
+  // Returns true if the source has more blocks, and has queued none or less than target_bytes.
   [[nodiscard]] bool needs_blocks(size_t source_index, size_t target_bytes) const {
     const Source& source = sources_[source_index];
-    return !source.has_all_blocks &&
-           source.queued_bytes < std::max<size_t>(1, 2 * target_bytes / sources_.size());
+    return !source.has_all_blocks && source.queued_bytes < std::max<size_t>(1, target_bytes);
   }
   // Empty blocks mark the end of the source.
   void add_blocks(size_t source_index, Buffer blocks);

@@ -83,6 +83,7 @@ std::optional<Compaction> choose_covered_window(const LayerSet& layers,
       is_available = true;
     }
   }
+  if (best) best->speeds_up_reads = false;
   return best;
 }
 
@@ -178,7 +179,7 @@ std::optional<Compaction> MergePlanner::take_compaction(const LayerSet& layers,
   const SelectedLayers expiring(layers, statistics, cutoff_lsn);
   if (const auto window = choose_retention_window(expiring.get_totals())) {
     Compaction compaction = expiring.make_compaction(*window, range);
-    compaction.is_summary = false;
+    compaction.is_summary = compaction.speeds_up_reads = false;
     credit_bytes_ -= compaction.byte_count;
     return compaction;
   }

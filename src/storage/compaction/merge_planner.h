@@ -8,6 +8,7 @@ struct Compaction {
   MergeWindow window;     // Of LayerSet::layers.
   double byte_count = 0;  // Of the pieces that it reads.
   bool is_summary = false;
+  bool speeds_up_reads = true;  // Of recent LSNs. Otherwise it only frees space or list entries.
 };
 
 // Adds the merges that reads have paid for to those of choose_merge_window, while all merges of the

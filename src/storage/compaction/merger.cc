@@ -39,10 +39,10 @@ std::optional<Barrier> Merger::find_barrier(const PageKey& key, Lsn lsn) const {
   return barrier_status_ ? newest : std::nullopt;
 }
 
-Result<std::vector<BaseRequest>> Merger::plan_step() {
+Result<std::vector<BaseRequest>> Merger::plan_step(size_t step_bytes) {
   if (has_read_input_) return {};
   KeyedPiece item;
-  const uint64_t end = statistics_.input_bytes + step_bytes_;
+  const uint64_t end = statistics_.input_bytes + step_bytes;
   // The element of pieces_ for an FSM entry is several times as large as its input.
   for (size_t element_bytes = 0;
        statistics_.input_bytes < end && element_bytes < max_element_bytes_;

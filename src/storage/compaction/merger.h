@@ -65,7 +65,8 @@ class Merger {
         duplicate_encoder_(options) {}
 
   [[nodiscard]] MergeInput& get_input() { return input_; }
-  Result<std::vector<BaseRequest>> plan_step();
+  // Takes up to step_bytes of pieces from the input.
+  Result<std::vector<BaseRequest>> plan_step(size_t step_bytes);
   // bases has one element for each request. Without a base, the image is omitted.
   Result<std::vector<FileChunk>> encode_step(const std::vector<std::optional<Chain>>& bases);
   [[nodiscard]] bool is_finished() const { return is_finished_; }

@@ -103,7 +103,7 @@ Task<Status> FsmBacklog::resolve_queued_ranges() {
 
 Task<Status> FsmBacklog::resolve_layer(LayerPtr layer) {
   const KeySelection selection{.range = state_.identity.range, .first_class = KeyClass::kFsmEntry};
-  LayerScanner scanner(state_.context, std::move(layer), selection);
+  LayerScanner scanner(state_.context, std::move(layer), selection, IoClass::kBackground);
   while (true) {
     CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanner.read_next_blocks());
     if (blocks.empty()) co_return {};

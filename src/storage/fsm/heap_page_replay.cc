@@ -119,7 +119,9 @@ Task<> load_jobs_together(StoreState& state, std::span<ReplayJob> jobs) {
     if (!state.can_read_at(job.version.lsn)) co_return;
     versions.push_back(job.version);
   }
-  ChainBatch batch = co_await state.reader.load_chains(layers, versions, /*uses_page_cache=*/true);
+  // A read can be waiting for them.
+  ChainBatch batch =
+      co_await state.reader.load_chains(layers, versions, /*uses_page_cache=*/true, IoClass::kRead);
   charge_device_reads(state.context, batch.device_read_count);
   for (size_t index = 0; index < jobs.size(); ++index) {
     if (!batch.chains[index]) continue;

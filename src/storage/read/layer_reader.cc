@@ -293,11 +293,13 @@ Task<Result<Buffer>> LayerScanner::read_next_blocks() {
 }
 
 Task<Result<Buffer>> LayerScanner::read_stored_blocks() {
-  co_await yield_to_io(context_.runtime);
+  // A read from the kernel's cache does not yield.
+  if (!context_.options.uses_direct_io) co_await yield_to_io(context_.runtime);
   CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
   if (entries.empty()) co_return Buffer();
   start_read_ahead(entries);
-  co_return co_await context_.disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan);
+  co_return co_await context_.disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan,
+                                                     io_class_);
 }
 
 Task<Status> LayerScanner::prefetch_blocks() {

@@ -95,8 +95,9 @@ Task<Result<LayerVersions>> read_layer(ReadContext& context, const Layer& layer,
 // Visits, in order, the data blocks of a layer that can hold selected keys.
 class LayerScanner {
  public:
-  LayerScanner(ReadContext& context, LayerPtr layer, KeySelection selection)
-      : context_(context), layer_(std::move(layer)), selection_(selection) {}
+  LayerScanner(ReadContext& context, LayerPtr layer, KeySelection selection,
+               IoClass io_class = IoClass::kRead)
+      : context_(context), layer_(std::move(layer)), selection_(selection), io_class_(io_class) {}
 
   // Replaces scan_read_bytes for the following reads.
   void set_read_bytes(size_t byte_count) { read_bytes_ = byte_count; }
@@ -118,6 +119,7 @@ class LayerScanner {
   ReadContext& context_;
   LayerPtr layer_;
   KeySelection selection_;
+  IoClass io_class_;
   size_t read_bytes_ = context_.options.scan_read_bytes;
   size_t next_file_index_ = 0;
   std::shared_ptr<const IndexEntries> root_entries_;

@@ -11,10 +11,10 @@ namespace {
 
 // Reading this many unneeded bytes costs less than a second device read.
 constexpr size_t kMaxGapBytes = 8 * kKiB;
-constexpr size_t kMaxRunsPerBackgroundRead = 32;
+constexpr size_t kMaxRunsPerBackgroundRead = 16;
 // Fewer reads cost the event loop less than waking a thread for them.
 constexpr size_t kMinRunsPerBackgroundRead = 4;
-constexpr size_t kMaxConcurrentBackgroundReadCount = 4;
+constexpr size_t kMaxConcurrentBackgroundReadCount = 32;
 constexpr size_t kMaxExtentBytes = 240 * kKiB;
 constexpr size_t kMaxConcurrentReadCount = 64;
 constexpr int kIndexDepth = 2;
@@ -125,8 +125,8 @@ Task<> BlockRuns::plan_runs() {
 Task<Status> BlockRuns::read_run(Run& run) {
   if (!context_.disk_cache.has_blocks(*run.file, run.blocks)) co_return {};
   context_.metrics.block_reads.Increment();
-  CO_ASSIGN_OR_RETURN(run.stored, co_await context_.disk_cache.read_blocks(*run.file, run.blocks,
-                                                                           ReadPattern::kPoint));
+  CO_ASSIGN_OR_RETURN(run.stored, co_await context_.disk_cache.read_blocks(
+                                      *run.file, run.blocks, ReadPattern::kPoint, io_class_));
   co_return {};
 }
 
@@ -139,24 +139,21 @@ Task<> BlockRuns::load_blocks() {
 
 Task<Status> BlockRuns::read_runs_in_background(std::span<Run* const> runs,
                                                 size_t& device_read_count) {
-  std::vector<BlockExtent> extents;
-  for (const Run* const run : runs) extents.push_back(run->extent);
-  const Semaphore::Permit permit = co_await context_.batch_read_permits.acquire();
-  if (runs.size() < kMinRunsPerBackgroundRead) {
-    for (Run* const run : runs) {
-      co_await context_.background_slicer.wait_for_turn();
-      const TimePoint start_time = context_.runtime.get_time();
-      if (!co_await read_run(*run)) break;
-      if (context_.options.uses_direct_io ||
-          context_.runtime.get_time() - start_time >= kMinDeviceReadDuration) {
-        ++device_read_count;
-      }
+  if (runs.size() == 1) {
+    co_await context_.background_slicer.wait_for_turn();
+    const TimePoint start_time = context_.runtime.get_time();
+    if (co_await read_run(*runs.front()) &&
+        (context_.options.uses_direct_io ||
+         context_.runtime.get_time() - start_time >= kMinDeviceReadDuration)) {
+      ++device_read_count;
     }
     co_return {};
   }
+  std::vector<BlockExtent> extents;
+  for (const Run* const run : runs) extents.push_back(run->extent);
   context_.metrics.block_reads.Increment(static_cast<double>(runs.size()));
-  Result<RangeContents> contents =
-      co_await context_.disk_cache.read_unverified(*runs.front()->file, std::move(extents));
+  Result<RangeContents> contents = co_await context_.disk_cache.read_unverified(
+      *runs.front()->file, std::move(extents), io_class_);
   if (!contents) co_return {};
   device_read_count += contents->device_read_count;
   for (size_t index = 0; index < runs.size(); ++index) {
@@ -165,8 +162,9 @@ Task<Status> BlockRuns::read_runs_in_background(std::span<Run* const> runs,
   co_return {};
 }
 
-Task<size_t> BlockRuns::load_blocks_in_background(ChainBudget::Account& account) {
+Task<size_t> BlockRuns::load_blocks_in_background(ChainBudget::Account& account, IoClass io_class) {
   is_background_ = true;
+  io_class_ = io_class;
   co_await plan_runs();
   size_t byte_count = 0;
   std::vector<std::vector<Run*>> groups;
@@ -178,6 +176,13 @@ Task<size_t> BlockRuns::load_blocks_in_background(ChainBudget::Account& account)
       groups.emplace_back();
     }
     groups.back().push_back(&run);
+  }
+  // Each wait for a read takes an iteration of the event loop, so these do not follow each other.
+  for (size_t index = 0, count = groups.size(); index < count; ++index) {
+    while (groups[index].size() > 1 && groups[index].size() < kMinRunsPerBackgroundRead) {
+      groups.push_back({groups[index].back()});
+      groups[index].pop_back();
+    }
   }
   size_t device_read_count = 0;
   if (groups.empty() || !account.charge_bytes(byte_count)) co_return 0;

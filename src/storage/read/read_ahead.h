@@ -13,9 +13,9 @@ class BlockRuns {
       : context_(context), layers_(std::move(layers)), queries_(std::move(queries)) {}
 
   Task<> load_blocks();
-  // As load_blocks, in turns of the background_slicer and with few device reads at a time. Reads
+  // As load_blocks, in turns of the background_slicer, and mostly on other threads. Reads
   // nothing if account refuses the blocks. Returns the number of reads that the device has served.
-  Task<size_t> load_blocks_in_background(ChainBudget::Account& account);
+  Task<size_t> load_blocks_in_background(ChainBudget::Account& account, IoClass io_class);
   // Adds the stored pieces of a query to chain. Returns false if the chain can need others. The
   // payloads are valid until the next call. A block is decoded once if the calls are in key order.
   // May run on any thread.
@@ -74,6 +74,7 @@ class BlockRuns {
   std::vector<KeyPlan> plans_;  // One for each query.
   std::vector<Run> runs_;
   bool is_background_ = false;
+  IoClass io_class_ = IoClass::kRead;
   std::vector<Piece> pieces_;  // Scratch space of collect_versions.
 };
 

@@ -23,8 +23,6 @@ class ReadContext : public CacheContext {
                            [this] { return should_renew_chain_permit(); }};
   size_t hedged_chain_count = 0;  // Calls of VersionReader::gather_at_once in progress.
   Semaphore prefetch_permits{runtime, 1};
-  // For the device reads of VersionReader::load_chains, behind which those of cache misses wait.
-  Semaphore batch_read_permits{runtime, 4};
   RecentReads recent_reads;
   SnapshotTracker snapshots{runtime, options.write_buffer_bytes / 2};
   // Bounds the time for which background work on the event loop delays a read.

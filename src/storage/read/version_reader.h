@@ -91,7 +91,7 @@ class VersionReader final : public CopySourceReader {
   // blocks together, and decodes them on the thread pool. Leaves to those two methods each version
   // that has an error, a block that is not local, a database copy or a very long chain.
   Task<ChainBatch> load_chains(LayerSetPtr layers, std::span<const PageVersion> versions,
-                               bool uses_page_cache);
+                               bool uses_page_cache, IoClass io_class = IoClass::kBackground);
 
   // Returns the chain from the cached value of key to lsn, if the in-memory layers have all of it.
   // If it has no pieces, the cached value becomes valid up to lsn.

@@ -38,7 +38,7 @@ Chains complete_chains(BlockRuns& runs, Chains chains, size_t max_bytes) {
 
 Task<ChainBatch> VersionReader::load_chains(LayerSetPtr layers,
                                             std::span<const PageVersion> versions,
-                                            bool uses_page_cache) {
+                                            bool uses_page_cache, IoClass io_class) {
   ChainBatch batch{.chains = Chains(versions.size())};
   if (versions.empty() || (layers->quarantine && !layers->quarantine->lost_ranges.empty())) {
     co_return batch;
@@ -61,7 +61,7 @@ Task<ChainBatch> VersionReader::load_chains(LayerSetPtr layers,
   const size_t max_bytes = kBatchBudgetFactor * context_.chain_budget.get_max_batch_bytes();
   auto runs = std::make_unique<BlockRuns>(context_, std::move(layers), std::move(queries));
   ChainBudget::Account account(context_.chain_budget);
-  batch.device_read_count = co_await runs->load_blocks_in_background(account);
+  batch.device_read_count = co_await runs->load_blocks_in_background(account, io_class);
   batch.chains = co_await run_offloaded(
       context_.runtime,
       [runs = std::move(runs), chains = std::move(batch.chains), max_bytes]() mutable {

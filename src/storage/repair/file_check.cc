@@ -38,19 +38,23 @@ Status check_file_version(ByteSpan file_start) {
 }
 
 Task<Result<Buffer>> read_step(StorageContext& context, const FileInfo& info, uint64_t offset,
-                               size_t step_bytes, ScrubPacer& pacer, FileCheck check) {
+                               size_t step_bytes, ScrubPacer* pacer) {
   const size_t byte_count = std::min<uint64_t>(step_bytes, info.byte_count - offset);
-  co_await pacer.wait_for_budget(byte_count);
-  co_return co_await context.object_store.get_range(
-      info.name, offset, byte_count,
-      check == FileCheck::kScrub ? IoClass::kBackground : IoClass::kRecovery);
+  const IoClass io_class = pacer != nullptr ? IoClass::kBackground : IoClass::kRecovery;
+  if (pacer != nullptr) co_await pacer->wait_for_budget(byte_count);
+  std::optional<IoScheduler::Permit> permit;
+  if (context.disk_cache.reads_in_place()) {
+    permit.emplace(
+        co_await context.disk_cache.get_device().acquire_bytes(IoClass::kBackground, byte_count));
+  }
+  co_return co_await context.object_store.get_range(info.name, offset, byte_count, io_class);
 }
 
 }  // namespace
 
 Task<Status> verify_stored_file(StorageContext& context, LayerFile& file, FileInfo info,
-                                ScrubPacer& pacer, FileCheck check) {
-  const bool is_scrub = check == FileCheck::kScrub;
+                                ScrubPacer* pacer) {
+  const bool is_scrub = pacer != nullptr;
   const size_t chunk_bytes = context.options.fetch_chunk_bytes;
   const size_t step_bytes =
       is_scrub ? std::max<size_t>(1, ScrubPacer::kStepBytes / chunk_bytes) * chunk_bytes
@@ -69,9 +73,8 @@ Task<Status> verify_stored_file(StorageContext& context, LayerFile& file, FileIn
     const size_t byte_count = std::min<uint64_t>(step_bytes, info.byte_count - offset);
     for (; steps.size() < max_step_count && requested_end < info.byte_count;
          requested_end += step_bytes) {
-      steps.push_back(
-          start_task(context.runtime, tasks,
-                     read_step(context, info, requested_end, step_bytes, pacer, check)));
+      steps.push_back(start_task(context.runtime, tasks,
+                                 read_step(context, info, requested_end, step_bytes, pacer)));
     }
     CO_ASSIGN_OR_RETURN(Buffer stored, co_await steps.front());
     steps.pop_front();

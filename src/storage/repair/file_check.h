@@ -5,15 +5,12 @@
 
 namespace pagestore::storage {
 
-enum class FileCheck : uint8_t {
-  kScrub,     // Also compares the cached chunks with the object, and replaces those that differ.
-  kReadBack,  // Reads larger ranges, each under one of JobBudgets::read_back_permits.
-};
-
 // Reads the whole object, and computes its CRC on the thread pool. Returns kCorruption or kNotFound
-// if it is damaged, and kUnsupportedFormat if it is intact and has a later version.
+// if it is damaged, and kUnsupportedFormat if it is intact and has a later version. With a pacer
+// it is a scrub, which also replaces the cached chunks that differ from the object. Without one it
+// is a read-back, which reads larger ranges under one of JobBudgets::read_back_permits.
 Task<Status> verify_stored_file(StorageContext& context, LayerFile& file, FileInfo info,
-                                ScrubPacer& pacer, FileCheck check);
+                                ScrubPacer* pacer);
 
 // Marks a file of layer, whose check has failed with error, as damaged. Returns error instead if
 // that does not indicate damage.

@@ -55,7 +55,7 @@ class FileRestorer {
     pending_bytes_.append(ByteSpan(bytes).subspan(byte_count));
     bytes.resize(byte_count);
     crc_ = compute_crc32c(bytes, crc_);
-    return context_.disk_cache.append_to_file(*output_, std::move(bytes), crc_);
+    return context_.disk_cache.append_to_file(*output_, std::move(bytes), crc_, IoClass::kRecovery);
   }
 
   StorageContext& context_;

@@ -53,8 +53,8 @@ bool loses_first_entry(const LayerInfo& layer, const LogRelease& release, bool i
 }
 
 Task<Status> read_back_file(StorageContext& context, StoredFile stored, uint64_t attempt_id) {
-  CO_RETURN_IF_ERROR(co_await verify_stored_file(
-      context, *stored.file, *stored.info, context.jobs.read_back_pacer, FileCheck::kReadBack));
+  CO_RETURN_IF_ERROR(
+      co_await verify_stored_file(context, *stored.file, *stored.info, /*pacer=*/nullptr));
   context.metrics.read_back_bytes.Increment(static_cast<double>(stored.info->byte_count));
   stored.file->record_read_back(attempt_id);
   co_return {};

@@ -21,8 +21,7 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
     const bool was_damaged = file.get_damage() != nullptr;
     // The stored objects are the primary's concern.
     if (!state.versions.is_primary() && !file.has_local_bytes() && !was_damaged) continue;
-    const Status status =
-        co_await verify_stored_file(state.context, file, infos[index], pacer, FileCheck::kScrub);
+    const Status status = co_await verify_stored_file(state.context, file, infos[index], &pacer);
     if (status && was_damaged) DiskCache::mark_damage_outdated(file);
     if (!status) CO_RETURN_IF_ERROR(co_await start_file_repair(state, layer, file, status.error()));
   }
@@ -40,8 +39,7 @@ Task<Status> scrub_summary(StoreState& state, LayerPtr layer, ScrubPacer& pacer)
   for (size_t index = 0; index < infos.size() && has_summary(state, layer); ++index) {
     LayerFile& file = *layer->files[index];
     if (!state.versions.is_primary() && !file.has_local_bytes()) continue;
-    const Status status =
-        co_await verify_stored_file(state.context, file, infos[index], pacer, FileCheck::kScrub);
+    const Status status = co_await verify_stored_file(state.context, file, infos[index], &pacer);
     if (status) continue;
     if (!is_damage(status.error())) co_return status;
     // The objects of a primary that has been replaced without its knowledge can be collected.
