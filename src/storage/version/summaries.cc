@@ -3,10 +3,6 @@
 namespace pagestore::storage {
 namespace {
 
-// A superseded summary takes about as much space as it replaces, so it must replace this many
-// layers.
-constexpr ptrdiff_t kMinReplacedLayerCount = 4;
-
 // Returns the number of layers and summaries that a read would use in place of summary.
 ptrdiff_t count_replaced_layers(const LayerSet& layers, const Summary& summary) {
   const auto covered =
@@ -17,6 +13,53 @@ ptrdiff_t count_replaced_layers(const LayerSet& layers, const Summary& summary) 
   }
   return 1 + std::ranges::distance(
                  LayerSelection(covered.first(covered.size() - newest->layer_count), kMaxLsn));
+}
+
+// Makes the sizes of layers from before and after a split comparable.
+double get_hash_density(const Layer& layer, uint64_t byte_count) {
+  return static_cast<double>(byte_count) / (layer.info.range.last - layer.info.range.first + 1.0);
+}
+
+// Returns the end of the narrowest summary around summary, or 0 if that is live.
+size_t find_parent_end(std::span<const Summary> summaries, const Summary& summary) {
+  // They are in ascending order of end_index.
+  const auto parent = std::ranges::find_if(summaries, [&](const Summary& other) {
+    return other.layer != summary.layer && other.begin_index <= summary.begin_index &&
+           other.end_index >= summary.end_index;
+  });
+  return parent != summaries.end() ? parent->end_index : 0;
+}
+
+// Removes the superseded summary that saves reads at old LSNs the fewest layers for each of its
+// bytes, if it saves none or all of them together are larger than the history that they summarize.
+bool remove_least_useful_summary(LayerSet& layers) {
+  std::vector<double> history_offsets{0};  // The bytes before each layer.
+  for (const StoredLayerEntry& entry : layers.layers) {
+    history_offsets.push_back(history_offsets.back() +
+                              get_hash_density(*entry.layer, entry.layer->info.history_bytes));
+  }
+  std::vector<Summary> summaries = list_summaries(layers);
+  double superseded_bytes = 0;
+  double min_benefit = std::numeric_limits<double>::infinity();
+  auto least_useful = summaries.end();
+  for (auto summary = summaries.begin(); summary != summaries.end(); ++summary) {
+    const size_t parent_end = find_parent_end(summaries, *summary);
+    if (parent_end == 0) continue;
+    const double byte_count = get_hash_density(
+        *summary->layer, summary->layer->info.live_bytes + summary->layer->info.history_bytes + 1);
+    superseded_bytes += byte_count;
+    // Only the reads between the two ends select it.
+    const double benefit = static_cast<double>(count_replaced_layers(layers, *summary) - 1) *
+                           (history_offsets[parent_end] - history_offsets[summary->end_index]) /
+                           byte_count;
+    if (benefit >= min_benefit) continue;
+    min_benefit = benefit;
+    least_useful = summary;
+  }
+  if (min_benefit > 0 && superseded_bytes <= history_offsets.back()) return false;
+  summaries.erase(least_useful);
+  set_summaries(layers, std::move(summaries));
+  return true;
 }
 
 }  // namespace
@@ -51,16 +94,11 @@ LayerSetPtr copy_without_summaries(const LayerSet& layers) {
 }
 
 void add_summary(LayerSet& layers, const Summary& summary) {
-  const auto covered =
-      std::span(layers.layers).first(summary.end_index).subspan(summary.begin_index);
-  const LayerSelection sources(covered, kMaxLsn);
   std::vector<Summary> summaries = list_summaries(layers);
-  std::erase_if(summaries, [&](const Summary& other) {
-    return std::ranges::count(sources, other.layer, &StoredLayerEntry::layer) > 0 &&
-           count_replaced_layers(layers, other) < kMinReplacedLayerCount;
-  });
   summaries.push_back(summary);
   set_summaries(layers, std::move(summaries));
+  while (remove_least_useful_summary(layers)) {
+  }
 }
 
 void replace_layers(LayerSet& layers, size_t begin_index, size_t end_index, StoredLayerEntry output,

@@ -16,7 +16,8 @@ struct Summary {
 void set_summaries(LayerSet& layers, std::vector<Summary> summaries);
 [[nodiscard]] LayerSetPtr copy_without_summaries(const LayerSet& layers);
 
-// Adds summary, and removes those of its sources that save a read at an old LSN too few layers.
+// Adds summary. Then removes superseded summaries, which only reads at old LSNs use, until they are
+// no larger than the history in the layers.
 void add_summary(LayerSet& layers, const Summary& summary);
 
 // Replaces the layers from begin_index up to, but excluding, end_index by output, which may be
