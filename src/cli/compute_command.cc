@@ -96,17 +96,33 @@ class CommandHost final : public compute::ComputeHost {
     co_return changes;
   }
 
-  void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {
-    context_.options.print_result(
-        {{"lsn", to_string(start_lsn)},
-         {"mount_point", options_.mount_point},
-         {"http_port", http_port ? Json(*http_port) : Json()}},
-        fmt::format("PostgreSQL is running on {}, from {}", options_.mount_point, start_lsn));
+  void report_ready(Lsn start_lsn, std::string connection_string,
+                    const compute::ComputeOptions& options) override {
+    print_result({{"lsn", to_string(start_lsn)}, {"connection_string", connection_string}},
+                 fmt::format("PostgreSQL is running on {}, from {}\nConnect with: {}",
+                             options_.mount_point, start_lsn, connection_string),
+                 options);
+  }
+
+  void report_standby(const compute::ComputeOptions& options) override {
+    print_result({{"lsn", nullptr}, {"connection_string", nullptr}},
+                 "The standby is waiting for its takeover", options);
   }
 
   [[nodiscard]] bool should_stop() const override { return is_stop_requested(); }
 
  private:
+  void print_result(Json result, const std::string& text,
+                    const compute::ComputeOptions& options) const {
+    result["mount_point"] = options_.mount_point;
+    result["http_port"] = options.http_port ? Json(*options.http_port) : Json();
+    result["listen_port"] = options.listen_port ? Json(*options.listen_port) : Json();
+    context_.options.print_result(
+        result, options.listen_port
+                    ? fmt::format("{}\nListening on port {}", text, *options.listen_port)
+                    : text);
+  }
+
   Task<Result<compute::StartupState>> write_state(std::shared_ptr<SnapshotReader> reader,
                                                   Lsn read_lsn,
                                                   const postgres::DataDirectoryWriter& writer,
@@ -158,9 +174,9 @@ class ComputeCommand : public DatabaseCommand {
     arguments.add_option("--owner", "USER", owner_name_,
                          "The owner of the files, who runs PostgreSQL; needs root, for whom the "
                          "default is postgres");
-    arguments.add_option(
-        "--bin-directory", "DIR", options_.bin_directory,
-        "Has postgres of the database's major version; the default is `pg_config --bindir`");
+    arguments.add_option("--bin-directory", "DIR", options_.bin_directory,
+                         "Has postgres of the database's major version; by default `pg_config "
+                         "--bindir`, or the directory of the distribution's package");
     arguments.add_option("--local-data-mib", "N", options_.local_data_mib,
                          "Quota of unlogged and temporary data, in addition to the cache");
     arguments.require_range(1, kMaxSizeMib);
@@ -168,6 +184,23 @@ class ComputeCommand : public DatabaseCommand {
                            "How long a read waits for the cluster, and how long PostgreSQL runs "
                            "without an answer from the log");
     arguments.require_range(1, 30);
+    arguments.add_flag("--standby", options_.is_standby,
+                       "Fence no running writer: wait until it has stopped or its lease has "
+                       "expired, take over, and wait again after any failure");
+    arguments.add_option("--writer-lease", "SECONDS", writer_lease_seconds_,
+                         "How long PostgreSQL answers without an answer from the log; the default "
+                         "is 2 if the database has a standby, and otherwise --store-timeout");
+    arguments.require_range(1, 30);
+    arguments.add_option("--idle-timeout", "SECONDS", idle_timeout_seconds_,
+                         "Stop PostgreSQL after this time without a connection; exit unless "
+                         "--listen is given");
+    arguments.require_range(1, 1e6);
+    arguments.add_option("--listen", "HOST:PORT", options_.listen_address,
+                         "Relay the connections of this address to PostgreSQL, hold them while it "
+                         "does not run, and start it for them");
+    arguments.add_option("--listen-descriptor", "N", options_.listen_descriptor,
+                         "The same for an inherited socket, which is 3 with a systemd socket unit");
+    arguments.require_minimum(3);
     arguments.add_flag("--read-only", options_.is_read_only,
                        "Run a hot standby that follows the log, and fence no writer");
     arguments.add_option("--source-directory", "DIR", options_.source_directory,
@@ -191,6 +224,28 @@ class ComputeCommand : public DatabaseCommand {
       return make_error(ErrorCode::kInvalidArgument,
                         "--source-directory excludes --read-only and --replace-writer");
     }
+    if (options_.is_standby &&
+        (options_.is_read_only || options_.replaces_other_writer || options_.source_directory)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--standby excludes --read-only, --replace-writer and --source-directory");
+    }
+    if (options_.is_standby && (idle_timeout_seconds_ || options_.has_listener())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--standby excludes --idle-timeout, --listen and --listen-descriptor");
+    }
+    if (options_.listen_descriptor && (options_.listen_address || options_.replaces_other_writer)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--listen-descriptor excludes --listen and --replace-writer");
+    }
+    if (idle_timeout_seconds_) options_.idle_timeout = std::chrono::seconds(*idle_timeout_seconds_);
+    if (writer_lease_seconds_) {
+      options_.writer_lease = std::chrono::seconds(*writer_lease_seconds_);
+      if (options_.is_read_only || options_.writer_lease > options_.store_timeout) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "--writer-lease excludes --read-only, and must not exceed --store-timeout");
+      }
+    }
     if (!owner_name_ && ::geteuid() == 0) owner_name_ = "postgres";
     ASSIGN_OR_RETURN(options_.owner, fuse::FileOwner::find(owner_name_));
     if (options_.owner.user_id != 0) return ClientCommand::check_usage(options);
@@ -210,6 +265,8 @@ class ComputeCommand : public DatabaseCommand {
  private:
   compute::ComputeOptions options_;
   std::optional<std::string> owner_name_;
+  std::optional<uint32_t> writer_lease_seconds_;
+  std::optional<uint32_t> idle_timeout_seconds_;
 };
 
 const CommandRegistration<ComputeCommand> kRegistration(

@@ -19,19 +19,34 @@ struct Metrics {
   }
 
   Gauge& is_ready = get_gauge("compute_ready", "1 while PostgreSQL accepts connections");
+  Gauge& has_prefetched_sizes =
+      get_gauge("compute_sizes_prefetched", "1 once the size of every relation has been requested");
   Counter& replacements = get_counter("compute_replacements_total",
                                       "Replacements of PostgreSQL and its mount after a failure");
+  Gauge& is_idle = get_gauge("compute_idle", "1 while no server runs until the next connection");
+  Gauge& is_standby = get_gauge("compute_standby", "1 while the log answers a waiting standby");
+  Counter& takeovers = get_counter("compute_takeovers_total", "Takeovers of this standby");
+  Gauge& warm_pages = get_gauge("compute_warm_pages", "Pages in the cache of this standby");
+  Counter& used_warm_pages = get_counter(
+      "compute_used_warm_pages_total", "Pages that a standby's cache has served after a takeover");
+  Counter& lease_expirations = get_counter("compute_lease_expirations_total",
+                                           "Suspensions of PostgreSQL for lack of a writer lease");
   Gauge& confirmation_age =
       get_gauge("compute_confirmation_age_seconds",
                 "Time since the log last confirmed this compute as its writer");
   Counter& appended_bytes =
       get_counter("compute_appended_bytes_total", "WAL that the log has acknowledged");
+  Counter& early_appends = get_counter("compute_early_appends_total",
+                                       "Appends from the WAL buffers during an earlier flush");
   Counter& read_requests =
       get_counter("compute_read_requests_total", "Reads of any file that the kernel has requested");
   Counter& read_pages =
       get_counter("compute_read_pages_total", "Relation pages that the kernel has requested");
   Counter& fetched_pages = get_counter("compute_fetched_pages_total",
                                        "Pages read from the store for cache misses and read-ahead");
+  Counter& offloaded_pages =
+      get_counter("compute_offloaded_pages_total",
+                  "Pages requested by another event loop than that of commits");
   Counter& compared_pages =
       get_counter("compute_compared_pages_total", "Written pages compared with the store");
   Counter& verified_pages = get_counter("compute_verified_pages_total",

@@ -1,5 +1,8 @@
 #include "compute/startup/saved_files.h"
 
+#include <absl/strings/str_split.h>
+
+#include "base/compression.h"
 #include "base/log.h"
 #include "base/parse_number.h"
 #include "base/test_hook.h"
@@ -127,10 +130,13 @@ Task<Result<FileList>> read_slot_states(FileTree& tree) {
   co_return files;
 }
 
-std::optional<Lsn> find_source_checkpoint(const FileList& files) {
+std::optional<Lsn> find_source_checkpoint(const FileList& files, uint64_t active_writer_epoch) {
   const auto file = std::ranges::find(files, kSourceCheckpointPath, &ComputeFiles::File::path);
   if (file == files.end()) return std::nullopt;
-  return Lsn{parse_number<uint64_t>(file->content).value_or(0)};
+  const std::pair<std::string, std::string> fields = absl::StrSplit(file->content, ' ');
+  if (active_writer_epoch > parse_number<uint64_t>(fields.second).value_or(UINT64_MAX))
+    return std::nullopt;
+  return Lsn{parse_number<uint64_t>(fields.first).value_or(0)};
 }
 
 CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path, bool is_replica) {
@@ -228,14 +234,31 @@ Task<Status> SavedFiles::save_server_record(std::optional<ServerRecord> record) 
                       record ? std::optional(record->format_text()) : std::nullopt);
 }
 
+Task<Status> SavedFiles::save_statistics(FileTree* tree) {
+  FileList files;
+  if (tree != nullptr)
+    CO_RETURN_IF_ERROR(co_await append_file(*tree, std::string(kStatisticsPath), files));
+  if (files.empty()) co_return co_await replace_file(kSavedStatisticsPath, std::nullopt);
+  Bytes frame;
+  append_frame(frame, to_bytes(files.front().content), Compression::kZstd);
+  if (const size_t size = encode_tagged(saved_).size() + frame.size();
+      size > kMaxComputeFileBytes - kReservedBytes) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "with compressed_size={}, the saved files exceed the limit of {} bytes",
+                         frame.size(), kMaxComputeFileBytes);
+  }
+  co_return co_await replace_file(kSavedStatisticsPath, std::string(to_text(frame)));
+}
+
 Task<Status> SavedFiles::remove_source_marks() {
   CO_RETURN_IF_ERROR(co_await replace_file(kFollowerMarkPath, std::nullopt));
   co_return co_await replace_file(kSourceMarkPath, std::nullopt);
 }
 
 Task<Status> SavedFiles::save_source_checkpoint(std::optional<Lsn> lsn) {
-  return replace_file(kSourceCheckpointPath,
-                      lsn ? std::optional(std::to_string(lsn->value)) : std::nullopt);
+  return replace_file(
+      kSourceCheckpointPath,
+      lsn ? std::optional(fmt::format("{} {}", lsn->value, writer_epoch_)) : std::nullopt);
 }
 
 Task<Status> SavedFiles::adopt_stock_clients(bool starts_timeline) {

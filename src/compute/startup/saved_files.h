@@ -6,18 +6,24 @@
 #include "compute/files/file_tree.h"
 #include "compute/files/local_file.h"
 #include "compute/incomplete_record.h"
-#include "compute/server_record.h"
 #include "compute/startup/slot_owner.h"
+#include "protocol/server_record.h"
 
 namespace pagestore::compute {
 
 // Exists while no stock server can replay the log, and has the last writer that has watched that.
 constexpr std::string_view kNoStockClientsPath = "pagestore_no_stock_clients";
+// The file that PostgreSQL writes at its shutdown, and reads and removes at its start.
+constexpr std::string_view kStatisticsPath = "pg_stat/pgstat.stat";
+// Its compressed copy, from a clean stop until the next server is ready.
+constexpr std::string_view kSavedStatisticsPath = "pagestore_statistics";
 // Exists from the check of a move-in until its first server is ready.
 constexpr std::string_view kSourceCheckpointPath = "pagestore_source_checkpoint";
 
-// Returns the LSN of the source's shutdown checkpoint, from kSourceCheckpointPath.
-[[nodiscard]] std::optional<Lsn> find_source_checkpoint(const FileList& files);
+// Returns the LSN of the source's shutdown checkpoint, from kSourceCheckpointPath. Ignores that
+// file if active_writer_epoch is later than its writer, as after a compute of release 0.4.0.
+[[nodiscard]] std::optional<Lsn> find_source_checkpoint(const FileList& files,
+                                                        uint64_t active_writer_epoch);
 
 // Returns an empty function unless path is that of a file that a primary saves.
 [[nodiscard]] CheckedFile::WriteCheck make_write_check(FileTree& tree, std::string_view path,
@@ -64,6 +70,8 @@ class SavedFiles {
   Task<Status> save_incomplete_record(IncompleteRecord record);
   // nullopt removes the record.
   Task<Status> save_server_record(std::optional<ServerRecord> record);
+  // Saves the file kStatisticsPath of a server that has shut down. A null tree removes the copy.
+  Task<Status> save_statistics(FileTree* tree);
   Task<Status> remove_source_marks();
   // nullopt removes it. See find_source_checkpoint.
   Task<Status> save_source_checkpoint(std::optional<Lsn> lsn);

@@ -94,6 +94,7 @@ Task<> Leader::become_leader([[maybe_unused]] std::shared_ptr<Leader> self) {
     stop();
     co_return;
   }
+  writer_contacts_.record_election(environment_.runtime.get_time());
   if (archive_tail && replica_->get_last_index() == 0) start_archived_log(*archive_tail, *voters);
   const bool omits_own_entry = is_defect_enabled(environment_.defects.commits_without_own_epoch) &&
                                replica_->get_last_state().map;
@@ -153,10 +154,7 @@ void Leader::schedule_streams() {
 void Leader::send_entries() {
   const std::vector<Buffer> payloads = std::exchange(unsent_payloads_, {});
   if (payloads.empty() || is_stopped_) return;
-  for (const auto& stream : streams_) {
-    stream->schedule();
-    stream->get_link().send_now();
-  }
+  for (const auto& stream : streams_) stream->send_now();
   environment_.journal.flush();
   for (const Buffer& payload : payloads) replica_->announce_entry(payload);
 }
