@@ -23,5 +23,8 @@ A lookup searches the 8 whole entries and then decodes 8 others on average. Root
 2 TB are 268 million pages, so the base's index takes 5.1 GB (4.7 GiB), which misses the aim of 4 GiB. The filter is 3 of the 19 bytes, and says nothing in a
 layer that has every page. The LSN is 4.5, and could go if the format marked the blocks that start a new key.
 
+So a leaf of consecutive pages that all have a base now drops its filter in memory, and has a whole entry every 32. With one leaf in 16 at the boundary of a stripe, the base of 2 TiB takes less than 4 GiB
+(`IndexBlockTest`). That test scatters the LSNs over 1 GB of log; over 1 TB they take one more byte for each page, or 0.25 GiB. The index of the later live layers is not included.
+
 With `counts_zipf` and summary layers, index reads are 0.01 to 0.4 for each read of a client ([summary-layers.md](summary-layers.md)). The higher figures are from periods with a
 merge into the base, during which the cache has the leaves of both bases. The CPU cost of the decoding was not measured by itself.

@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kSearchFanout = 12;
 constexpr uint32_t kLeafGroupSize = 16;
+// Of a leaf with consecutive whole pages. Those are most of the index, and a miss searches only
+// one.
+constexpr uint32_t kDenseLeafGroupSize = 32;
 
 // The low bits of a packed entry's first varint. The others have the increment of LayerKey::page.
 constexpr uint64_t kEntryIsContinuation = 1;
@@ -86,6 +89,15 @@ void append_packed_entry(Bytes& output, const IndexEntry& previous, const IndexE
   append_fixed(output, entry.block.crc);
 }
 
+bool has_consecutive_pages(std::span<const IndexEntry> entries) {
+  const auto skips_page = [](const IndexEntry& left, const IndexEntry& right) {
+    return left.first_key.prefix != right.first_key.prefix ||
+           left.first_key.directory != right.first_key.directory ||
+           right.first_key.page - left.first_key.page > 1;
+  };
+  return std::ranges::adjacent_find(entries, skips_page) == entries.end();
+}
+
 // Replaces entry by the one that follows it.
 void read_packed_entry(ByteReader& reader, IndexEntry& entry) {
   const uint64_t header = reader.read_varint();
@@ -130,6 +142,15 @@ Result<IndexBlock> IndexBlock::decode(ByteSpan bytes) {
   }
   const bool is_root = block.filter_.size() == 1 && block.filter_[0].words == FilterLine().words;
   block.group_size_ = is_root ? 1 : kLeafGroupSize;
+  const auto lacks_base = [&](const IndexEntry& entry) {
+    return !block.may_have_base(compute_key_hash(entry.first_key.get_page_key()));
+  };
+  // The filter of such a leaf would pass every key that can reach it, except after its last one.
+  if (entries.size() > kDenseLeafGroupSize && has_consecutive_pages(entries) &&
+      std::ranges::none_of(entries, lacks_base)) {
+    block.filter_ = std::vector<FilterLine>();
+    block.group_size_ = kDenseLeafGroupSize;
+  }
   block.pack_entries(entries);
   return block;
 }
@@ -189,7 +210,7 @@ bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes) {
 }
 
 void IndexBlock::prefetch_lookup(uint64_t key_hash) const {
-  __builtin_prefetch(&filter_[get_filter_line_index(key_hash, filter_.size())]);
+  __builtin_prefetch(filter_.data() + get_filter_line_index(key_hash, filter_.size()));
   __builtin_prefetch(group_offsets_.data());
   const size_t step = group_starts_.size() / kSearchFanout + 1;
   for (size_t index = step; index < group_starts_.size(); index += step) {
@@ -229,6 +250,7 @@ IndexBlock::Match IndexBlock::find_entry(const LayerKey& key, Lsn lsn) const {
 }
 
 bool IndexBlock::test_filter(uint64_t key_hash, bool is_base_item) const {
+  if (filter_.empty()) return true;
   const FilterLine& line = filter_[get_filter_line_index(key_hash, filter_.size())];
   return test_filter_line(line.words, key_hash, is_base_item);
 }

@@ -112,9 +112,12 @@ std::vector<IndexEntry> make_leaf_entries(size_t entry_count, bool has_irregular
   return entries;
 }
 
-IndexBlock make_leaf(std::span<const IndexEntry> entries) {
+IndexBlock make_leaf(std::span<const IndexEntry> entries, bool has_bases = true) {
   Bytes bytes;
-  IndexBlock::append_encoding(bytes, entries, std::vector<FilterItem>(entries.size(), {1, true}));
+  std::vector<FilterItem> items;
+  for (const IndexEntry& entry : entries)
+    items.push_back({compute_key_hash(entry.first_key.get_page_key()), has_bases});
+  IndexBlock::append_encoding(bytes, entries, items);
   return IndexBlock::decode(bytes).value();
 }
 
@@ -136,9 +139,31 @@ TEST(IndexBlockTest, PackedLeafReturnsEachEntry) {
   }
 }
 
-TEST(IndexBlockTest, LeafTakesAtMost20BytesOfMemoryForEachPage) {
+TEST(IndexBlockTest, PagesOfTwoTebibytesHaveAnIndexBelowFourGibibytes) {
   constexpr size_t kPageCount = 128;
-  EXPECT_LE(make_leaf(make_leaf_entries(kPageCount, false)).get_memory_bytes(), 20 * kPageCount);
+  const std::vector<IndexEntry> entries = make_leaf_entries(kPageCount, false);
+  const size_t dense_bytes = make_leaf(entries).get_memory_bytes();
+  std::vector<IndexEntry> two_stripes = entries;
+  two_stripes.back().first_key.prefix += 1 << 8;
+  const size_t filtered_bytes = make_leaf(two_stripes).get_memory_bytes();
+  EXPECT_LE(filtered_bytes, 20 * kPageCount);
+  // A stripe of 2,048 pages has 16 leaves.
+  constexpr size_t kStripeCount = 2048 * kGiB / kPageSize / 2048;
+  EXPECT_LE(kStripeCount * (15 * dense_bytes + filtered_bytes), 4 * kGiB);
+}
+
+TEST(IndexBlockTest, OnlyALeafOfConsecutiveBasesDropsItsFilter) {
+  std::vector<IndexEntry> entries = make_leaf_entries(128, false);
+  const IndexBlock dense = make_leaf(entries);
+  EXPECT_TRUE(dense.copy_filter_words().empty());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const IndexEntry& entry = entries[index];
+    EXPECT_TRUE(dense.may_have_key(compute_key_hash(entry.first_key.get_page_key())));
+    EXPECT_EQ(dense.find_entry(entry.first_key, entry.first_lsn).entry.block.crc, entry.block.crc);
+  }
+  EXPECT_FALSE(make_leaf(entries, /*has_bases=*/false).copy_filter_words().empty());
+  ++entries.back().first_key.page;
+  EXPECT_FALSE(make_leaf(entries).copy_filter_words().empty());
 }
 
 }  // namespace
