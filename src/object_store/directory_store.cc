@@ -169,17 +169,23 @@ class DirectoryStore final : public ObjectStore {
         close_timer_(runtime) {}
 
   Task<Status> put(std::string name, Buffer content) override {
-    return upload(std::move(name), {.content = std::move(content)});
+    return put_unconfirmed(std::move(name), {.content = std::move(content)});
   }
 
   Task<Status> put_file(std::string name, std::string path) override {
-    CO_ASSIGN_OR_RETURN(std::shared_ptr<File> file, co_await disk_.open(path, {}));
-    co_return co_await upload(std::move(name), {.file = std::move(file)});
+    return put_unconfirmed(std::move(name), {.path = std::move(path)});
   }
 
   Task<Status> link_file(std::string name, std::string path) override {
-    CO_ASSIGN_OR_RETURN(std::shared_ptr<File> file, co_await disk_.open(path, {}));
-    co_return co_await upload(std::move(name), {.file = std::move(file), .link_target = path});
+    return put_unconfirmed(std::move(name), {.path = std::move(path), .may_link = true});
+  }
+
+  Task<Status> put_unconfirmed(std::string name, UploadSource source) override {
+    std::shared_ptr<File> file;
+    if (!source.path.empty()) {
+      CO_ASSIGN_OR_RETURN(file, co_await disk_.open(source.path, {}));
+    }
+    co_return co_await upload(std::move(name), {std::move(source), std::move(file)});
   }
 
   Task<Result<Buffer>> get(std::string name, IoClass /*io_class*/,
@@ -256,11 +262,8 @@ class DirectoryStore final : public ObjectStore {
   }
 
  private:
-  // file if it is not null, otherwise content.
-  struct UploadSource {
-    Buffer content;
-    std::shared_ptr<File> file;
-    std::string link_target;  // The path of file, or empty to copy it.
+  struct OpenSource : UploadSource {
+    std::shared_ptr<File> file;  // That of path, or null.
   };
 
   [[nodiscard]] std::string get_path(const std::string& name) const { return root_ + "/" + name; }
@@ -320,7 +323,7 @@ class DirectoryStore final : public ObjectStore {
   Task<Status> check_writable() {
     const std::string path = make_temporary_path(root_);
     const Status status =
-        co_await create_file(path, {.content = Buffer::copy_from(to_bytes(path))});
+        co_await create_file(path, {{.content = Buffer::copy_from(to_bytes(path))}});
     (void)co_await remove_file(path);
     co_return convert_to_store_error(status);
   }
@@ -333,7 +336,7 @@ class DirectoryStore final : public ObjectStore {
     open_files_[name] = std::move(file);
   }
 
-  Task<Status> upload(std::string name, UploadSource source) {
+  Task<Status> upload(std::string name, OpenSource source) {
     CO_RETURN_IF_ERROR(validate_object_name(name));
     const std::string directory = fs::path(get_path(name)).parent_path();
     const std::string temporary_path = make_temporary_path(directory);
@@ -351,7 +354,8 @@ class DirectoryStore final : public ObjectStore {
     open_files_.erase(name);
     if (!status) known_directories_.erase(directory);
     // A rename keeps both names if they are links to one file, as in a repeated upload.
-    if (!status || !source.link_target.empty()) std::ignore = co_await remove_file(temporary_path);
+    if (!status || source.may_link) std::ignore = co_await remove_file(temporary_path);
+    if (!status && status.error().code == ErrorCode::kCorruption) co_return status;
     co_return convert_to_store_error(std::move(status));
   }
 
@@ -366,36 +370,39 @@ class DirectoryStore final : public ObjectStore {
   }
 
   // Copies source if the file system refuses a hard link.
-  Task<Status> create_file(std::string path, UploadSource source) {
-    if (!source.link_target.empty()) {
-      const auto create_link = [old_path = source.link_target, path]() -> Result<bool> {
+  Task<Status> create_file(std::string path, OpenSource source) {
+    if (source.may_link) {
+      const auto create_link = [old_path = source.path, path]() -> Result<bool> {
         return ::link(old_path.c_str(), path.c_str()) == 0;
       };
       CO_ASSIGN_OR_RETURN(const bool is_linked, co_await jobs_.run_job(create_link));
       if (is_linked) co_return co_await source.file->sync();
     }
-    co_return co_await write_file(std::move(path), std::move(source.content), source.file);
+    co_return co_await write_file(std::move(path), std::move(source));
   }
 
-  Task<Status> write_file(std::string path, Buffer content, std::shared_ptr<File> source) {
+  Task<Status> write_file(std::string path, OpenSource source) {
     const OpenOptions options{.creates_file = true, .is_direct = true, .paces_writes = true};
     CO_ASSIGN_OR_RETURN(const FileHandlePtr file,
                         co_await jobs_.run_job(std::bind_front(open_handle, path, options)));
-    uint64_t byte_count = content.size();
-    if (source != nullptr) {
-      CO_ASSIGN_OR_RETURN(byte_count, co_await source->get_size());
+    uint64_t byte_count = source.content.size();
+    uint32_t crc = 0;
+    if (source.file) {
+      CO_ASSIGN_OR_RETURN(byte_count, co_await source.file->get_size());
     }
     for (uint64_t offset = 0; offset < byte_count; offset += kCopyChunkBytes) {
       const size_t chunk_bytes = std::min(kCopyChunkBytes, byte_count - offset);
       Buffer chunk;
-      if (source != nullptr) {
-        CO_ASSIGN_OR_RETURN(chunk, co_await source->read(offset, chunk_bytes));
+      if (source.file) {
+        CO_ASSIGN_OR_RETURN(chunk, co_await source.file->read(offset, chunk_bytes));
+        crc = compute_crc32c(chunk, crc);
       } else {
-        chunk = content.get_slice(offset, chunk_bytes);
+        chunk = source.content.get_slice(offset, chunk_bytes);
       }
       CO_RETURN_IF_ERROR(co_await jobs_.run_job(
           std::bind_front(&FileHandle::write_paced, file, offset, pad_chunk(chunk))));
     }
+    CO_RETURN_IF_ERROR(check_source_crc(source, crc));
     CO_RETURN_IF_ERROR(
         co_await jobs_.run_job(std::bind_front(&FileHandle::resize, file, byte_count)));
     co_return co_await jobs_.run_job(std::bind_front(&FileHandle::sync, file));

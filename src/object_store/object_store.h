@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct UploadSource {
   Buffer content;
   std::string path;
   bool may_link = false;  // As link_file does.
+  // If set, an upload that reads the file fails if it has another CRC. A link reads nothing.
+  std::optional<uint32_t> file_crc;
 };
 
 // Durable, immutable objects, for one worker. Names consist of [a-z0-9._-] and '/'. Every call
@@ -91,6 +94,9 @@ class ObjectStore {
 // with '.'. A prefix is empty or a valid name followed by '/'.
 Status validate_object_name(std::string_view name);
 Status validate_object_prefix(std::string_view prefix);
+
+// Returns kCorruption unless crc, that of the bytes read from source.path, is the expected one.
+Status check_source_crc(const UploadSource& source, uint32_t crc);
 
 [[nodiscard]] std::vector<std::string> get_object_names(const std::vector<ObjectInfo>& objects);
 

@@ -3,6 +3,13 @@
 
 namespace pagestore {
 
+Status check_source_crc(const UploadSource& source, uint32_t crc) {
+  if (source.file_crc.value_or(crc) == crc) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "the source of an upload fails its CRC: path={} crc={:08x} expected_crc={:08x}",
+                    source.path, crc, *source.file_crc);
+}
+
 Task<Status> ObjectStore::put_unconfirmed(std::string name, UploadSource source) {
   if (source.path.empty()) return put(std::move(name), std::move(source.content));
   return source.may_link ? link_file(std::move(name), std::move(source.path))

@@ -156,6 +156,21 @@ TEST_P(ObjectStoreTest, GetReturnsWhatPutAndPutFileStored) {
             ErrorCode::kNotFound);
 }
 
+TEST_P(ObjectStoreTest, UploadChecksTheCrcOfItsFile) {
+  // S3 takes the second in parts.
+  for (const size_t byte_count : {2 * kMiB + 1, 64 * kMiB + 3}) {
+    const Buffer content = make_content(byte_count);
+    const std::string name = fmt::format("a/{}.layer", byte_count);
+    const uint32_t crc = compute_crc32c(content);
+    UploadSource source{.path = write_local_file(content), .file_crc = crc ^ 1};
+    EXPECT_EQ(run(store_->put_unconfirmed(name, source)).error().code, ErrorCode::kCorruption);
+    EXPECT_EQ(run(store_->get(name)).error().code, ErrorCode::kNotFound);
+    source.file_crc = crc;
+    ASSERT_TRUE(run(store_->put_unconfirmed(name, source)));
+    EXPECT_TRUE(run(store_->get(name)).value() == content);
+  }
+}
+
 TEST_P(ObjectStoreTest, RangeIsCutShortAtTheEnd) {
   const Buffer content = make_content(1000);
   ASSERT_TRUE(run(store_->put("object", content)));

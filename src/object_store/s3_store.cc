@@ -53,7 +53,7 @@ class S3Store final : public ObjectStore {
 
   Task<Status> put_unconfirmed(std::string name, UploadSource source) override {
     CO_RETURN_IF_ERROR(validate_object_name(name));
-    if (!source.path.empty()) co_return co_await uploader_.upload_file(name, source.path);
+    if (!source.path.empty()) co_return co_await uploader_.upload_file(name, source);
     if (!source.content.empty() || identity_name_.empty()) {
       co_return co_await uploader_.upload_buffer(name, std::move(source.content));
     }

@@ -24,12 +24,15 @@ std::string encode_crc(uint32_t crc) {
   return absl::Base64Escape({reinterpret_cast<const char*>(&big_endian_crc), sizeof(crc)});
 }
 
-Task<Result<uint32_t>> compute_range_crc(File& file, uint64_t offset, uint64_t end) {
+// Also extends running_crc, unless that is null.
+Task<Result<uint32_t>> compute_range_crc(File& file, uint64_t offset, uint64_t end,
+                                         uint32_t* running_crc = nullptr) {
   uint32_t crc = 0;
   for (; offset < end; offset += kChecksumStepBytes) {
     CO_ASSIGN_OR_RETURN(const Buffer chunk,
                         co_await file.read(offset, std::min(kChecksumStepBytes, end - offset)));
     crc = compute_crc32c(chunk, crc);
+    if (running_crc != nullptr) *running_crc = compute_crc32c(chunk, *running_crc);
   }
   co_return crc;
 }
@@ -58,31 +61,30 @@ Task<Status> S3Uploader::upload_buffer(std::string name, Buffer content) {
   co_return {};
 }
 
-Task<Result<S3Uploader::Part>> S3Uploader::send_file_range(HttpRequest request, File& file) {
+Task<Result<S3Uploader::Part>> S3Uploader::send_file_range(HttpRequest request, uint32_t crc) {
   const uint64_t byte_count = request.body_byte_count;
-  CO_ASSIGN_OR_RETURN(
-      const uint32_t crc,
-      co_await compute_range_crc(file, request.body_offset, request.body_offset + byte_count));
   request.timeout = kLargeRequestTimeout;
   CO_ASSIGN_OR_RETURN(const HttpResponse response,
                       co_await send_body(std::move(request), crc, byte_count));
   co_return Part{crc, get_header(response, "etag")};
 }
 
-Task<Status> S3Uploader::upload_file(std::string name, std::string path) {
+Task<Status> S3Uploader::upload_file(std::string name, UploadSource source) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                      co_await runtime_.get_disk().open(path, {}));
+                      co_await runtime_.get_disk().open(source.path, {}));
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file->get_size());
   std::string url = address_.make_object_url(name);
   if (byte_count > kMaxSingleUploadBytes) {
-    co_return co_await upload_parts(std::move(url), std::move(path), *file, byte_count);
+    co_return co_await upload_parts(std::move(url), std::move(source), *file, byte_count);
   }
+  CO_ASSIGN_OR_RETURN(const uint32_t crc, co_await compute_range_crc(*file, 0, byte_count));
+  CO_RETURN_IF_ERROR(check_source_crc(source, crc));
   CO_RETURN_IF_ERROR(co_await send_file_range(
-      {.url = std::move(url), .body_path = std::move(path), .body_byte_count = byte_count}, *file));
+      {.url = std::move(url), .body_path = source.path, .body_byte_count = byte_count}, crc));
   co_return {};
 }
 
-Task<Status> S3Uploader::upload_parts(std::string url, std::string path, File& file,
+Task<Status> S3Uploader::upload_parts(std::string url, UploadSource source, File& file,
                                       uint64_t byte_count) {
   const HttpRequest creation{
       .method = "POST",
@@ -103,15 +105,25 @@ Task<Status> S3Uploader::upload_parts(std::string url, std::string path, File& f
   };
   const std::string id_parameter = "uploadId=" + percent_encode(upload_id);
   std::vector<Part> parts((byte_count + kPartBytes - 1) / kPartBytes);
+  uint32_t file_crc = 0;
+  Semaphore crc_mutex(runtime_, 1);  // The parts take it in order.
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
+  const auto upload_part = [&](size_t index) -> Task<Status> {
+    const uint64_t offset = index * kPartBytes;
+    const uint64_t end = std::min(offset + kPartBytes, byte_count);
+    std::optional<Semaphore::Permit> lock(co_await crc_mutex.acquire());
+    CO_ASSIGN_OR_RETURN(const uint32_t crc,
+                        co_await compute_range_crc(file, offset, end, &file_crc));
+    lock.reset();
+    HttpRequest request{.url = fmt::format("{}?partNumber={}&{}", url, index + 1, id_parameter),
+                        .body_path = source.path,
+                        .body_offset = offset,
+                        .body_byte_count = end - offset};
+    co_return co_await store_result(send_file_range(std::move(request), crc), parts[index]);
+  };
   CO_RETURN_IF_ERROR(
-      co_await run_concurrently(runtime_, parts.size(), kMaxConcurrentPartCount, [&](size_t index) {
-        const uint64_t offset = index * kPartBytes;
-        HttpRequest request{.url = fmt::format("{}?partNumber={}&{}", url, index + 1, id_parameter),
-                            .body_path = path,
-                            .body_offset = offset,
-                            .body_byte_count = std::min(kPartBytes, byte_count - offset)};
-        return store_result(send_file_range(std::move(request), file), parts[index]);
-      }));
+      co_await run_concurrently(runtime_, parts.size(), kMaxConcurrentPartCount, upload_part));
+  CO_RETURN_IF_ERROR(check_source_crc(source, file_crc));
   pugi::xml_document completion;
   pugi::xml_node root = completion.append_child("CompleteMultipartUpload");
   for (size_t number = 0; const Part& part : parts) {

@@ -1,6 +1,7 @@
 // The requests that carry the content of an upload.
 #pragma once
 
+#include "object_store/object_store.h"
 #include "object_store/s3_client.h"
 
 namespace pagestore {
@@ -13,7 +14,7 @@ class S3Uploader {
 
   Task<Status> upload_buffer(std::string name, Buffer content);
   // A large file goes in concurrent parts, since one connection carries only about 90 MB/s.
-  Task<Status> upload_file(std::string name, std::string path);
+  Task<Status> upload_file(std::string name, UploadSource source);
   // Removes the parts that interrupted uploads have left under prefix.
   Task<Status> abort_uploads(std::string prefix);
 
@@ -25,8 +26,8 @@ class S3Uploader {
 
   Task<Result<HttpResponse>> send_body(HttpRequest request, uint32_t crc, uint64_t byte_count);
   // request has a body_path and its range.
-  Task<Result<Part>> send_file_range(HttpRequest request, File& file);
-  Task<Status> upload_parts(std::string url, std::string path, File& file, uint64_t byte_count);
+  Task<Result<Part>> send_file_range(HttpRequest request, uint32_t crc);
+  Task<Status> upload_parts(std::string url, UploadSource source, File& file, uint64_t byte_count);
   Task<Status> abort_listed_uploads(std::string prefix, std::string query);
   Task<Status> abort_upload(std::string url, std::string upload_id);
 

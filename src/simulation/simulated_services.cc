@@ -98,8 +98,19 @@ class SimulatedObjectStore final : public ObjectStore {
   }
 
   Task<Status> put_file(std::string name, std::string path) override {
-    CO_ASSIGN_OR_RETURN(Buffer content, disk_.read_file(path));
-    co_return co_await put(std::move(name), std::move(content));
+    return put_unconfirmed(std::move(name), {.path = std::move(path)});
+  }
+
+  Task<Status> put_unconfirmed(std::string name, UploadSource source) override {
+    if (!source.path.empty()) {
+      CO_ASSIGN_OR_RETURN(source.content, disk_.read_file(source.path));
+      if (source.file_crc && !source.may_link) {
+        const auto compute_crc = [bytes = source.content] { return compute_crc32c(bytes); };
+        CO_RETURN_IF_ERROR(
+            check_source_crc(source, co_await run_offloaded(route_.runtime, compute_crc)));
+      }
+    }
+    co_return co_await put(std::move(name), std::move(source.content));
   }
 
   Task<Result<Buffer>> get(std::string name, IoClass /*io_class*/,

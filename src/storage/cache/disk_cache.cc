@@ -16,6 +16,8 @@ constexpr uint8_t kFailedUploadsPerVerification = 8;
 // Above the 256 KiB that File::read copies on the event loop. Point reads wait behind it in the
 // queue of the device.
 constexpr size_t kVerificationReadBytes = 512 * kKiB;
+// Reads wait behind one write in the device, and behind its CRCs on the event loop.
+constexpr size_t kMaxAppendStepBytes = 768 * kKiB;
 constexpr Duration kCapacityReductionDuration = 1min;
 constexpr Duration kCapacityStepInterval = 1s;
 // Writes that fail this soon after a reduction may have preceded the removal of its files.
@@ -374,38 +376,48 @@ Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t f
   make_space(bytes.size());
   const uint64_t offset = std::exchange(file.byte_count_, file.byte_count_ + bytes.size());
   file.crc_ = file_crc;
-  const Status status = co_await write_local(file, offset, std::move(bytes), io_class);
+  Status status;
+  for (size_t start = 0; status && start < bytes.size(); start += kMaxAppendStepBytes) {
+    status = co_await write_local(file, offset + start,
+                                  get_available_slice(bytes, start, kMaxAppendStepBytes), io_class);
+  }
   if (!status) ++append_failure_count_;
   co_return status;
 }
 
 Task<Status> DiskCache::upload_file(LayerFile& file, bool is_provisional) {
   if (file.is_uploaded_) co_return {};
-  Status status;
   if (is_provisional) {
-    status = co_await object_store_.put_provisional_file(file.name_, file.path_, reads_in_place_);
+    CO_RETURN_IF_ERROR(co_await check_failed_upload(
+        file,
+        co_await object_store_.put_provisional_file(file.name_, file.path_, reads_in_place_)));
+    // The check follows the upload, so it also covers damage while the upload was waiting.
+    CO_RETURN_IF_ERROR(co_await verify_local_file(file));
   } else {
-    status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
-                                       : object_store_.put_file(file.name_, file.path_));
+    CO_RETURN_IF_ERROR(co_await upload_unconfirmed_file(file));
+    CO_RETURN_IF_ERROR(co_await check_failed_upload(
+        file, (co_await object_store_.confirm_uploads({file.name_})).front()));
   }
-  CO_RETURN_IF_ERROR(co_await check_upload(file, std::move(status)));
   if (!std::exchange(file.is_uploaded_, true)) file.is_provisional_ = is_provisional;
   co_return {};
 }
 
 Task<Status> DiskCache::upload_unconfirmed_file(LayerFile& file) {
-  const UploadSource source{.path = file.path_, .may_link = reads_in_place_};
-  co_return co_await check_upload(file, co_await object_store_.put_unconfirmed(file.name_, source));
+  const UploadSource source{.path = file.path_, .may_link = reads_in_place_, .file_crc = file.crc_};
+  CO_RETURN_IF_ERROR(co_await check_failed_upload(
+      file, co_await object_store_.put_unconfirmed(file.name_, source)));
+  // Nothing has read a linked file. A layer and its duplicate can be damaged together.
+  if (source.may_link && !file.is_summary_) co_return co_await verify_local_file(file);
+  co_return {};
 }
 
-Task<Status> DiskCache::check_upload(LayerFile& file, Status status) {
-  if (!status) record_io_failure();
-  if (!status && is_transient(status.error().code) &&
-      ++file.failed_upload_count_ % kFailedUploadsPerVerification != 0) {
-    co_return status;
+Task<Status> DiskCache::check_failed_upload(LayerFile& file, Status status) {
+  if (status) co_return {};
+  record_io_failure();
+  if (!is_transient(status.error().code) ||
+      ++file.failed_upload_count_ % kFailedUploadsPerVerification == 0) {
+    CO_RETURN_IF_ERROR(co_await verify_local_file(file));
   }
-  // The check follows the upload, so it also covers damage while the upload was waiting.
-  if (!status || !file.is_summary_) CO_RETURN_IF_ERROR(co_await verify_local_file(file));
   co_return status;
 }
 

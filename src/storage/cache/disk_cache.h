@@ -190,7 +190,7 @@ class DiskCache {
   [[nodiscard]] LayerFilePtr create_file(const std::string& name);
   // file_crc covers the whole file, bytes included.
   Task<Status> append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc, IoClass io_class);
-  // Stores the file in the object store, and checks that the local copy was intact.
+  // Stores the file in the object store, and fails if it has copied damaged bytes.
   // is_provisional selects ObjectStore::put_provisional_file.
   Task<Status> upload_file(LayerFile& file, bool is_provisional = false);
   // Like upload_file, but the file counts as uploaded only after its caller has confirmed that
@@ -288,8 +288,9 @@ class DiskCache {
   Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes, IoClass io_class);
   // bytes start at a chunk, or continue the previous write.
   void update_chunk_crcs(LayerFile& file, uint64_t offset, ByteSpan bytes) const;
-  // status is that of an upload of file. Adds the check of the local copy to it.
-  Task<Status> check_upload(LayerFile& file, Status status);
+  // status is that of an upload of file. After a failure, checks whether the local copy is the
+  // cause.
+  Task<Status> check_failed_upload(LayerFile& file, Status status);
   Task<Status> verify_local_file(LayerFile& file);
   // Returns false if bytes may be a chunk that was never fetched.
   bool report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks, ByteSpan bytes);
