@@ -69,7 +69,7 @@ against that window without delaying them, and deletes the pacer of merges.
 
 **Neither holds 60 MB/s,** and commits wait for seconds behind the slowed writer. The scheduler does not harm the job in memory, whose differences follow the floor's. On large data it
 is worse in two of three pairs, and has more blocks a miss. Probably merges get only the background class's sixteenth while misses fill the window, which makes misses dearer still.
-So the pacer stays; commit e6fda0dc has the variant. The next attempt should give a merge that reads have paid for a higher class.
+Commit e6fda0dc has the variant. [The cause was another](merge-pipeline.md), and the scheduler has since replaced the pacer.
 
 ## Bugs that the storage model found
 
@@ -91,10 +91,31 @@ get no images. Three or more adjacent small layers are now merged plainly before
 With it, `counts_zipf` has W 3.3; 2.1, R 7.9; 7.1, 5.2; 5.8 blocks a miss, and 13; 22 at an old LSN. The rule itself adds about 0.15 to W. The rest of the difference
 is in the summaries, whose large merges fall into other periods.
 
+## Reads at old LSNs, and the size of the object store
+
+The following counts are from `counts_zipf` at a quarter of its size and of its caches, for periods 1 to 6 or fewer. The bound on the objects is 336 MB plus 160 for each period.
+
+**Wrong guesses.** The 13 to 22 blocks of an old read were blamed on long chains, and then on missing summaries. Images from 128 deltas, no limit on a first attempt, and a larger share
+for superseded summaries each left 20 or 21. Larger plain merges helped only while they kept the number of layers low, and raised the blocks of a miss to 6 to 9.
+
+**Cause.** A trace showed that such a read visited every *later* layer. Background work adds images and resolved entries of FSM keys at old LSNs, so nearly every layer's `min_lsn` is old.
+Its filter then passes the page, and the block has nothing below the read's LSN. `LayerInfo::min_page_lsn` now excludes those layers. Skipping by `start_lsn` would have needed no field, but
+is wrong for the images of copied keys and for the first layer of two merged shards.
+
+| Change | Blocks at an old LSN | Objects, MB |
+|---|---|---|
+| Before | 8; 16; 20; 20 | 458; 604; 822; 957 |
+| Superseded summaries limited to the size of the history | 10; 16; 21 | 407; 542; 640 |
+| **And `min_page_lsn`** | 2.5; 2.8; 3.9; 2.6; 3.6; 3.6 | 419; 541; 634; 756; 820; 899 |
+| Half of that limit, and no merges of covered layers | 2.7; 3.9; 7.6; 6.4; 8.4; 11 | 352; 450; 443; 587; 657; 720 |
+
+The summary that goes first saves the fewest layers, times the history for which reads select it, for each of its bytes. Half of the limit gave 15 blocks in `SummaryTest`, so the whole stays.
+
+Merges of covered layers began at 256 layers, in period 4, and added 0.3 to 1.0 to W and twice that to R. They now begin at 1,024, which is a day of a shard with 12 MB/s.
+
 ## What is left
 
-- The rate above. The shard servers used 7 to 8 cores, and no profile says yet whether their loops or the disk limit it.
-- Each new plain layer is still read once more after its upload.
+- Summaries keep all FSM entries, and background replay of old entries loads the index of covered layers. Without retention, index reads rose from 0.02 to 0.75 for each read in six periods.
 - Retention still rewrites the base, from the summaries up to its cutoff. Making a base summary the oldest layer would save that, but it needs duplicates and a read-back.
 - The verifier takes 1.3 ops with images, and FSM entries are not resolved in merges.
 - `LayerSet` is copied for each FSM read and each image of a copied key, and a read at an old LSN visits each later layer. Both take time in proportion to the covered layers.

@@ -2,6 +2,7 @@
 // damage.
 #include "base/version.h"
 #include "storage/format/manifest.h"
+#include "storage/layered_store.h"
 #include "storage/testing/store_fixture.h"
 
 namespace pagestore::storage::testing {
@@ -70,6 +71,33 @@ TEST_F(SummaryTest, BoundsTheBlocksOfRecentAndOldReads) {
   }
   restart(replica);
   expect_history(replica);
+}
+
+TEST_F(SummaryTest, SupersededSummariesAreNoLargerThanTheHistory) {
+  write_layers(64);
+  const Manifest manifest = get_manifest();
+  const std::vector<const LayerInfo*> live_layers = list_live_layers(manifest);
+  uint64_t history_bytes = 0;
+  for (const LayerInfo& layer : manifest.layers) history_bytes += layer.history_bytes;
+  uint64_t superseded_bytes = 0;
+  for (const SummaryInfo& summary : *manifest.summaries) {
+    if (std::ranges::count(live_layers, &summary.layer) == 0)
+      superseded_bytes += summary.layer.live_bytes + summary.layer.history_bytes;
+  }
+  EXPECT_GT(superseded_bytes, 0);
+  EXPECT_LE(superseded_bytes, history_bytes);
+}
+
+TEST_F(SummaryTest, ImagesOfOtherKeysMakeNoOldReadVisitALaterLayer) {
+  write_layers(1);
+  const Lsn old_lsn = append({make_extension(kPageCount)});
+  flush(replica);
+  write_pages(kPageCount, 1);
+  StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  state.add_image(kSizeKey, old_lsn, read(replica, kSizeKey, old_lsn));
+  flush(replica);
+  ASSERT_EQ(get_manifest().layers.back().min_lsn, old_lsn);
+  EXPECT_EQ(count_blocks_per_read(old_lsn), 1);
 }
 
 TEST_F(SummaryTest, SecondaryFetchesOnlyLiveLayers) {

@@ -188,7 +188,7 @@ class UndetectedOutageTest : public SmallClusterFixture {
   UndetectedOutageTest() {
     options.shard.storage.max_flush_age = 2s;
     options.shard.storage.log_bytes_per_aged_flush = 0;
-    options.shard.storage.scan_fetch_bytes = 4 * kKiB;
+    options.shard.storage.scan_fetch_bytes = 1 * kKiB;  // Each page prolongs a read-back.
     options.log.max_archive_delay = 1s;
     shard_server_ = &start_cluster();
     database_ =

@@ -97,6 +97,7 @@ class LayerBuilder {
   }
   LayerBuilder(const LayerBuilder&) = delete;
   ~LayerBuilder() {
+    upload_group_.cancel_all();
     if (open_file_) layer_.files.push_back(std::move(open_file_));
     if (open_duplicate_file_) layer_.files.push_back(std::move(open_duplicate_file_));
     std::ranges::move(duplicate_files_, std::back_inserter(layer_.files));
@@ -128,6 +129,7 @@ class LayerBuilder {
           start_task(context_.runtime, write_group, write_chunks(std::move(step.chunks)));
     } while (!merger_->is_finished());
     CO_RETURN_IF_ERROR(co_await previous_write);
+    CO_RETURN_IF_ERROR(co_await previous_upload_);
     if (roll_group.get_task_count() > 0) {
       co_await rolled.wait_until(context_.runtime.get_time() + kMaxRollWait);
     }
@@ -302,7 +304,9 @@ class LayerBuilder {
     LayerSalvager* const salvager = index < salvagers.size() ? salvagers[index] : nullptr;
     const auto target_bytes = static_cast<size_t>(
         step_bytes * input_sizes_[index] / std::reduce(input_sizes_.begin(), input_sizes_.end()));
-    scanners_[index].set_read_bytes(std::max(target_bytes, context_.options.scan_read_bytes));
+    // The event loop checks the CRCs of each read.
+    const size_t min_read_bytes = context_.options.scan_read_bytes;
+    scanners_[index].set_read_bytes(std::clamp(target_bytes, min_read_bytes, 3 * min_read_bytes));
     while (input.needs_blocks(index, target_bytes)) {
       Task<Result<Buffer>> read =
           salvager != nullptr ? salvager->read_next_blocks() : take_next_blocks(index);
@@ -452,10 +456,17 @@ class LayerBuilder {
       const LayerFilePtr file = std::exchange(open_file, nullptr);
       add_file(file, chunk);
       if (!job_.is_compaction) continue;
-      CO_RETURN_IF_ERROR(co_await retry_during_outage(
-          [&] { return disk_cache.upload_file(*file, job_.is_provisional); }));
-      disk_cache.unpin_file(*file);
+      // The next file is written meanwhile.
+      CO_RETURN_IF_ERROR(co_await previous_upload_);
+      previous_upload_ = start_task(context_.runtime, upload_group_, upload_and_unpin_file(file));
     }
+    co_return {};
+  }
+
+  Task<Status> upload_and_unpin_file(LayerFilePtr file) {
+    CO_RETURN_IF_ERROR(co_await retry_during_outage(
+        [&] { return context_.disk_cache.upload_file(*file, job_.is_provisional); }));
+    context_.disk_cache.unpin_file(*file);
     co_return {};
   }
 
@@ -489,6 +500,7 @@ class LayerBuilder {
     duplicate_files_.clear();
     layer_.info.min_lsn = std::min(layer_.info.min_lsn, statistics.min_lsn);
     layer_.info.max_lsn = std::max(layer_.info.max_lsn, statistics.max_lsn);
+    layer_.info.min_page_lsn = statistics.min_page_lsn;
     layer_.info.live_bytes = statistics.live_bytes;
     layer_.info.history_bytes = statistics.history_bytes;
     layer_.info.unresolved_fsm_entry_count = statistics.unresolved_fsm_entry_count;
@@ -514,6 +526,8 @@ class LayerBuilder {
   LayerFilePtr open_duplicate_file_;
   std::vector<LayerFilePtr> duplicate_files_;  // Complete, and not yet in layer_.files.
   bool skips_bases_ = false;
+  Future<Status> previous_upload_ = make_ready_future(Status());
+  TaskGroup upload_group_;
 };
 
 }  // namespace

@@ -9,8 +9,6 @@ namespace {
 // The fixed cost of a merge, in device reads: two objects and an etcd transaction.
 constexpr double kReadsPerPublication = 256;
 constexpr size_t kMaxWindowLength = 32;
-// Times max_layer_count. Each flush writes the list of all layers, the covered ones included.
-constexpr size_t kCoveredLayerCountFactor = 8;
 
 // Returns the newest, and then longest, window whose merge costs less than reads have spent on its
 // layers being separate.
@@ -56,7 +54,9 @@ std::optional<MergeWindow> choose_base_window(std::span<const LayerStatistics> l
 std::optional<Compaction> choose_covered_window(const LayerSet& layers,
                                                 std::span<const LayerStatistics> statistics,
                                                 const MergeLimits& limits) {
-  if (statistics.size() <= kCoveredLayerCountFactor * limits.max_layer_count) return std::nullopt;
+  // Each flush lists all layers. By default, no merge rewrites covered ones below about 1 TB.
+  const size_t max_count = limits.max_layer_count * std::max<size_t>(8, limits.max_layer_count);
+  if (statistics.size() <= max_count) return std::nullopt;
   std::vector<bool> is_boundary(statistics.size() + 1);
   for (const Summary& summary : list_summaries(layers)) {
     is_boundary[summary.begin_index] = is_boundary[summary.end_index] = true;

@@ -253,6 +253,8 @@ void Merger::encode_piece(const LayerKey& key, const Piece& piece) {
   if (needs_duplicate(piece)) duplicate_encoder_.add_piece({key, piece});
   statistics_.min_lsn = std::min(statistics_.min_lsn, piece.lsn);
   statistics_.max_lsn = std::max(statistics_.max_lsn, piece.lsn);
+  if (key.get_class() == KeyClass::kPage)
+    statistics_.min_page_lsn = std::min(statistics_.min_page_lsn, piece.lsn);
   if (piece.lsn > statistics_.last_evidence_lsn && has_image_evidence(piece)) {
     statistics_.last_evidence_lsn = piece.lsn;
   }

@@ -39,6 +39,7 @@ struct BaseRequest {
 struct MergeStatistics {
   Lsn min_lsn = kMaxLsn;
   Lsn max_lsn;
+  Lsn min_page_lsn = kMaxLsn;
   uint64_t input_bytes = 0;  // In the unit of the next two.
   uint64_t live_bytes = 0;
   uint64_t history_bytes = 0;

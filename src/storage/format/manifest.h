@@ -62,6 +62,9 @@ struct LayerInfo {
   // Of its last image that is evidence or gap in the digests, or 0. Absent if that is unknown.
   Since<6, std::optional<Lsn>> last_evidence_lsn;
   Since<6, std::optional<LayerOrigin>> origin;  // Set in a layer that a branch has inherited.
+  // The lowest LSN in KeyClass::kPage, or 0 if that is unknown. The images and resolved entries of
+  // FSM keys often make min_lsn far lower.
+  Since<9, Lsn> min_page_lsn;
 
   // No reader may see a piece, image, FSM entry or barrier of the files above this LSN.
   [[nodiscard]] Lsn get_last_visible_lsn() const {

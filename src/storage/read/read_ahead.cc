@@ -47,7 +47,7 @@ void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t
   for (const size_t index : sorted_indexes) {
     const KeyQuery query = limit_to_visible_versions(queries_[index], *entry.layer);
     KeyPlan& plan = plans_[index];
-    if (!entry.overlaps(query.after_lsn, query.lsn)) continue;
+    if (!entry.overlaps(query.key.get_class(), query.after_lsn, query.lsn)) continue;
     if (plan.has_base) {
       plan.after_lsn = std::max(plan.after_lsn, max_lsn);
       continue;

@@ -377,7 +377,8 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
     size_t probe_count = 0;
     for (bool has_base = false; next != LayerSelection::end() && !has_base;) {
       const StoredLayerEntry& entry = *next++;
-      if (chain.after_lsn >= lsn || !entry.overlaps(chain.after_lsn, lsn)) continue;
+      if (chain.after_lsn >= lsn || !entry.overlaps(query.key.get_class(), chain.after_lsn, lsn))
+        continue;
       ++probe_count;
       const LeafLookup lookup = find_cached_leaf(context_, *entry.layer, query);
       if (!lookup.may_have_key(query)) continue;

@@ -60,6 +60,11 @@ struct StoredLayerEntry {
   [[nodiscard]] bool overlaps(Lsn after_lsn, Lsn lsn) const {
     return layer->info.max_lsn > after_lsn && layer->info.min_lsn <= lsn && covered_lsn < lsn;
   }
+  // The same for the keys of one class.
+  [[nodiscard]] bool overlaps(KeyClass key_class, Lsn after_lsn, Lsn lsn) const {
+    return overlaps(after_lsn, lsn) &&
+           (key_class != KeyClass::kPage || *layer->info.min_page_lsn <= lsn);
+  }
 };
 
 // The fewest layers and summaries that have what a read of a page at lsn needs of `layers`, newest

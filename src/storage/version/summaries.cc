@@ -31,7 +31,7 @@ size_t find_parent_end(std::span<const Summary> summaries, const Summary& summar
 }
 
 // Removes the superseded summary that saves reads at old LSNs the fewest layers for each of its
-// bytes, if it saves none or all of them together are larger than the history that they summarize.
+// bytes, if it saves none or all of them together are larger than the history in the layers.
 bool remove_least_useful_summary(LayerSet& layers) {
   std::vector<double> history_offsets{0};  // The bytes before each layer.
   for (const StoredLayerEntry& entry : layers.layers) {
