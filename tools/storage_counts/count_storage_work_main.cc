@@ -53,10 +53,12 @@ class ShardLoad {
     counts.by_kind[size_t(ProbeKind::kUncachedPage)] =
         compute_count(bench::ReadClass::kCacheMiss, 1);
     const double append_bytes = spec_.log_bytes_per_second.get_max_rate() / kAppendsPerSecond;
+    const Lsn start_lsn = end_lsn_;
     for (int index = 0; index < seconds * kAppendsPerSecond; ++index) {
       run_interval(std::llround(append_bytes), counts);
     }
-    return seconds * kAppendsPerSecond * append_bytes;
+    // An append ends with a whole transaction, which can have several page images.
+    return static_cast<double>(end_lsn_ - start_lsn);
   }
 
   // Returns the number of reads since the previous call.
@@ -78,7 +80,9 @@ class ShardLoad {
 
  private:
   void run_interval(size_t byte_count, const generator::ProbeCounts& counts) {
-    tasks_.spawn(append_and_read(compute_.generate_nonempty_append(byte_count, counts)));
+    generator::Append append = compute_.generate_nonempty_append(byte_count, counts);
+    end_lsn_ = append.end_lsn;
+    tasks_.spawn(append_and_read(std::move(append)));
     simulator_.run_for(kAppendInterval);
   }
 
@@ -114,6 +118,7 @@ class ShardLoad {
   std::unique_ptr<Database> database_;
   std::unique_ptr<Writer> writer_;
   std::deque<std::pair<generator::Probe, Lsn>> sampled_reads_;  // One for each append.
+  Lsn end_lsn_;
   uint64_t read_count_ = 0;
   TaskGroup tasks_;
 };
@@ -155,6 +160,7 @@ void print_counts(bench::Workload workload, const ServerOptions& options, int pe
     counts["read_per_log_byte"] = describe_causes(increases, "read_bytes_total", log_bytes);
     counts["operations_per_read"] = describe_causes(increases, "read_operations_total",
                                                     static_cast<double>(load.take_read_count()));
+    counts["log_mb"] = std::round(log_bytes / 1e6);
     counts["object_mb"] = std::round(load.count_object_bytes("/shards/") / 1e6);
     bench::StorageMonitor history_monitor;
     history_monitor.add_sample({{0, format_metrics()}});
