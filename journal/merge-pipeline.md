@@ -32,12 +32,12 @@ So misses lengthen the iterations, which slows the merges, which makes misses de
 | A second event loop for merges | Not built, for the same reason |
 | **Few waits for each step, and larger steps** | Chosen |
 
-A step now encodes the previous plan and makes the next in one call. All its bases are read at once, while each input queues its own share of the next step. A compaction that runs alone takes the
-memory of the four that may run, and the upload of one file overlaps the writing of the next. `MergePipelineTest` counts 19 iterations for a merge of 1 MB with 512 bases, in steps of 128 KiB.
+A step now encodes the previous plan and makes the next in one call. All its bases are read at once, while each input queues its own share of the next step. A compaction that is behind its pace takes the
+memory of those of the four that are not running, and the upload of one file overlaps the writing of the next. `MergePipelineTest` counts 19 iterations for a merge of 1 MB with 512 bases, in steps of 128 KiB.
 
 ## One scheduler for the device
 
-`DiskCache` sends its I/O through an `IoScheduler`. It replaces the pacer of merges, the pacer of read-backs and the permits of batch reads.
+`DiskCache` sends its I/O through an `IoScheduler`. It replaces the pacer of read-backs and the permits of batch reads. A file is uploaded in the class in which it was written, so that no flush waits behind the parts of a large summary.
 
 | Class | I/O |
 |---|---|
@@ -48,7 +48,7 @@ memory of the four that may run, and the upload of one file overlaps the writing
 
 The minimum window is 2 MiB, because the latency that it measures includes the loop's.
 
-Three limiters remain, since none of them divides the device between a worker's own jobs.
+The pacer of merges remains, for the reason under Times. So do three limiters that do not divide the device between a worker's own jobs.
 `DeviceBudget` spaces writes beside the journal of *another process*, whose commits no scheduler of this process sees. `DeviceReadBudget` caps optional work, which a scheduler would run at the device's
 full rate. The permits of `JobBudgets` bound memory.
 
@@ -62,4 +62,23 @@ which can include a layer and its duplicate. So a linked layer is still read onc
 
 ## Times
 
-Local runs could not compare rates: compilers used the same cores, at a higher priority than the thread pool.
+Local runs could not compare rates: compilers used the same cores, at a higher priority than the thread pool. That also exaggerates the first table.
+
+On an idle VM with 32 EPYC vCPUs and one disk, `larger_than_memory_half.toml --seed 61483 --duration 35` ran twice for each commit, alternately. No read failed or was wrong.
+Commit 63e0f938 has the new steps, always as large as the memory allows, and the scheduler **in place of the pacer of merges**.
+
+| | a232e011 | 63e0f938 |
+|---|---|---|
+| Log, MB/s of the 60 offered | 58.6; 58.1 | 53.4; 45.2 |
+| Read p50, ms | 0.53; 0.65 | 1.0; 1.6 |
+| Read p99, ms | 53; 51 | 97; 156 |
+| Splitting shard: read p99, ms | 30; 44 | 213; 287 |
+| Blocks a miss | 5.7; 6.0 | 6.2; 6.4 |
+| W | 2.2; 2.6 | 2.7; 2.6 |
+| Steal, cores | 0.17; 0.01 | 0.01; 0.01 |
+
+**It was slower, like the first attempt without the pacer.** The writer was slowed earlier, at a lower average load of the disk, and the loops were saturated for more of the time. So bursts probably do the harm, and this scheduler
+does not prevent them. It orders one worker's device I/O, while eight workers share the disk, each with a window of at least 2 MiB; and it governs neither the loop nor memory. The runs do not separate these causes.
+They also show a232e011 at 58 MB/s, where an earlier VM gave its predecessor 31 to 52.
+
+The pacer is therefore back, and steps grow only while a merge is behind its pace. That combination has not been timed.

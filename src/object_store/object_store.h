@@ -23,6 +23,7 @@ struct UploadSource {
   bool may_link = false;  // As link_file does.
   // If set, an upload that reads the file fails if it has another CRC. A link reads nothing.
   std::optional<uint32_t> file_crc;
+  IoClass io_class = IoClass::kFlush;  // Only schedules the transfer of a file.
 };
 
 // Durable, immutable objects, for one worker. Names consist of [a-z0-9._-] and '/'. Every call

@@ -40,11 +40,11 @@ Task<Result<uint32_t>> compute_range_crc(File& file, uint64_t offset, uint64_t e
 }  // namespace
 
 Task<Result<HttpResponse>> S3Uploader::send_body(HttpRequest request, uint32_t crc,
-                                                 uint64_t byte_count) {
+                                                 S3Transfer transfer) {
   request.method = "PUT";
   request.headers = {"x-amz-checksum-crc32c: " + encode_crc(crc),
                      "Content-Type: application/octet-stream"};
-  return client_.send_request(std::move(request), {IoClass::kFlush, byte_count});
+  return client_.send_request(std::move(request), transfer);
 }
 
 Task<Status> S3Uploader::upload_buffer(std::string name, Buffer content) {
@@ -57,15 +57,16 @@ Task<Status> S3Uploader::upload_buffer(std::string name, Buffer content) {
   const HttpRequest request{.url = address_.make_object_url(name),
                             .body = content,
                             .timeout = get_request_timeout(content.size())};
-  CO_RETURN_IF_ERROR(co_await send_body(request, crc, content.size()));
+  CO_RETURN_IF_ERROR(co_await send_body(request, crc, {IoClass::kFlush, content.size()}));
   co_return {};
 }
 
-Task<Result<S3Uploader::Part>> S3Uploader::send_file_range(HttpRequest request, uint32_t crc) {
+Task<Result<S3Uploader::Part>> S3Uploader::send_file_range(HttpRequest request, uint32_t crc,
+                                                           IoClass io_class) {
   const uint64_t byte_count = request.body_byte_count;
   request.timeout = kLargeRequestTimeout;
   CO_ASSIGN_OR_RETURN(const HttpResponse response,
-                      co_await send_body(std::move(request), crc, byte_count));
+                      co_await send_body(std::move(request), crc, {io_class, byte_count}));
   co_return Part{crc, get_header(response, "etag")};
 }
 
@@ -80,7 +81,8 @@ Task<Status> S3Uploader::upload_file(std::string name, UploadSource source) {
   CO_ASSIGN_OR_RETURN(const uint32_t crc, co_await compute_range_crc(*file, 0, byte_count));
   CO_RETURN_IF_ERROR(check_source_crc(source, crc));
   CO_RETURN_IF_ERROR(co_await send_file_range(
-      {.url = std::move(url), .body_path = source.path, .body_byte_count = byte_count}, crc));
+      {.url = std::move(url), .body_path = source.path, .body_byte_count = byte_count}, crc,
+      source.io_class));
   co_return {};
 }
 
@@ -119,7 +121,8 @@ Task<Status> S3Uploader::upload_parts(std::string url, UploadSource source, File
                         .body_path = source.path,
                         .body_offset = offset,
                         .body_byte_count = end - offset};
-    co_return co_await store_result(send_file_range(std::move(request), crc), parts[index]);
+    co_return co_await store_result(send_file_range(std::move(request), crc, source.io_class),
+                                    parts[index]);
   };
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(runtime_, parts.size(), kMaxConcurrentPartCount, upload_part));

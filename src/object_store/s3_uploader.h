@@ -24,9 +24,9 @@ class S3Uploader {
     std::string etag;
   };
 
-  Task<Result<HttpResponse>> send_body(HttpRequest request, uint32_t crc, uint64_t byte_count);
+  Task<Result<HttpResponse>> send_body(HttpRequest request, uint32_t crc, S3Transfer transfer);
   // request has a body_path and its range.
-  Task<Result<Part>> send_file_range(HttpRequest request, uint32_t crc);
+  Task<Result<Part>> send_file_range(HttpRequest request, uint32_t crc, IoClass io_class);
   Task<Status> upload_parts(std::string url, UploadSource source, File& file, uint64_t byte_count);
   Task<Status> abort_listed_uploads(std::string prefix, std::string query);
   Task<Status> abort_upload(std::string url, std::string upload_id);

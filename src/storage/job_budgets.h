@@ -19,6 +19,7 @@ struct JobBudgets {
   // Separate, so that merges of many gigabytes never delay those of new layers.
   Semaphore small_merge_permits{runtime, kConcurrentMergeCount / 2};
   Semaphore large_merge_permits{runtime, kConcurrentMergeCount / 2};
+  size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
   size_t running_merge_count = 0;  // The holders of either.
   // For unpublished layers. In an outage, compactions hold their permits while they wait to upload.
   Semaphore local_merge_permits{runtime, 2};

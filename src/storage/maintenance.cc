@@ -344,6 +344,26 @@ Semaphore& Maintenance::get_merge_permits(double byte_count) const {
              : context.jobs.small_merge_permits;
 }
 
+absl::AnyInvocable<Duration(uint64_t)> Maintenance::make_merge_pacer(const Layer& oldest_input,
+                                                                     double byte_count) const {
+  StorageContext& context = state_.context;
+  const std::chrono::milliseconds age(static_cast<int64_t>(context.runtime.get_unix_time_ms() -
+                                                           oldest_input.info.creation_time_ms));
+  return [this, &context, rate = choose_merge_rate(byte_count, age),
+          time = context.runtime.get_time(),
+          previous_bytes = uint64_t{0}](uint64_t total_bytes) mutable {
+    const TimePoint now = context.runtime.get_time();
+    const double seconds = (total_bytes - std::exchange(previous_bytes, total_bytes)) / rate;
+    time = std::max(now, time + Duration(static_cast<int64_t>(seconds * 1e9)));
+    if (context.jobs.waiting_merge_count > 0 ||
+        compute_layer_limit_ratio(*state_.get_layers(), state_.identity.range, get_merge_limits()) >
+            1) {
+      time = now;
+    }
+    return time - now;
+  };
+}
+
 Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, Compaction compaction) {
   StorageContext& context = state_.context;
   const uint64_t term = state_.versions.get_writer_term();
@@ -356,7 +376,9 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, Compact
     co_await sleep_for(context.runtime, kFirstRetryDelay);
   Status status;
   {
+    std::optional<ScopedIncrement<size_t>> waiter(std::in_place, context.jobs.waiting_merge_count);
     const Semaphore::Permit permit = co_await get_merge_permits(compaction.byte_count).acquire();
+    waiter.reset();
     const ScopedIncrement merge(context.jobs.running_merge_count);
     if (state_.versions.is_writer(term)) status = co_await compact_layers(inputs, term, compaction);
   }
@@ -393,7 +415,8 @@ Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, u
                .is_deferrable = true,
                .writer_term = term,
                .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_),
-               .io_class = compaction.speeds_up_reads ? IoClass::kRecovery : IoClass::kBackground};
+               .io_class = compaction.speeds_up_reads ? IoClass::kRecovery : IoClass::kBackground,
+               .get_pause = make_merge_pacer(*sources.back(), compaction.byte_count)};
   CO_ASSIGN_OR_RETURN(const LayerPtr layer, co_await build_layer(state_, std::move(job)));
   if (compaction.is_summary && !layer) {
     // A manifest cannot name an empty summary, and the inputs can have versions that it hides.

@@ -85,6 +85,9 @@ class Maintenance {
   Task<Status> compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term,
                               Compaction compaction);
   [[nodiscard]] Semaphore& get_merge_permits(double byte_count) const;
+  // Returns MergeJob::get_pause for a merge that starts now.
+  [[nodiscard]] absl::AnyInvocable<Duration(uint64_t)> make_merge_pacer(const Layer& oldest_input,
+                                                                        double byte_count) const;
   [[nodiscard]] MergeLimits get_merge_limits() const;
   [[nodiscard]] Lsn get_cutoff_lsn() const;
   [[nodiscard]] std::vector<LayerStatistics> measure_current_layers(

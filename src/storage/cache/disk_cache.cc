@@ -336,8 +336,11 @@ bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
 
 Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes,
                                     IoClass io_class) {
-  // Its duration does not measure the device, because DeviceBudget spaces writes beside a journal.
-  const IoScheduler::Permit permit = co_await device_.acquire_bytes(io_class, bytes.size());
+  // Beside a journal, DeviceBudget passes a write to the device in spaced steps. So neither its
+  // size nor its duration measures the device's queue.
+  constexpr size_t kMaxChargedBytes = 256 * kKiB;
+  const IoScheduler::Permit permit =
+      co_await device_.acquire_bytes(io_class, std::min(bytes.size(), kMaxChargedBytes));
   const uint64_t eviction_count = file.eviction_count_;
   const Extent extent = align_extent({offset, offset + bytes.size()}, options_.fetch_chunk_bytes);
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
@@ -376,6 +379,7 @@ Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t f
   make_space(bytes.size());
   const uint64_t offset = std::exchange(file.byte_count_, file.byte_count_ + bytes.size());
   file.crc_ = file_crc;
+  file.io_class_ = io_class;
   Status status;
   for (size_t start = 0; status && start < bytes.size(); start += kMaxAppendStepBytes) {
     status = co_await write_local(file, offset + start,
@@ -403,7 +407,10 @@ Task<Status> DiskCache::upload_file(LayerFile& file, bool is_provisional) {
 }
 
 Task<Status> DiskCache::upload_unconfirmed_file(LayerFile& file) {
-  const UploadSource source{.path = file.path_, .may_link = reads_in_place_, .file_crc = file.crc_};
+  const UploadSource source{.path = file.path_,
+                            .may_link = reads_in_place_,
+                            .file_crc = file.crc_,
+                            .io_class = file.io_class_};
   CO_RETURN_IF_ERROR(co_await check_failed_upload(
       file, co_await object_store_.put_unconfirmed(file.name_, source)));
   // Nothing has read a linked file. A layer and its duplicate can be damaged together.

@@ -96,7 +96,8 @@ class LayerFile {
   std::string path_;
   std::string name_;
   uint64_t byte_count_ = 0;
-  uint32_t crc_ = 0;  // Of a file that is written here.
+  uint32_t crc_ = 0;                    // Of a file that is written here.
+  IoClass io_class_ = IoClass::kFlush;  // Of its last write here, and so of its upload.
   bool is_uploaded_ = true;
   bool is_provisional_ = false;
   bool is_pinned_ = false;

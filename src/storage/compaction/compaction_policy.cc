@@ -14,6 +14,7 @@ constexpr double kSmallLayerShare = 1.0 / 64;
 // Only retention rewrites a layer above this share of max_merge_bytes.
 constexpr double kFinalLayerShare = 0.25;
 constexpr size_t kMaxWindowLength = 64;
+constexpr double kMergeTimeShare = 0.25;
 
 bool is_final(double byte_count, const MergeLimits& limits) {
   return byte_count > kFinalLayerShare * limits.max_merge_bytes;
@@ -129,6 +130,12 @@ std::vector<LayerStatistics> measure_layers(const LayerSet& layers, HashRange ra
     }
   }
   return all_statistics;
+}
+
+double choose_merge_rate(double byte_count, Duration oldest_input_age) {
+  const double seconds =
+      std::chrono::duration<double>(std::max<Duration>(oldest_input_age, 1ms)).count();
+  return std::max<double>(kMinMergeBytesPerSecond, byte_count / (kMergeTimeShare * seconds));
 }
 
 std::optional<MergeWindow> choose_tier_window(std::span<const LayerStatistics> layers,

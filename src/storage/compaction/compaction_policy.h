@@ -51,6 +51,12 @@ struct MergeLimits {
                                                           Lsn cutoff_lsn, uint64_t unix_time_ms,
                                                           const StorageOptions& options);
 
+constexpr double kMinMergeBytesPerSecond = 48 * kMiB;
+
+// Returns the rate that spreads a merge of byte_count bytes over a part of the time in which they
+// have accumulated, so that merges load the disk and the CPUs evenly and still keep up.
+[[nodiscard]] double choose_merge_rate(double byte_count, Duration oldest_input_age);
+
 // Returns the number of layers that count towards max_layer_count, divided by that limit.
 [[nodiscard]] double compute_layer_limit_ratio(const LayerSet& layers, HashRange range,
                                                const MergeLimits& limits);

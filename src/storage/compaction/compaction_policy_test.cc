@@ -57,6 +57,12 @@ TEST(CompactionPolicyTest, CutoffStopsAtCopyThatIsNotMaterialized) {
   EXPECT_EQ(compute_cutoff_lsn(layers, {400}), Lsn{400});
 }
 
+TEST(CompactionPolicyTest, MergeTakesAQuarterOfTheAgeOfItsInputsUnlessThatIsTooSlow) {
+  EXPECT_EQ(choose_merge_rate(1e9, 20s), 2e8);
+  EXPECT_EQ(choose_merge_rate(1e9, 1h), kMinMergeBytesPerSecond);
+  EXPECT_GT(choose_merge_rate(1e9, -5s), 1e12);  // The clock has gone backwards.
+}
+
 TEST(MergePlannerTest, MergesTheLongestWindowThatReadsHavePaidFor) {
   std::vector<LayerStatistics> layers{
       {.history_bytes = 1e10, .merge_savings_bytes = 1e9, .end_index = 1},

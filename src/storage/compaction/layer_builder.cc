@@ -123,10 +123,13 @@ class LayerBuilder {
     do {
       CO_ASSIGN_OR_RETURN(StepResult step, co_await run_step(requests));
       requests = std::move(step.requests);
-      if (step.chunks.empty()) continue;
       CO_RETURN_IF_ERROR(co_await previous_write);
       previous_write =
           start_task(context_.runtime, write_group, write_chunks(std::move(step.chunks)));
+      if (!job_.get_pause || merger_->is_finished()) continue;
+      const Duration pause = job_.get_pause(merger_->get_statistics().input_bytes);
+      late_step_count_ = pause > 0s ? 0 : late_step_count_ + 1;
+      if (pause > 0s) co_await sleep_for(context_.runtime, pause);
     } while (!merger_->is_finished());
     CO_RETURN_IF_ERROR(co_await previous_write);
     CO_RETURN_IF_ERROR(co_await previous_upload_);
@@ -319,9 +322,10 @@ class LayerBuilder {
   // A step waits for a few iterations of the event loop, so its size sets the rate on a busy one.
   [[nodiscard]] size_t choose_step_bytes() const {
     const StorageOptions& options = context_.options;
-    if (!job_.is_deferrable || options.is_under_memory_pressure()) return options.merge_step_bytes;
-    return options.merge_step_bytes * JobBudgets::kConcurrentMergeCount /
-           std::max<size_t>(1, context_.jobs.running_merge_count);
+    if (options.is_under_memory_pressure()) return options.merge_step_bytes;
+    const size_t max_factor =
+        JobBudgets::kConcurrentMergeCount / std::max<size_t>(1, context_.jobs.running_merge_count);
+    return options.merge_step_bytes * std::min(1 + late_step_count_, max_factor);
   }
 
   // requests are those of the previous step.
@@ -526,6 +530,7 @@ class LayerBuilder {
   LayerFilePtr open_duplicate_file_;
   std::vector<LayerFilePtr> duplicate_files_;  // Complete, and not yet in layer_.files.
   bool skips_bases_ = false;
+  size_t late_step_count_ = 0;  // Consecutive steps after which a paced merge had no pause.
   Future<Status> previous_upload_ = make_ready_future(Status());
   TaskGroup upload_group_;
 };

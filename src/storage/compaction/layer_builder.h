@@ -28,6 +28,8 @@ struct MergeJob {
   absl::AnyInvocable<std::string(std::string_view)> allocate_name;
   bool creates_images = true;
   IoClass io_class = IoClass::kFlush;  // Of its device reads and writes.
+  // If set, returns the time for which to pause after this many bytes of pieces in all.
+  absl::AnyInvocable<Duration(uint64_t)> get_pause;
 
   // For the merge of two shards: the part of each stored input that is read, and the last LSN of
   // all.

@@ -14,7 +14,7 @@ constexpr size_t kMaxGapBytes = 8 * kKiB;
 constexpr size_t kMaxRunsPerBackgroundRead = 16;
 // Fewer reads cost the event loop less than waking a thread for them.
 constexpr size_t kMinRunsPerBackgroundRead = 4;
-constexpr size_t kMaxConcurrentBackgroundReadCount = 32;
+constexpr size_t kMaxConcurrentBackgroundReadCount = 16;
 constexpr size_t kMaxExtentBytes = 240 * kKiB;
 constexpr size_t kMaxConcurrentReadCount = 64;
 constexpr int kIndexDepth = 2;
