@@ -113,9 +113,23 @@ The summary that goes first saves the fewest layers, times the history for which
 
 Merges of covered layers began at 256 layers, in period 4, and added 0.3 to 1.0 to W and twice that to R. They now begin at 1,024, which is a day of a shard with 12 MB/s.
 
+With all of these and the pacer, at a quarter of the size; cells are the means of periods 2 and later, and in parentheses the last period. The log is now counted as appended, which is 5% more
+than the nominal rate without images, and up to 2.9 times as much with them. The simulated store links files, so R includes 1.5 for their one read. Background jobs with a fixed rate count four times as much as at full size.
+
+| Workload | Periods | W | R | Blocks a miss | Blocks at an old LSN | Objects at the end, MB; their bound |
+|---|---|---|---|---|---|---|
+| `counts_zipf` | 6 | 2.8 | 10.0 | 5.4 (5.8) | 4.3 (5.8) | 937; 1,344 |
+| `counts_uniform` | 6 | 3.2 | 10.6 | 5.4 (7.0) | 7.5 (10) | 1,021; 1,344 |
+| `counts_zipf_images` | 3 | 2.9 | 6.6 | 1.0 | 1.3 | 997; 1,206 |
+| `counts_uniform_images` | 2 | 3.1 | 6.6 | 0.6 | 1.1 | 991; 1,232 |
+
+Old reads and objects meet their aims, except for the objects of the first period of `counts_uniform_images` (805 MB against 772). **W + R misses its aims of 8, 10, 9 and 9, and the blocks of a miss still grow in period 6.**
+`tests/cluster/test_storage_counts.py` bounds the first three periods without images.
+
 ## What is left
 
-- Summaries keep all FSM entries, and background replay of old entries loads the index of covered layers. Without retention, index reads rose from 0.02 to 0.75 for each read in six periods.
+- Summaries keep all FSM entries, and background replay of old entries loads the index of covered layers. Without retention, index reads rose from 0.05 to 1.1 for each read in six periods.
+- With images, summaries are half of W and save no read. A later merge into the base would write less, at the price of disk and index memory.
 - Retention still rewrites the base, from the summaries up to its cutoff. Making a base summary the oldest layer would save that, but it needs duplicates and a read-back.
 - The verifier takes 1.3 ops with images, and FSM entries are not resolved in merges.
 - `LayerSet` is copied for each FSM read and each image of a copied key, and a read at an old LSN visits each later layer. Both take time in proportion to the covered layers.

@@ -40,6 +40,7 @@ TEST_F(MergePipelineTest, IterationsOfTheLoopFollowTheStepsAndNotTheBases) {
     for (size_t flush_count = 0; flush_count < cluster.options.compaction_fanout; ++flush_count) {
       for (int round_count = 0; round_count < 3; ++round_count) {
         std::vector<OwnedPiece> pieces;
+        pieces.reserve(kPageCount);
         for (BlockNumber block = 0; block < kPageCount; ++block)
           pieces.push_back(make_delta(make_key(block), draw_content(), 64));
         append(std::move(pieces));
