@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "compute/cached_page_lists.h"
+#include "compute/index_maps.h"
 #include "compute/mismatch_report.h"
 #include "compute/postgres_command.h"
 #include "compute/role.h"
@@ -187,6 +188,9 @@ class PrimaryRole final : public Role {
       if (const Status saved = co_await saved_files_->save_statistics(&directory->get_tree());
           !saved)
         log_warning("statistics_not_saved", {{"error", saved.error()}});
+      if (const Status saved = co_await append_index_maps(*directory, context_.database, *writer_);
+          !saved)
+        log_warning("index_maps_not_saved", {{"error", saved.error()}});
       CO_ASSIGN_OR_RETURN(relations, co_await list_unlogged_relations(*directory));
     }
     if (!checkpoint || (relations.empty() && !has_saved_stop_)) co_return {};

@@ -21,6 +21,7 @@ class RelationFile final : public MutableContent,
 
   // Keeps the pages of later writes within the quota instead of the cache.
   void mark_unlogged() { is_unlogged_ = true; }
+  [[nodiscard]] bool is_unlogged() const { return is_unlogged_; }
   void set_creator_id(pid_t process_id) { creator_id_ = process_id; }
 
   [[nodiscard]] bool needs_direct_writes() const override;
