@@ -416,6 +416,16 @@ TEST_F(ClientTest, SustainedOverloadKeepsGoodputAndLeavesShortBacklog) {
   EXPECT_THAT(errors_, testing::Each(testing::Field(&Error::code, ErrorCode::kOverloaded)));
 }
 
+TEST_F(ClientTest, OverloadBelowTwiceTheCapacityFailsNoRead) {
+  primary_.read_duration = 100ms;
+  primary_.max_running_count = 50;
+  secondary_.kill();
+  start_reads(20'000, 1250us);  // 25 s at 1.6 times the capacity of 500 reads/s.
+  EXPECT_GT(primary_.executed_count, 11'250);
+  finish_reads();
+  EXPECT_EQ(errors_.size(), 0);
+}
+
 TEST_F(ClientTest, ReplicaWithLowCapacityAfterFailoverFailsNoRead) {
   start_reads(8000, 1ms);
   primary_.kill();

@@ -19,7 +19,9 @@ constexpr Duration kMaxSilenceDuration = 1s;
 constexpr Duration kMaxDeadlineMargin = 250ms;
 constexpr Duration kMinRateDuration = 5s;  // Over which a read rate is averaged.
 constexpr double kMaxNormalRateFactor = 1.5;
-// Consecutive periods of kSustainedDuration in which the backlog may grow at the normal read rate.
+// Up to this many new reads for each answer, a backlog takes less time to drain than to form.
+constexpr uint64_t kMaxReadsPerAnswer = 2;
+// Consecutive periods of kSustainedDuration in which that may be exceeded at the normal read rate.
 constexpr int kMaxGrowthPeriodCount = 3;
 
 }  // namespace
@@ -41,7 +43,9 @@ struct OverloadThrottle::Account {
   PositionWaiters<TimePoint> waiters;  // By deadline.
   TimePoint refusal_time;
   bool has_new_reply = false;  // An answer or a refusal, since the last grant.
-  int64_t backlog_growth = 0;  // New reads minus answers, in this period of kSustainedDuration.
+  // In this period of kSustainedDuration.
+  uint64_t new_read_count = 0;
+  uint64_t answer_count = 0;
   bool is_sustained = false;
 };
 
@@ -60,7 +64,7 @@ bool OverloadThrottle::take_credit_from_account(ShardId shard_id) {
   const auto entry = accounts_.find(shard_id);
   if (entry == accounts_.end()) return true;
   Account& account = *entry->second;
-  ++account.backlog_growth;
+  ++account.new_read_count;
   if (account.credit < 1) return false;
   account.unused_credit = std::min(account.unused_credit, --account.credit);
   return true;
@@ -83,7 +87,7 @@ Task<bool> OverloadThrottle::wait_for_credit(ShardId shard_id, TimePoint deadlin
 void OverloadThrottle::credit_answer(ShardId shard_id) {
   const auto entry = accounts_.find(shard_id);
   if (entry == accounts_.end()) return;
-  --entry->second->backlog_growth;
+  ++entry->second->answer_count;
   entry->second->has_new_reply = true;
   entry->second->add_credit(kCreditPerAnswer);
 }
@@ -115,9 +119,10 @@ Task<> OverloadThrottle::maintain_account(ShardId shard_id, std::shared_ptr<Acco
     if (now < period_start.time + kSustainedDuration) continue;
     const bool has_rate_risen = compute_read_rate(std::exchange(period_start, {now, read_count_})) >
                                 kMaxNormalRateFactor * normal_read_rate_;
-    growth_period_count =
-        std::exchange(account->backlog_growth, 0) > 0 ? growth_period_count + 1 : 0;
-    account->is_sustained |= growth_period_count >= (has_rate_risen ? 1 : kMaxGrowthPeriodCount);
+    const bool is_excessive = std::exchange(account->new_read_count, 0) >
+                              kMaxReadsPerAnswer * std::exchange(account->answer_count, 0);
+    growth_period_count = is_excessive ? growth_period_count + 1 : 0;
+    account->is_sustained = growth_period_count >= (has_rate_risen ? 1 : kMaxGrowthPeriodCount);
   }
   account->waiters.notify_through(kNoDeadline);
   accounts_.erase(shard_id);

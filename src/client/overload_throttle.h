@@ -13,9 +13,10 @@ namespace pagestore {
 // journal/overload.md.
 //
 // A finite backlog, such as that of an outage, is drained in the order of its deadlines. Reads fail
-// before their deadlines only once the backlog has grown for kSustainedDuration after a rise of the
-// client's read rate, or for three times as long at its normal rate. In the latter case the shard
-// has probably lost capacity, which a new replica regains as its caches fill.
+// before their deadlines only once the load has been above twice the shard's capacity for
+// kSustainedDuration after a rise of the client's read rate, or for three times as long at its
+// normal rate. In the latter case the shard has probably lost capacity, which a new replica regains
+// as its caches fill.
 class OverloadThrottle {
  public:
   static constexpr Duration kSustainedDuration = 10s;
