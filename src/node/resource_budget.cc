@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kMinReserveBytes = 128 * kMiB;
 // Of a log replica's index, for each entry that the leader may have in its journal.
 constexpr size_t kIndexedEntryBytes = 456;
-constexpr size_t kRunningReadBytes = 8 * kKiB;  // Coroutine frames.
 constexpr size_t kMinJournalSegmentCount = 8;
 
 void lower_limit(size_t& limit, size_t maximum) { limit = std::min(limit, maximum); }
@@ -17,17 +16,16 @@ void lower_limit(size_t& limit, size_t maximum) { limit = std::min(limit, maximu
 
 void set_shard_budgets(const WorkerResources& resources, ShardWorkerOptions& options) {
   const size_t memory_bytes = resources.memory_bytes;
-  // For flushes, merges, reads in progress, network buffers and the allocator.
+  // For flushes, merges, coroutine frames, network buffers and the allocator.
   const size_t reserve_bytes = std::clamp(kMinReserveBytes, memory_bytes / 5, memory_bytes / 2);
   const size_t share_bytes = (memory_bytes - reserve_bytes) / 16;
   StorageOptions& storage = options.storage;
   storage.fsm_index_bytes = share_bytes / 4 * 3;
-  storage.page_cache_bytes = 8 * share_bytes - storage.fsm_index_bytes;
+  storage.memory_bytes = storage.page_cache_bytes = 13 * share_bytes - storage.fsm_index_bytes;
   storage.block_cache_bytes = 3 * share_bytes;
   storage.write_buffer_bytes = 5 * share_bytes;
-  storage.reply_buffer_bytes = reserve_bytes / 8;
+  storage.read_buffer_bytes = reserve_bytes / 8;
   storage.chain_buffer_bytes = reserve_bytes / 8;
-  lower_limit(storage.max_running_read_count, reserve_bytes / 8 / kRunningReadBytes);
   // About 8 merges can run at once, and each holds several steps of input and output.
   lower_limit(storage.merge_step_bytes, reserve_bytes / 256);
   lower_limit(storage.flush_threshold_bytes, storage.write_buffer_bytes / 4);

@@ -28,6 +28,11 @@ class MemoryAccount {
     // For caches. Takes only bytes that are free and that no waiter needs.
     [[nodiscard]] bool try_add_free_bytes(size_t byte_count);
     void release_bytes(size_t byte_count);
+    // Calls add_bytes or release_bytes.
+    void set_byte_count(size_t byte_count) {
+      byte_count > byte_count_ ? add_bytes(byte_count - byte_count_)
+                               : release_bytes(byte_count_ - byte_count);
+    }
     [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
    private:

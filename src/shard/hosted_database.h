@@ -3,7 +3,6 @@
 #include "client/database.h"
 #include "metadata/worker_context.h"
 #include "shard/serving/fsm_read_limiter.h"
-#include "shard/serving/listing_limiter.h"
 
 namespace pagestore {
 
@@ -29,7 +28,6 @@ class HostedDatabase {
   [[nodiscard]] FsmReadLimiter& get_fsm_read_limiter(bool is_delayed) {
     return is_delayed ? delayed_fsm_read_limiter_ : fsm_read_limiter_;
   }
-  [[nodiscard]] ListingLimiter& get_listing_limiter() { return listing_limiter_; }
   // Valid until the caller next suspends.
   [[nodiscard]] const DatabaseRoute& get_route() const { return client_.get_route(); }
   [[nodiscard]] const ShardMap& get_map() const { return get_route().map; }
@@ -51,7 +49,6 @@ class HostedDatabase {
   Signal route_signal_;
   FsmReadLimiter fsm_read_limiter_;
   FsmReadLimiter delayed_fsm_read_limiter_;
-  ListingLimiter listing_limiter_{worker_.runtime};
 };
 
 }  // namespace pagestore

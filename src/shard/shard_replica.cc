@@ -31,6 +31,7 @@ constexpr Duration kPollInterval = 5ms;
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
 constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
 constexpr double kMaxCatchUpPressure = 0.3;
+constexpr double kMaxStandbyPressure = 0.5;
 // Beyond either, committed frames are ingested at once, so that the channel's flow control applies.
 constexpr size_t kMaxQueuedFrameCount = 48;
 constexpr size_t kMaxQueuedBatchBytes = 128 * kKiB;
@@ -591,9 +592,11 @@ void ShardReplica::apply_frame(const StreamFrame& frame, const StreamFrame::Batc
 }
 
 // A serving replica stays on its stream while it slows the writer, so that it can answer reads.
+// Another stays through the wait for a flush, because it would resume with a catch-up.
 bool ShardReplica::must_pause_stream() const {
   const double pressure = context_.engine.get_write_pressure(*store_);
-  return is_serving() && phase_.has_been_live() ? pressure >= 1 : pressure > 0;
+  if (!phase_.has_been_live()) return pressure > 0;
+  return pressure >= (is_serving() ? 1 : kMaxStandbyPressure);
 }
 
 // A catch-up fills the write buffer at any rate of the writer.

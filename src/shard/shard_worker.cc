@@ -65,7 +65,7 @@ class DefaultShardWorker : public ShardWorker {
             replays_,       options.storage.max_unflushed_log_bytes},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
-        reads_(context, replicas_, options.storage),
+        reads_(context, replicas_, engine_->get_memory_account(), options.storage),
         auditor_(context.runtime, context.endpoint, options.auditor),
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   engine_->get_findings(), options.scrub,

@@ -18,6 +18,8 @@
 
 namespace pagestore {
 
+class MemoryAccount;
+
 struct LogRelease;
 struct MergePlan;
 
@@ -280,6 +282,9 @@ class StorageEngine {
   virtual Task<std::vector<FileCacheState>> get_file_cache_states(DatabaseId database_id,
                                                                   ShardId shard_id,
                                                                   ManifestPointer pointer) = 0;
+
+  // Memory that is reserved there displaces cached pages.
+  [[nodiscard]] virtual MemoryAccount& get_memory_account() = 0;
 
   // What `pagestore scrub` reports for this worker.
   [[nodiscard]] virtual FindingLog& get_findings() = 0;

@@ -14,7 +14,7 @@ class StorageContext : public ReadContext {
   using ReadContext::ReadContext;
 
   FsmResolver fsm_resolver{runtime, options.fsm_index_bytes};
-  WriteBuffer write_buffer{runtime, options, metrics, snapshots};
+  WriteBuffer write_buffer{runtime, memory, options, metrics, snapshots};
   JobBudgets jobs{runtime, options};
 };
 

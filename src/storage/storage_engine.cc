@@ -98,6 +98,8 @@ class LayeredEngine final : public StorageEngine {
     co_return states;
   }
 
+  [[nodiscard]] MemoryAccount& get_memory_account() override { return context_.memory; }
+
   [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }
 
   [[nodiscard]] double get_write_pressure(const ShardStore& store) const override {

@@ -8,19 +8,20 @@
 namespace pagestore {
 
 // In-memory layers may exceed write_buffer_bytes by this fraction while the writers slow down.
-constexpr double kMaxWriteBufferExcess = 0.25;
+constexpr double kMaxWriteBufferExcess = 1;
 
 // The settings of one worker. Its shards share the budgets.
 struct StorageOptions {
   std::string cache_directory;
+  // The limit of the MemoryAccount of the page cache, the in-memory layers and the reads in
+  // progress. The page cache has what the others leave, up to page_cache_bytes.
+  size_t memory_bytes = SIZE_MAX;
   size_t page_cache_bytes = 256 * kMiB;
   size_t block_cache_bytes = 128 * kMiB;  // Index blocks with their filters.
   size_t fsm_index_bytes = 64 * kMiB;     // Outlines of heap pages.
   size_t write_buffer_bytes = 256 * kMiB;
-  size_t reply_buffer_bytes = 64 * kMiB;  // Replies of several pages that are being built or sent.
+  size_t read_buffer_bytes = 64 * kMiB;   // See ReadAdmission.
   size_t chain_buffer_bytes = 64 * kMiB;  // Blocks and pieces that reads are gathering.
-  // Requests whose reads have started. Below the limit of one connection, which would stop reading.
-  size_t max_running_read_count = 8192;
   // Returns true while the process is about to exceed its memory budget.
   bool (*is_under_memory_pressure)() = [] { return false; };
   uint64_t disk_cache_bytes = 32 * kGiB;

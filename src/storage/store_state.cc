@@ -458,7 +458,16 @@ Task<Result<ValuePtr>> StoreState::reconstruct_value(PageKey key, Lsn lsn, TimeP
         if (lsn > get_position().lsn) return refuse_future_lsn<ValuePtr>(lsn);
         return read_version(layers, key, lsn, lsn == get_position().lsn, {deadline});
       },
-      /*omits_memory_layers=*/is_dependent(key));
+      /*omits_memory_layers=*/is_dependent(key), PageVersion{key, lsn});
+}
+
+Task<> StoreState::cache_flushed_version(PageVersion page) {
+  const Lsn lsn = std::min(page.lsn, versions.get_flushed_position().lsn);
+  LayerSet layers = *get_layers();
+  if (lsn == Lsn{} || !layers.is_loaded || layers.quarantine) co_return;
+  layers.memory_layers.clear();
+  // The next attempt reports an error.
+  std::ignore = co_await reader.read_value(layers, page.key, lsn);
 }
 
 void StoreState::update_buffered_bytes() {

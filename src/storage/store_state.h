@@ -41,9 +41,11 @@ class StoreState final : public ReadEventSink {
   // Loads the manifest unless that has been done.
   Task<Status> load_layers();
   // Runs `read` on the loaded layers. If an object has been collected, runs it again on those of
-  // the current manifest. A slow read also starts again if SnapshotTracker cancels it.
+  // the current manifest. A slow read also starts again if SnapshotTracker cancels it, and
+  // cache_flushed_version then precedes it if it reads only `page`.
   template <typename T, typename Read>
-  Task<Result<T>> read_layers(Read read, bool omits_memory_layers = false);
+  Task<Result<T>> read_layers(Read read, bool omits_memory_layers = false,
+                              std::optional<PageVersion> page = {});
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline = kNoDeadline);
   // One attempt of read_value on `layers`. is_entry_end tells that lsn ends a log entry, so that a
   // dependent key's value may be cached.
@@ -155,6 +157,9 @@ class StoreState final : public ReadEventSink {
   // Returns the time from which a new manifest ends the effect of drop_tail.
   [[nodiscard]] TimePoint get_earliest_resume_time() const;
   Task<Result<ValuePtr>> reconstruct_value(PageKey key, Lsn lsn, TimePoint deadline);
+  // Does the slow part of a read without any in-memory layer, so that nothing cancels it. Otherwise
+  // a read that outlasts a few flushes would repeat its device reads for as long as the log grows.
+  Task<> cache_flushed_version(PageVersion page);
   Task<Result<ValuePtr>> reconstruct_in_turn(PageKey key, Lsn lsn, TimePoint deadline);
   // Returns true if a read of `layers` that has failed with error should run again.
   Task<Result<bool>> prepare_retry(LayerSetPtr layers, Error error, TimePoint repair_deadline);
@@ -198,7 +203,8 @@ class StoreState final : public ReadEventSink {
 };
 
 template <typename T, typename Read>
-Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
+Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers,
+                                        std::optional<PageVersion> page) {
   constexpr int kAttemptCount = 4;
   is_recently_used = true;
   ++running_job_count;
@@ -217,7 +223,11 @@ Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
     if (status) {
       std::optional<Result<T>> outcome =
           co_await context.snapshots.run_read(*layers, start_time, read(*layers));
-      if (!outcome) continue;
+      if (!outcome) {
+        layers = nullptr;
+        if (page) co_await cache_flushed_version(*page);
+        continue;
+      }
       result = std::move(*outcome);
       if (result) co_return result;
       if (std::ranges::any_of(list_summaries(*layers), is_unreadable)) {

@@ -35,6 +35,8 @@ std::vector<StoreState*> select_largest_stores(std::vector<StoreBytes> candidate
 
 void WriteBuffer::add_bytes(int64_t increase) {
   used_bytes_ += increase;
+  // A further holder of a layer is subtracted before its store is updated.
+  memory_.set_byte_count(std::max<int64_t>(static_cast<int64_t>(get_charged_bytes()), 0));
   metrics_.write_buffer_bytes.Increment(static_cast<double>(increase));
 }
 

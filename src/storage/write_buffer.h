@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "runtime/memory_account.h"
 #include "storage/snapshot_tracker.h"
 #include "storage/storage_metrics.h"
 #include "storage/storage_options.h"
@@ -15,12 +16,13 @@ class StoreState;
 // their tails, and only then do the primaries slow their writers.
 class WriteBuffer {
  public:
-  WriteBuffer(Scheduler& scheduler, const StorageOptions& options, StorageMetrics& metrics,
-              SnapshotTracker& snapshots)
+  WriteBuffer(Scheduler& scheduler, MemoryAccount& account, const StorageOptions& options,
+              StorageMetrics& metrics, SnapshotTracker& snapshots)
       : scheduler_(scheduler),
         options_(options),
         metrics_(metrics),
         snapshots_(snapshots),
+        memory_(account),
         drop_timer_(scheduler) {}
 
   // store.get_buffered_bytes() has changed from previous_bytes.
@@ -59,6 +61,7 @@ class WriteBuffer {
   SnapshotTracker& snapshots_;
   std::map<uint64_t, StoreState*> stores_;  // Those with in-memory layers, by store ID.
   size_t used_bytes_ = 0;
+  MemoryAccount::Reservation memory_;  // Also has the retired layers.
   // The bytes that each further holder of a layer counts again.
   std::multimap<const MemoryLayer*, int64_t> repeated_bytes_;
   TimePoint next_freeze_time_;

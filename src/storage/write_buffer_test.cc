@@ -177,6 +177,25 @@ TEST_F(WriteBufferTest, ReadsThatWaitForObjectStoreNeitherHoldFlushedLayersNorSl
   ASSERT_TRUE(cluster.simulator.run_until([&] { return tasks.get_task_count() == 0; }));
 }
 
+TEST_F(WriteBufferTest, ReadsThatOutlastManyFlushesRestartAboutOnce) {
+  constexpr BlockNumber kReadCount = 16;
+  const ScopedTestHook compaction_hold("hold.storage.compaction");
+  TestReplica& replica = cluster.add_primary();
+  write_pages(kPageCount, 1);
+  append_without_waiting(100);
+  replica.node.get_disk().get_faults() = {.min_latency = 30ms, .max_latency = 30ms};
+  const CounterIncrease restarts(get_counter("storage_restarted_reads_total", ""));
+  TaskGroup tasks;
+  for (BlockNumber block = 0; block < kReadCount; ++block) {
+    append_without_waiting(2);
+    tasks.spawn(expect_value(block));
+  }
+  for (int round = 0; round < 400 && tasks.get_task_count() > 0; ++round) append_without_waiting(1);
+  EXPECT_GT(restarts.get_value(), 0);
+  EXPECT_LT(restarts.get_value(), 1.5 * kReadCount);
+  EXPECT_EQ(tasks.get_task_count(), 0);
+}
+
 TEST_F(WriteBufferTest, ReplayOfDependentKeyHoldsNoInMemoryLayer) {
   TestReplica& replica = cluster.add_primary();
   const PageKey key{kForkId.relation, Fork::kFsm, 2};
@@ -250,6 +269,36 @@ TEST_F(CacheTrimmingTest, PageCacheShrinksWhileProcessIsShortOfMemory) {
   EXPECT_LT(count_cached_pages_after(100ms), kPageCount / 3);
   is_under_memory_pressure = false;
   EXPECT_EQ(count_cached_pages_after(8s), kPageCount);
+}
+
+class MemoryAccountingTest : public StoreFixture {
+ protected:
+  MemoryAccountingTest() : StoreFixture({.cache_directory = "cache", .memory_bytes = 3 * kMiB}) {}
+
+  double count_cached_pages() {
+    append({make_extension(1)});
+    expect_values(replica, kPageCount);
+    const CounterIncrease hits(metrics.cache_hits);
+    expect_values(replica, kPageCount);
+    return hits.get_value();
+  }
+
+  TestReplica& replica = cluster.add_primary();
+};
+
+TEST_F(MemoryAccountingTest, PageCacheYieldsToInMemoryLayersAndGrowsAfterTheirFlush) {
+  write_pages(kPageCount, 1);
+  EXPECT_EQ(count_cached_pages(), kPageCount);
+  const MemoryAccount& account = replica.engine->get_memory_account();
+  const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  while (state.get_buffered_bytes() < 2 * kMiB) {
+    write_pages(kPageCount, 1);
+    ASSERT_LE(account.get_reserved_bytes(), account.get_limit_bytes());
+  }
+  EXPECT_LE(state.context.page_cache.get_byte_count(), kMiB);
+  flush(replica);
+  run_for(1s);
+  EXPECT_EQ(count_cached_pages(), kPageCount);
 }
 
 }  // namespace

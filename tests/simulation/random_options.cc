@@ -36,6 +36,7 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.page_cache_bytes = draw_scaled(random, 32 * kKiB, 2 * kMiB);
   options.block_cache_bytes = draw_scaled(random, 8 * kKiB, 512 * kKiB);
   options.write_buffer_bytes = draw_scaled(random, 128 * kKiB, 4 * kMiB);
+  options.memory_bytes = options.page_cache_bytes + options.write_buffer_bytes / 2;
   options.disk_cache_bytes = draw_scaled(random, 128 * kKiB, 16 * kMiB);
   options.flush_threshold_bytes = draw_scaled(random, 8 * kKiB, 128 * kKiB);
   options.max_flush_age = draw_scaled<Duration>(random, 500ms, 8s);

@@ -17,6 +17,7 @@ generator::ComputeOptions make_compute_options() {
           .row_bytes = 256,
           .update_bytes = 96,
           .mix = generator::kTpcbMix,
+          .emits_digests = false,
           .drift_interval_bytes = 4 * kMiB,
           .hot_fraction = 0.3,
           .hot_range = make_initial_map(kShardCount, kStripeSizePages)->shards.front().range,
@@ -30,7 +31,7 @@ class StorageOverloadTest : public OpenLoopFixture {
   StorageOverloadTest() : OpenLoopFixture(make_compute_options()) {
     StorageOptions& storage = options.shard.storage;
     storage.uses_direct_io = true;
-    storage.page_cache_bytes = 3 * kMiB;
+    storage.memory_bytes = storage.page_cache_bytes = 5 * kMiB;
     storage.block_cache_bytes = 6 * kMiB;
     storage.write_buffer_bytes = 2 * kMiB;
     storage.flush_threshold_bytes = storage.write_buffer_bytes / 4;
@@ -78,6 +79,31 @@ TEST_F(StorageOverloadTest, SecondariesKeepTheirTailsUnderASteadyLoad) {
   EXPECT_EQ(read_counter("storage_dropped_tails_total"), initial_drop_count);
   EXPECT_LT(read_counter("stream_catch_up_bytes_total") - initial_catch_up_bytes,
             kFullLoad.log_bytes_per_second);
+}
+
+TEST_F(StorageOverloadTest, SplitOnSaturatedDisksSlowsTheWriterAndFailsNoRead) {
+  constexpr Load kExcessiveLoad{2 * kFullLoad.log_bytes_per_second, kFullLoad.reads_per_second};
+  set_disk_throughput(50e6);
+  measure_load(kLowLoad, 6s);
+  std::vector<Measurement> periods{measure_load(kExcessiveLoad, 5s)};
+  auto split = start_task(
+      runtime, tasks,
+      client->split_shard({.name = "a", .shard_id = database->get_route().map.shards.front().id}));
+  for (int index = 0; index < 2; ++index) periods.push_back(measure_load(kExcessiveLoad, 5s));
+  ASSERT_TRUE(split.is_ready() && simulator.run_task(std::move(split)));
+  for (const Measurement& period : periods) {
+    EXPECT_LT(period.completed.log_bytes_per_second, 0.9 * kExcessiveLoad.log_bytes_per_second);
+    EXPECT_GT(period.completed.log_bytes_per_second, kLowLoad.log_bytes_per_second);
+  }
+  periods.push_back(measure_load(kLowLoad, 5s));
+  for (const Measurement& period : periods) {
+    EXPECT_EQ(period.failed_read_count, 0);
+    EXPECT_LT(period.max_read_duration, kMaxReplayWait);
+  }
+  const Measurement recovered = measure_load(kLowLoad, 2s);
+  EXPECT_GT(recovered.completed.log_bytes_per_second, 0.98 * kLowLoad.log_bytes_per_second);
+  EXPECT_GT(recovered.completed.reads_per_second, 0.9 * kLowLoad.reads_per_second);
+  EXPECT_LT(recovered.get_read_quantile(0.5), 20ms);
 }
 
 }  // namespace

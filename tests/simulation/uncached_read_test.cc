@@ -1,5 +1,6 @@
 // Cached and uncached reads of one shard while the object store is down.
 #include "postgres/wal_test_support.h"
+#include "shard/serving/read_admission.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
@@ -84,7 +85,7 @@ TEST_F(UncachedReadTest, ReadsAboveTheFetchLimitOutlastOutageAndDelayNoCachedRea
 }
 
 TEST_F(UncachedReadTest, ReadsAboveTheRunningLimitOutlastOutageAndDelayNoCachedRead) {
-  options.shard.storage.max_running_read_count = 64;
+  options.shard.storage.read_buffer_bytes = 64 * ReadAdmission::kRunningReadBytes;
   expect_only_uncached_reads_wait();
 }
 

@@ -20,7 +20,6 @@ namespace {
 // Keys of one request whose reads overlap.
 constexpr size_t kMaxConcurrentKeyCount = 32;
 constexpr size_t kMaxConcurrentSearchCount = 3;  // The most stripes of default size in an FSM leaf.
-constexpr size_t kMaxReplyBytesPerConnection = 8 * kMiB;
 // Of all results of one request of several keys, if they grow with the history of a key.
 constexpr size_t kMaxHistoryBytes = 4 * kMiB;
 constexpr size_t kMaxKeyErrorBytes = 2 * kKiB;
@@ -99,9 +98,7 @@ bool was_delayed(Scheduler& scheduler, const ReadTarget& target, TimePoint deadl
 struct ReadSource : ReadSnapshot {
   RpcChannel& channel;
   TimePoint deadline;
-  bool is_delayed = false;                      // See was_delayed.
-  const ReplyLimiter* reply_limiter = nullptr;  // Set if the request has a reservation.
-  bool (*is_under_memory_pressure)() = nullptr;
+  bool is_delayed = false;  // See was_delayed.
   // Value::history_start_lsn of the FSM leaves that a client has read, for check_fsm_leaves.
   mutable std::vector<std::pair<PageKey, Lsn>> fsm_leaves;
 };
@@ -263,6 +260,17 @@ ReadScheduler::FlowId get_flow_id(const Request& request, const ReadSource& sour
   return {request.target.database_id, request.keys.size() > kMaxPointKeyCount, source.is_delayed};
 }
 
+// The requests of a node serve reads that have limits of their own.
+size_t estimate_list_bytes(const RpcChannel& channel) {
+  return is_node_channel(channel) ? 0 : kMaxHistoryBytes;
+}
+
+template <typename Request>
+size_t estimate_reply_bytes(const Request& request, const RpcChannel& channel) {
+  if constexpr (std::ranges::range<typename Request::Item>) return estimate_list_bytes(channel);
+  return std::is_same_v<Request, GetPagesRequest> ? request.keys.size() * kPageSize : 0;
+}
+
 // Cached pages need none, because reads that wait for the object store can hold all permits.
 template <typename Request>
 bool needs_fsm_permit(const ReadSource& source, const Request& request) {
@@ -351,12 +359,6 @@ Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadS
     }
     ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(flow_id);
     CO_RETURN_IF_ERROR(check_caller_waits(source, runtime.get_time()));
-    // Each failure ends a reservation, so the last requests complete.
-    if (source.reply_limiter != nullptr && source.reply_limiter->is_overcommitted() &&
-        source.is_under_memory_pressure()) [[unlikely]] {
-      co_return make_error(ErrorCode::kOverloaded,
-                           "the memory budget is exceeded by the replies of many connections");
-    }
     for (size_t distance = 1; distance <= ShardStore::kPrefetchDistance; ++distance) {
       if (index + distance < keys.size())
         source.store->prefetch_value(keys[index + distance], distance);
@@ -379,13 +381,13 @@ static_assert(ReadScheduler::kPrefetchDistance == ShardStore::kPrefetchDistance)
 }  // namespace
 
 ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
-                         const StorageOptions& options)
+                         MemoryAccount& memory, const StorageOptions& options)
     : context_(context),
       replicas_(replicas),
       scheduler_(context.runtime, {}),
       serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")),
-      reply_limiter_(context.runtime, kMaxReplyBytesPerConnection, options.reply_buffer_bytes),
-      canceller_(context.runtime, options.max_running_read_count),
+      admission_(context.runtime, memory, options.read_buffer_bytes),
+      canceller_(context.runtime, admission_.get_max_running_count()),
       is_under_memory_pressure_(options.is_under_memory_pressure) {
   const auto handle_keys = [&]<typename Request>(std::type_identity<Request>) {
     handlers_.handle_request<Request>(tasks_,
@@ -450,6 +452,17 @@ Status ReadService::check_request_count() const {
   return make_error(ErrorCode::kOverloaded,
                     "the memory budget is exceeded with request_count={} in progress",
                     tasks_.get_task_count());
+}
+
+Task<Result<ReadAdmission::Ticket>> ReadService::reserve_bytes(DatabaseId database_id,
+                                                               RpcChannelPtr channel,
+                                                               size_t byte_count,
+                                                               TimePoint deadline) {
+  if (channel->get_queued_bytes() > 0 || admission_.is_full()) {
+    CO_RETURN_IF_ERROR(check_request_count());
+  }
+  co_return co_await admission_.reserve_bytes(
+      channel, {database_id, byte_count, deadline, is_node_channel(*channel)});
 }
 
 Task<Result<ReadDecision>> ReadService::admit(const ReadTarget& target,
@@ -526,22 +539,10 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
   if (kReadsPages) sample_channel(channel);
   const bool is_single = request.keys.size() == 1;
-  ReplyLimiter::Reservation reservation;
-  if (kReadsPages && !is_single) {
-    if (channel->get_queued_bytes() > 0 || reply_limiter_.is_overcommitted()) {
-      CO_RETURN_IF_ERROR(check_request_count());
-    }
-    source.reply_limiter = &reply_limiter_;
-    source.is_under_memory_pressure = is_under_memory_pressure_;
-    CO_ASSIGN_OR_RETURN(reservation, co_await reply_limiter_.reserve_bytes(
-                                         channel, request.keys.size() * kPageSize, deadline));
-  }
-  std::optional<Semaphore::Permit> listing_permit;
-  if constexpr (std::ranges::range<typename Request::Item>) {
-    CO_ASSIGN_OR_RETURN(
-        auto permit,
-        co_await replica.get_database().get_listing_limiter().acquire_permit(channel, deadline));
-    if (permit) listing_permit.emplace(std::move(*permit));
+  const DatabaseId database_id = request.target.database_id;
+  ReadAdmission::Ticket ticket;
+  if (const size_t byte_count = estimate_reply_bytes(request, *channel); byte_count > kPageSize) {
+    CO_ASSIGN_OR_RETURN(ticket, co_await reserve_bytes(database_id, channel, byte_count, deadline));
   }
   // Other clients need this permit, so it is never held during a wait for the connection.
   std::optional<FsmReadLimiter::Permit> fsm_permit;
@@ -557,11 +558,10 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
         if (request.keys.size() == 1) source.store->prefetch_value(request.keys.front(), distance);
       });
   entry.reset();
-  if (kReadsPages && is_single && reply_limiter_.is_queue_full(*channel)) [[unlikely]] {
+  if (kReadsPages && is_single && ReadAdmission::is_queue_full(*channel)) [[unlikely]] {
     slot.reset();
     fsm_permit.reset();
-    CO_ASSIGN_OR_RETURN(reservation,
-                        co_await reply_limiter_.reserve_bytes(channel, kPageSize, deadline));
+    CO_ASSIGN_OR_RETURN(ticket, co_await reserve_bytes(database_id, channel, kPageSize, deadline));
     needs_permit = needs_fsm_permit(source, request);
     if (needs_permit) {
       CO_RETURN_IF_ERROR(
@@ -617,9 +617,9 @@ Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksReques
   if (auto* refusal = std::get_if<Refusal>(&decision)) co_return Response(std::move(*refusal));
   const ReadSnapshot& snapshot = std::get<ReadSnapshot>(decision);
   ShardReplica& replica = *snapshot.replica;
-  CO_ASSIGN_OR_RETURN(
-      const auto permit,
-      co_await replica.get_database().get_listing_limiter().acquire_permit(channel, deadline));
+  CO_ASSIGN_OR_RETURN(const ReadAdmission::Ticket ticket,
+                      co_await reserve_bytes(request.target.database_id, channel,
+                                             estimate_list_bytes(*channel), deadline));
   Result<std::vector<ForkId>> fork_ids = co_await snapshot.store->list_forks(request.target.lsn);
   if (!fork_ids) {
     defer_pending_finding(replica, std::nullopt, fork_ids.error());

@@ -4,11 +4,11 @@
 
 #include "net/rpc_handlers.h"
 #include "shard/replica_table.h"
+#include "shard/serving/read_admission.h"
 #include "shard/serving/read_canceller.h"
 #include "shard/serving/read_check.h"
 #include "shard/serving/read_latencies.h"
 #include "shard/serving/read_scheduler.h"
-#include "shard/serving/reply_limiter.h"
 
 namespace pagestore {
 
@@ -16,7 +16,7 @@ namespace pagestore {
 // the store. Destroy it before replicas.
 class ReadService {
  public:
-  ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
+  ReadService(const WorkerContext& context, ShardReplicaTable& replicas, MemoryAccount& memory,
               const StorageOptions& options);
 
   // Call periodically. Returns true if the packets to a sampled reader of pages are being lost.
@@ -34,6 +34,9 @@ class ReadService {
 
   // Returns kOverloaded if no further request may wait.
   Status check_request_count() const;
+  // As ReadAdmission::reserve_bytes. Also applies check_request_count.
+  Task<Result<ReadAdmission::Ticket>> reserve_bytes(DatabaseId database_id, RpcChannelPtr channel,
+                                                    size_t byte_count, TimePoint deadline);
   // Waits until check_readable returns a snapshot or a refusal.
   Task<Result<ReadDecision>> admit(const ReadTarget& target, std::span<const PageKey> keys,
                                    bool needs_lease, TimePoint request_deadline);
@@ -53,7 +56,7 @@ class ReadService {
   ShardReplicaTable& replicas_;
   ReadScheduler scheduler_;
   const bool serves_above_cutover_;
-  ReplyLimiter reply_limiter_;
+  ReadAdmission admission_;
   ReadCanceller canceller_;
   StoreOutageDetector outage_detector_{context_};
   // For FSM reads without a permit. A new one displaces a stalled one, and so never waits.

@@ -43,15 +43,11 @@ void CacheContext::retire(std::shared_ptr<const void> object) {
 }
 
 void CacheContext::trim_caches() {
-  const bool is_short = options.is_under_memory_pressure();
-  if (!is_short && cache_trimmer_.get_fraction() == 1) return;
+  if (!cache_sizer_.needs_update()) return;
   const TimePoint now = runtime.get_time();
-  if (!cache_trimmer_.update_fraction(is_short, now)) return;
-  const double fraction = cache_trimmer_.get_fraction();
-  page_cache.set_capacity(static_cast<size_t>(fraction * options.page_cache_bytes), now);
-  // Every uncached read needs index blocks.
-  index_cache.set_capacity(static_cast<size_t>(std::max(fraction, 0.5) * options.block_cache_bytes),
-                           now);
+  cache_sizer_.update_capacities(now);
+  page_cache.set_capacity(cache_sizer_.get_page_cache_bytes(), now);
+  index_cache.set_capacity(cache_sizer_.get_index_cache_bytes(), now);
 }
 
 void CacheContext::schedule_cleanup() {

@@ -4,7 +4,7 @@
 
 #include "integrity/finding_log.h"
 #include "storage/cache/cache.h"
-#include "storage/cache/cache_trimmer.h"
+#include "storage/cache/cache_sizer.h"
 #include "storage/cache/disk_cache.h"
 #include "storage/cache/manifest_cache.h"
 #include "storage/value.h"
@@ -56,13 +56,13 @@ class CacheContext {
   void retire(std::shared_ptr<const void> object);
   // Soon releases the retired objects and the local files that have no reference.
   void schedule_cleanup();
-  // Applies CacheTrimmer. Call it before work that allocates memory.
+  // Gives the caches the capacities of the CacheSizer. Call it before work that allocates memory.
   void trim_caches();
-  [[nodiscard]] double get_memory_fraction() const { return cache_trimmer_.get_fraction(); }
 
   Runtime& runtime;
   ObjectStore& object_store;
   const StorageOptions options;
+  MemoryAccount memory{runtime, options.memory_bytes};
   StorageMetrics metrics;
   FindingLog findings{runtime};
   DiskCache disk_cache;
@@ -81,7 +81,7 @@ class CacheContext {
   void run_cleanup();
 
   std::vector<std::shared_ptr<const void>> retired_objects_;
-  CacheTrimmer cache_trimmer_{options.page_cache_bytes + options.block_cache_bytes};
+  CacheSizer cache_sizer_{memory, options};
   bool is_cleanup_scheduled_ = false;
   Timer cleanup_timer_;
 };

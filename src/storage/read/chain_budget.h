@@ -2,6 +2,7 @@
 // journal/bugs/bug-queued-reads-exhaust-memory.md.
 #pragma once
 
+#include "runtime/memory_account.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore::storage {
@@ -21,13 +22,13 @@ class ChainBudget {
    public:
     explicit Account(ChainBudget& budget) : budget_(budget) {}
     Account(const Account&) = delete;
-    ~Account() { budget_.used_bytes_ -= byte_count_; }
+    ~Account() { budget_.memory_.release_bytes(byte_count_); }
 
     // After it has returned false once, it always does.
     [[nodiscard]] bool charge_bytes(size_t byte_count) {
       const size_t max_bytes =
           budget_.max_bytes_ / (byte_count_ + byte_count > kShortChainBytes ? 2 : 1);
-      is_refused_ = is_refused_ || budget_.used_bytes_ + byte_count > max_bytes;
+      is_refused_ = is_refused_ || budget_.memory_.get_byte_count() + byte_count > max_bytes;
       if (is_refused_) return false;
       add_held_bytes(byte_count);
       return true;
@@ -35,7 +36,7 @@ class ChainBudget {
     // For memory that is already allocated. The sum can exceed the budget.
     void add_held_bytes(size_t byte_count) {
       byte_count_ += byte_count;
-      budget_.used_bytes_ += byte_count;
+      budget_.memory_.add_bytes(byte_count);
     }
     [[nodiscard]] bool is_refused() const { return is_refused_; }
 
@@ -65,18 +66,19 @@ class ChainBudget {
     Timer expiry_timer_;
   };
 
-  ChainBudget(Scheduler& scheduler, size_t max_bytes,
+  ChainBudget(Scheduler& scheduler, MemoryAccount& account, size_t max_bytes,
               absl::AnyInvocable<bool()> should_renew_permit)
       : scheduler_(scheduler),
         max_bytes_(max_bytes),
         should_renew_permit_(std::move(should_renew_permit)),
+        memory_(account),
         permits_(scheduler, kPermitCount) {}
 
   // A task that holds more bytes of finished chains replays them before it loads another.
   [[nodiscard]] size_t get_max_batch_bytes() const { return max_bytes_ / 16; }
 
   // Returns true if optional work would leave most of the budget to first attempts.
-  [[nodiscard]] bool has_spare_bytes() const { return used_bytes_ < max_bytes_ / 4; }
+  [[nodiscard]] bool has_spare_bytes() const { return memory_.get_byte_count() < max_bytes_ / 4; }
 
   Task<std::unique_ptr<Permit>> acquire_permit() {
     Semaphore::Permit permit = co_await permits_.acquire();
@@ -87,7 +89,7 @@ class ChainBudget {
   Scheduler& scheduler_;
   const size_t max_bytes_;
   absl::AnyInvocable<bool()> should_renew_permit_;
-  size_t used_bytes_ = 0;
+  MemoryAccount::Reservation memory_;  // Of all accounts.
   Semaphore permits_;
 };
 

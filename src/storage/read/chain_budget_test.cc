@@ -153,7 +153,7 @@ TEST_F(ChainBudgetTest, NewReadIsHedgedBesideABacklogOfSlowHedges) {
   for (size_t index = 0; index < kBacklogCount; ++index) {
     std::ignore = start_task(runtime, tasks, check_page(make_key(0)));
   }
-  run_for(300ms);
+  run_for(MissQueue::kMaxDelay + 500ms);  // Until then, the first hedges keep the device busy.
   ASSERT_EQ(state.context.hedged_chain_count, kBacklogCount);
   faults = normal_faults;
   const Future<Status> new_read = start_task(runtime, tasks, check_page(make_key(0)));
@@ -214,7 +214,8 @@ TEST_F(ChainBudgetTest, LongChainAboveTheLostImageOfACopyIsRefused) {
 
 TEST_F(ChainBudgetTest, PermitsExpireOnlyWithoutRenewal) {
   bool should_renew = true;
-  ChainBudget budget(runtime, 0, [&] { return should_renew; });
+  MemoryAccount account(runtime, SIZE_MAX);
+  ChainBudget budget(runtime, account, 0, [&] { return should_renew; });
   std::array<std::unique_ptr<ChainBudget::Permit>, ChainBudget::kPermitCount> permits;
   for (auto& permit : permits) permit = cluster.simulator.run_task(budget.acquire_permit());
   TaskGroup waiters;

@@ -162,7 +162,7 @@ TEST_F(MissQueueTest, BacklogBoundsDeviceReadsAndSlowsWriterUntilItEnds) {
   const CounterIncrease block_reads(metrics.block_reads);
   const Future<Status> misses = start_misses(5ms);
   run_for(1ms);
-  EXPECT_NEAR(block_reads.get_value(), MissQueue::kMaxDeviceReadCount, kLayerCount);
+  EXPECT_NEAR(block_reads.get_value(), MissQueue::kMaxIdleLoopReadCount, kLayerCount);
   EXPECT_EQ(get_pressure(), 0);
   ASSERT_TRUE(cluster.simulator.run_until([&] { return misses.is_ready(); }));
   EXPECT_TRUE(misses.operator co_await().await_resume());

@@ -183,7 +183,8 @@ Task<Result<LayerVersions>> read_layer(ReadContext& context, const Layer& layer,
       std::optional<MissQueue::Ticket> ticket;
       if (context.disk_cache.has_blocks(file, blocks)) {
         if (!charge_bytes(query, get_block_extent(blocks).byte_count)) co_return LayerVersions();
-        if (query.miss_queue != nullptr) ticket.emplace(*query.miss_queue);
+        if (query.miss_queue != nullptr)
+          ticket.emplace(*query.miss_queue, query.miss_queue->get_read_weight());
       }
       context.metrics.block_reads.Increment();
       ++versions.block_read_count;

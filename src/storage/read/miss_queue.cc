@@ -14,6 +14,7 @@ namespace {
 // With a device that is faster than the event loop, a long queue would otherwise keep the loop from
 // its sockets and timers.
 constexpr uint32_t kTurnsBetweenYields = 16;
+constexpr Duration kMinSaturationDuration = 5ms;
 constexpr double kAveragedMissCount = 256;
 constexpr double kMinPressuredReadsPerMiss = 3;
 constexpr Duration kMinPressuredDelay = 4ms;
@@ -25,13 +26,23 @@ Counter& wait_seconds = get_counter("storage_miss_wait_seconds_total",
 
 }  // namespace
 
-MissQueue::Ticket::Ticket(MissQueue& queue) : queue_(queue) {
-  if (++queue.device_read_count_ == kMaxDeviceReadCount)
+MissQueue::Ticket::Ticket(MissQueue& queue, size_t weight) : queue_(queue), weight_(weight) {
+  const bool was_full = queue.device_read_count_ >= kMaxDeviceReadCount;
+  queue.device_read_count_ += weight;
+  if (!was_full && queue.device_read_count_ >= kMaxDeviceReadCount)
     queue.progress_time_ = queue.scheduler_.get_time();
 }
 
 MissQueue::Ticket::~Ticket() {
-  if (queue_.device_read_count_-- == kMaxDeviceReadCount) queue_.reads_finished_.notify_all();
+  const bool was_full = queue_.device_read_count_ >= kMaxDeviceReadCount;
+  queue_.device_read_count_ -= weight_;
+  if (was_full && queue_.device_read_count_ < kMaxDeviceReadCount)
+    queue_.reads_finished_.notify_all();
+}
+
+size_t MissQueue::get_read_weight() const {
+  const bool is_saturated = scheduler_.get_backlog_duration() >= kMinSaturationDuration;
+  return is_saturated ? 1 : kMaxDeviceReadCount / kMaxIdleLoopReadCount;
 }
 
 void MissQueue::record_miss(size_t device_read_count) {

@@ -11,15 +11,19 @@ namespace pagestore::storage {
 // cached. Must outlive its waiters and tickets.
 class MissQueue {
  public:
-  // The device works on one half while the loop decodes the other, in about 2 ms.
+  // On a saturated loop, the device works on one half while the loop decodes the other, in about
+  // 2 ms.
   static constexpr size_t kMaxDeviceReadCount = 192;
+  // Otherwise the device is the limit. More reads would only queue in it, ahead of each step of the
+  // merges that make misses cheap. See journal/storage-overload.md.
+  static constexpr size_t kMaxIdleLoopReadCount = 48;
   static constexpr size_t kMaxWaiterCount = 8192;
   static constexpr Duration kMaxDelay = 2s;
 
-  // Counts one device read as in progress while it exists.
+  // Counts as `weight` of kMaxDeviceReadCount while it exists.
   class [[nodiscard]] Ticket {
    public:
-    explicit Ticket(MissQueue& queue);
+    explicit Ticket(MissQueue& queue, size_t weight = 1);
     Ticket(const Ticket&) = delete;
     ~Ticket();
 
@@ -28,11 +32,14 @@ class MissQueue {
 
    private:
     MissQueue& queue_;
+    const size_t weight_;
   };
 
   explicit MissQueue(Scheduler& scheduler)
       : scheduler_(scheduler), head_mutex_(scheduler, 1), reads_finished_(scheduler) {}
 
+  // For the Ticket of a device read that starts now.
+  [[nodiscard]] size_t get_read_weight() const;
   // Reads that have stalled for kMaxDelay block no others, which may need another device or none.
   [[nodiscard]] bool is_device_busy() const {
     return device_read_count_ >= kMaxDeviceReadCount &&

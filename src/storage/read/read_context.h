@@ -19,7 +19,7 @@ class ReadContext : public CacheContext {
   const char* next_value_address = nullptr;
   // Of the keys whose long chains or truncations are being replayed.
   StoreKeyMutexes replay_mutexes{runtime};
-  ChainBudget chain_budget{runtime, options.chain_buffer_bytes,
+  ChainBudget chain_budget{runtime, memory, options.chain_buffer_bytes,
                            [this] { return should_renew_chain_permit(); }};
   size_t hedged_chain_count = 0;  // Calls of VersionReader::gather_at_once in progress.
   Semaphore prefetch_permits{runtime, 1};
