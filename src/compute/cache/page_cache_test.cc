@@ -183,6 +183,16 @@ TEST_F(PageCacheTest, SlowScanKeepsASmallWindowAndNeverReadsTheCacheFile) {
   EXPECT_EQ(get_metrics().damaged_blocks.Value(), damaged_count);
 }
 
+TEST_F(PageCacheTest, CopyReadsAheadAtOnceButNotForSinglePages) {
+  slot_count = 2048;
+  create_file(2000, /*has_checksums=*/true);
+  auto& relation = dynamic_cast<RelationFile&>(*file);
+  ASSERT_TRUE(simulator.run_task(relation.read_for_copy(1000 * kPageSize, kPageSize)));
+  EXPECT_EQ(store.read_page_count, 1);
+  ASSERT_TRUE(simulator.run_task(relation.read_for_copy(0, 4 * kPageSize)));
+  EXPECT_EQ(store.read_page_count, 1 + 512);
+}
+
 TEST_F(PageCacheTest, DamagedSlotInARunIsFetchedAgainAlone) {
   slot_count = 64;
   create_file(8);

@@ -243,7 +243,8 @@ Task<Status> RelationFile::read_run(std::span<const EntryRead> run, std::span<Bu
 Task<Reply<std::vector<Buffer>>> RelationFile::read_for_copy(uint64_t offset, size_t byte_count) {
   const uint64_t end_offset = std::min(offset + byte_count, size_ - size_ % kPageSize);
   if (offset >= end_offset) co_return std::vector<Buffer>();
-  if (!entries_.contains(offset / kPageSize)) start_read_ahead(offset / kPageSize, kBaseWindowSize);
+  if (byte_count >= kMinSequentialReadSize * kPageSize && !entries_.contains(offset / kPageSize))
+    start_read_ahead(offset / kPageSize, kBaseWindowSize);
   std::vector<BlockNumber> written_blocks;
   for (auto entry = entries_.lower_bound((offset + kPageSize - 1) / kPageSize);
        entry != entries_.end() && entry->first < end_offset / kPageSize; ++entry) {
