@@ -32,7 +32,7 @@ class ReadCapacityTest : public SmallClusterFixture {
 
   Task<Lsn> append_row(Writer& writer, postgres::WalWriter& wal_writer, BlockNumber block) {
     const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
-    std::string row(4000, 0);
+    std::string row(row_bytes, 0);
     for (char& character : row) character = static_cast<char>(runtime.get_random());
     append_record(wal_writer, postgres::test_support::make_insert(block, 1, row));
     co_return (co_await writer.append(WalChunk{start_lsn, wal_writer.take_chunk()})).value();
@@ -81,6 +81,7 @@ class ReadCapacityTest : public SmallClusterFixture {
 
   // Returns 30 s after the restart.
   void restart_server_beside_full_links() {
+    row_bytes = 8000;  // Compression would otherwise halve the replies.
     start_reads(600);
     // Three links carry 120% of the reads, and two 80%.
     simulator.get_network().get_faults().host_bytes_per_second =
@@ -117,6 +118,7 @@ class ReadCapacityTest : public SmallClusterFixture {
 
   std::unique_ptr<Database> database;
   Lsn lsn;
+  size_t row_bytes = 4000;
   Duration rebalance_delay = 4s;
   size_t failed_read_count = 0;
   TaskGroup tasks;

@@ -48,6 +48,9 @@ Task<> CacheWarmer::run() {
   }
   if (!is_warm_) {
     co_await prefetch_until_available();
+    while (is_test_hook_active("hold.shard.warm_up")) {
+      co_await sleep_for(context_.runtime, kPollInterval);
+    }
     std::vector<PageKey> keys = co_await fetch_read_keys(kWarmUpReadCount);
     co_await load_pages(std::move(keys), kMaxWarmUpDuration);
     is_warm_ = true;

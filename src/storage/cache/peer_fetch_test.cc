@@ -10,19 +10,17 @@ namespace {
 constexpr BlockNumber kPageCount = 300;
 
 struct EnginePeer final : PeerSource {
-  Task<Result<Buffer>> read_range(ReadCachedRangeRequest request, bool /*is_urgent*/) override {
+  Task<Result<Buffer>> read_range(ReadCachedRangeRequest request, bool is_urgent) override {
     CO_ASSIGN_OR_RETURN(Buffer bytes, co_await engine->read_cached_range(std::move(request)));
     if (is_corrupt) bytes = Buffer::copy_from(std::vector<uint8_t>(bytes.size(), 1));
-    if (delay > 0s) co_await sleep_for(*scheduler, delay);
-    total_delay += delay;
+    if (!is_urgent && copy_delay > 0s) co_await sleep_for(*scheduler, copy_delay);
     co_return bytes;
   }
 
   StorageEngine* engine = nullptr;
   bool is_corrupt = false;
   Scheduler* scheduler = nullptr;
-  Duration delay{};
-  Duration total_delay{};
+  Duration copy_delay{};
 };
 
 class PeerFetchTest : public StoreFixture {
@@ -51,15 +49,19 @@ TEST_F(PeerFetchTest, BlocksOfPeerNeedNoObjectStore) {
   EXPECT_EQ(fetched_bytes.get_value(), 0);
 }
 
-TEST_F(PeerFetchTest, PrefetchLeavesMostOfASlowLinkIdle) {
+TEST_F(PeerFetchTest, PointReadsDoNotWaitForTheCopyOfAScan) {
   TestReplica& secondary = add_secondary();
   peer.scheduler = &secondary.node.get_runtime();
-  peer.delay = 20ms;
+  peer.copy_delay = 1h;
+  TaskGroup tasks;
+  const auto prefetch = start_task(*peer.scheduler, tasks, secondary.store->prefetch_layers());
+  cluster.simulator.run_for(1s);
   const TimePoint start_time = peer.scheduler->get_time();
 
-  ASSERT_TRUE(cluster.simulator.run_task(secondary.store->prefetch_layers()));
-  EXPECT_GT(peer.total_delay, 0s);
-  EXPECT_LE(4 * peer.total_delay, peer.scheduler->get_time() - start_time);
+  expect_values(secondary, kPageCount);
+  EXPECT_FALSE(prefetch.is_ready());
+  EXPECT_LT(peer.scheduler->get_time() - start_time, 1min);
+  EXPECT_EQ(fetched_bytes.get_value(), 0);
 }
 
 TEST_F(PeerFetchTest, ObjectStoreSuppliesWhatPeerLacks) {
