@@ -81,6 +81,9 @@ Of the remaining $0.0019, about two thirds are publications: a layer, a manifest
 
 **Eight objects were too few.** The simulator's test of 400 MB/s, which compresses nothing, ran for only 30 s, and hid a deficit. After 120 s the journal had 5.9 times its target size, and was still growing.
 With twice the read-backs it had 1.9 times, with twice the uploads 2.4 times, and with both 1.7 times. Both now have 16 objects if the worker has 4 GiB of memory.
+Part of that growth was an error of the model, which sent listings at 1/256 of the bandwidth too. Without it, four seeds reached 2.2 to 3.6 times in 80 s with 8 objects, and 1.5 times with 16.
+
+**The 1.7 times of 50 logs were no wait for the store,** as I had assumed. The cleaner counted the checkpoint that follows each trim as a copy, and enlarged the journal to make such copies rarer, which it cannot. It no longer counts them.
 
 **A wrong first version.** Followers asked the leader to read a whole batch back. At 300 ms for each request that exceeded their timeout of 5 s, and each then read the objects itself: four GETs for each object.
 `SlowObjectStoreReceivesEachEntryOnce` found it. Asking for 8 objects at a time did not cure it: the leader took its mutex again for each object that it had already read, behind its own next batch. It now passes them all at once.

@@ -211,7 +211,8 @@ class SimulatedS3Connections final : public HttpClient {
     };
     CO_ASSIGN_OR_RETURN(HttpResponse response,
                         co_await call_service(route_, kObjectStoreHost, state_, execute));
-    co_await transfer_bytes(response.body.size());
+    // Tests reduce the bandwidth together with the size of objects, but a listing does not shrink.
+    if (!is_s3_write_or_listing(request)) co_await transfer_bytes(response.body.size());
     co_return response;
   }
 

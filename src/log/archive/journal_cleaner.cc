@@ -225,12 +225,16 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
       guard->get_object_store().request_own_marker();
     }
   }
+  const uint64_t previous_base_index = replica->get_base_index();
   // The replica can have left the log meanwhile.
   replica->trim(std::min(trim_index, replica->get_archived_index()));
   if (environment_.observer != nullptr) environment_.observer->on_trim(replica->get_database_id());
   const size_t unsynced_bytes = environment_.journal.get_unsynced_bytes();
   replica->write_checkpoint();
-  copied_bytes_ += environment_.journal.get_unsynced_bytes() - unsynced_bytes;
+  // A larger journal would move a checkpoint less often, but would not save that of a trim.
+  if (replica->get_base_index() == previous_base_index) {
+    copied_bytes_ += environment_.journal.get_unsynced_bytes() - unsynced_bytes;
+  }
   co_return co_await copy_entries(replica, sequence);
 }
 
