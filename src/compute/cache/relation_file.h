@@ -21,6 +21,7 @@ class RelationFile final : public MutableContent,
 
   // Keeps the pages of later writes within the quota instead of the cache.
   void mark_unlogged() { is_unlogged_ = true; }
+  [[nodiscard]] bool is_unlogged() const { return is_unlogged_; }
   void set_creator_id(pid_t process_id) { creator_id_ = process_id; }
 
   [[nodiscard]] bool needs_direct_writes() const override;
@@ -43,6 +44,8 @@ class RelationFile final : public MutableContent,
   }
   // Returns the entry of block if it still has source.
   [[nodiscard]] CacheEntry* find_entry(BlockNumber block, const PageSource& source);
+  // Returns the first block from first_block on whose page is logged and has a slot of the cache.
+  [[nodiscard]] std::optional<BlockNumber> find_cached_block(BlockNumber first_block) const;
   // Returns the blocks that can differ from the store's, in ascending order.
   [[nodiscard]] std::vector<BlockNumber> list_written_blocks() const;
   [[nodiscard]] CacheEntry* find_written_entry(BlockNumber block);
