@@ -166,6 +166,7 @@ TEST(SharedDiskTest, BacklogOfAnOutageSlowsTheWriterWithoutStoppingIt) {
   LogScenario log(
       {.cache_bytes = 32 * kMiB,
        .archive_object_bytes = 128 * kKiB,
+       .transferred_object_count = 8,  // The backlog then outlasts the appends.
        .disk_limit = {
            .window_duration = 50ms, .min_busy_fraction = 0.5, .min_bytes_per_second = 0}});
   ObjectStoreState& store = log.simulator.get_object_store_state();
