@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/testing/store_fixture.h"
+#include "tests/hooks/hooks.h"
 
 namespace pagestore::storage::testing {
 namespace {
@@ -95,6 +96,26 @@ TEST_F(ReadAheadTest, CopyFetchesEachByteOnceInFewRoundTrips) {
   EXPECT_LE(fetched_bytes.get_value(), get_object_bytes());
   cluster.simulator.get_object_store_state().faults.is_unavailable = true;
   expect_values(replica, kPageCount);
+}
+
+TEST_F(LayerFetchTest, CopyFromTheStoreFetchesSeveralLayersAtATime) {
+  constexpr Duration kLatency = 100ms;
+  constexpr int kLayerCount = 24;
+  const ScopedTestHook hook("hold.storage.compaction");
+  TestReplica& replica = cluster.add_primary();
+  for (int count = 0; count < kLayerCount; ++count) {
+    write_pages(10, 1);
+    flush(replica);
+  }
+  restart(replica);
+  ServiceFaults& faults = cluster.simulator.get_object_store_state().faults;
+  faults.min_latency = faults.max_latency = kLatency;
+  const TimePoint start_time = cluster.simulator.get_time();
+  ASSERT_TRUE(cluster.simulator.run_task(replica.store->prefetch_layers()));
+  fmt::print("round_trip_count={}\n", (cluster.simulator.get_time() - start_time) / kLatency);
+  EXPECT_LT((cluster.simulator.get_time() - start_time) / kLatency, kLayerCount);
+  faults.is_unavailable = true;
+  expect_values(replica, 10);
 }
 
 class FetchLimitTest : public StoreFixture {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/concurrency.h"
 #include "storage/read/layer_visibility.h"
 
 namespace pagestore::storage {
@@ -330,18 +331,35 @@ Task<Status> LayerScanner::prefetch_blocks() {
   }
 }
 
+namespace {
+
+Task<Status> prefetch_layer(ReadContext& context, LayerPtr layer, HashRange range) {
+  // A secondary prefetches after each publication, and would evict the leaves that reads use.
+  if (context.index_cache.is_nearly_full() && is_layer_local(context.disk_cache, *layer)) {
+    co_return {};
+  }
+  LayerScanner scanner(context, std::move(layer), {range});
+  co_return co_await scanner.prefetch_blocks();
+}
+
+}  // namespace
+
+// Each layer starts with three round trips. Only those to the object store are worth overlapping.
 Task<Status> prefetch_layer_set(ReadContext& context, std::vector<StoredLayerEntry> layers,
                                 HashRange range) {
+  constexpr size_t kMaxConcurrentLayerCount = 8;
   const Semaphore::Permit permit = co_await context.prefetch_permits.acquire();
-  for (auto entry = layers.begin(); entry != layers.end(); ++entry) {
-    // A secondary prefetches after each publication, and would evict the leaves that reads use.
-    if (context.index_cache.is_nearly_full() && is_layer_local(context.disk_cache, *entry->layer)) {
-      continue;
-    }
-    LayerScanner scanner(context, entry->layer, {range});
-    CO_RETURN_IF_ERROR(co_await scanner.prefetch_blocks());
+  std::span<const StoredLayerEntry> remaining = layers;
+  for (bool uses_store = false; !uses_store && !remaining.empty();
+       remaining = remaining.subspan(1)) {
+    const LayerPtr& layer = remaining.front().layer;
+    const bool was_local = is_layer_local(context.disk_cache, *layer);
+    CO_RETURN_IF_ERROR(co_await prefetch_layer(context, layer, range));
+    uses_store = !was_local && std::ranges::any_of(layer->files, &LayerFile::is_fetched_from_store);
   }
-  co_return {};
+  co_return co_await run_concurrently(
+      context.runtime, remaining.size(), kMaxConcurrentLayerCount,
+      [&](size_t index) { return prefetch_layer(context, remaining[index].layer, range); });
 }
 
 }  // namespace pagestore::storage
