@@ -209,6 +209,9 @@ class ComputeCommand : public DatabaseCommand {
     arguments.add_flag("--replace-writer", options_.replaces_other_writer,
                        "Fence a running follower or `wal append` of the database, and accept the "
                        "loss of the source's data that the log lacks");
+    arguments.add_option("--feedback-user", "ROLE", options_.feedback_user,
+                         "The role whose local replication connection applies the standbys' "
+                         "hot_standby_feedback (default postgres)");
     arguments.add_option("--http-port", "PORT", options_.http_port,
                          "Serve /health and /metrics on this port; 0 selects a free one");
     arguments.add_option("--http-host", "HOST", options_.http_host,

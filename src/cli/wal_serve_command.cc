@@ -96,6 +96,7 @@ class WalServeCommand : public DatabaseCommand {
     server.spawn(wal_server::serve_wal(
         context.system_runtime, database, std::move(listener),
         {.access = {verifier, tls_context.get()},
+         .get_cluster_version = [&context] { return context.client.get_cluster_version(); },
          .make_lease_requester =
              [&context](const Database& source) {
                return make_lease_requester(context.client, source, kWalServerLeaseHolder);

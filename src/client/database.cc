@@ -7,6 +7,7 @@
 #include "client/leader_call.h"
 #include "client/reply_check.h"
 #include "protocol/audit_messages.h"
+#include "protocol/horizon_messages.h"
 #include "protocol/log_wait_messages.h"
 #include "protocol/standby_messages.h"
 #include "runtime/retry.h"
@@ -440,6 +441,8 @@ template Task<Result<WatchWriterRequest::Response>> Database::call_leader(WatchW
 template Task<Result<TakeOverRequest::Response>> Database::call_leader(TakeOverRequest);
 template Task<Result<EmptyResponse>> Database::call_leader(ShareCachedPagesRequest);
 template Task<Result<GetCachedPagesRequest::Response>> Database::call_leader(GetCachedPagesRequest);
+template Task<Result<EmptyResponse>> Database::call_leader(ReportHorizonRequest);
+template Task<Result<GetHorizonRequest::Response>> Database::call_leader(GetHorizonRequest);
 
 Task<Result<std::unique_ptr<Writer>>> Database::open_writer(std::optional<uint64_t> replaced_epoch,
                                                             bool is_marked) {

@@ -34,6 +34,7 @@ struct ComputeOptions {
   bool replaces_other_writer = false;
   std::optional<std::string> source_directory;
   fuse::FileOwner owner;
+  std::string feedback_user = "postgres";
   std::string http_host = "127.0.0.1";
   std::optional<uint16_t> http_port;
   std::optional<std::string> bin_directory;

@@ -115,7 +115,7 @@ Task<Status> Instance::mount_directory(CacheFiles files, uint16_t major_version)
   directory_ = std::make_unique<MountedDirectory>(context_, files, role_->get_wal(),
                                                   role_->find_saved_files(), state,
                                                   std::bind_front(&Instance::record_failure, this));
-  role_->prepare_cache(directory_->get_cache(), state);
+  role_->prepare_directory(*directory_, state);
   co_return co_await directory_->mount_files(writer.get_directory(),
                                              std::move(state.deferred_files));
 }
@@ -124,7 +124,6 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
   bool is_stopping = false;
   TaskGroup relay_task;
   TaskGroup tasks;
-  tasks.spawn(role_->serve_standbys(*directory_));
   for (; status_; co_await state_changed_.wait_until(
            runtime_.get_time() + (is_ready_ ? kPollInterval : kTransitionPollInterval))) {
     const std::optional<GuardedProcess::Outcome> outcome = process_->poll_outcome();
@@ -153,6 +152,7 @@ Task<Status> Instance::supervise_process(Lsn start_lsn) {
     if (is_stopping) process_->send_signal(SIGINT);
     co_await update_server_status();
     if (!is_ready_ && accepts_connections_) {
+      tasks.spawn(role_->serve_standbys(*directory_));
       CO_RETURN_IF_ERROR(co_await role_->record_readiness());
       is_ready_ = true;
       log_info("server_ready", {{"lsn", start_lsn},

@@ -24,6 +24,8 @@ struct Metrics {
   Counter& replacements = get_counter("compute_replacements_total",
                                       "Replacements of PostgreSQL and its mount after a failure");
   Gauge& is_idle = get_gauge("compute_idle", "1 while no server runs until the next connection");
+  Gauge& is_feedback_failing = get_gauge(
+      "compute_feedback_failing", "1 while the hot_standby_feedback of replicas cannot be applied");
   Gauge& is_standby = get_gauge("compute_standby", "1 while the log answers a waiting standby");
   Counter& takeovers = get_counter("compute_takeovers_total", "Takeovers of this standby");
   Gauge& warm_pages = get_gauge("compute_warm_pages", "Pages in the cache of this standby");

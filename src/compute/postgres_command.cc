@@ -59,6 +59,11 @@ Result<std::string> find_postgres_program(const std::optional<std::string>& bin_
   return program;
 }
 
+std::string quote_connection_value(const std::string& value) {
+  if (!value.empty() && value.find_first_of(" \t\n'\\") == std::string::npos) return value;
+  return fmt::format("'{}'", absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}}));
+}
+
 // The socket comes first, because it needs no password.
 std::string format_connection_string(ByteSpan status_file_content) {
   enum LineIndex : uint8_t { kPort = 3, kSocketDirectory, kListenAddress, kLineCount };
@@ -66,9 +71,7 @@ std::string format_connection_string(ByteSpan status_file_content) {
   lines.resize(kLineCount);
   std::string host = lines[lines[kSocketDirectory].empty() ? kListenAddress : kSocketDirectory];
   if (host == "*") host = "localhost";
-  if (host.find_first_of(" '\\") != std::string::npos)
-    host = fmt::format("'{}'", absl::StrReplaceAll(host, {{"\\", "\\\\"}, {"'", "\\'"}}));
-  return fmt::format("host={} port={}", host, lines[kPort]);
+  return fmt::format("host={} port={}", quote_connection_value(host), lines[kPort]);
 }
 
 // Each turn of VACUUM's ring flushes the WAL, which is a replicated commit. PostgreSQL limits the
@@ -87,6 +90,8 @@ std::vector<std::string> make_postgres_command(const std::string& program,
   if (options.is_read_only) {
     for (const char* setting : kReplicaDefaultSettings)
       command.insert(command.end(), {"-c", setting});
+    // The first hot_standby_feedback follows only after this interval.
+    command.insert(command.end(), {"-c", "wal_receiver_status_interval=1s"});
   }
   command.insert(command.end(), options.postgres_options.begin(), options.postgres_options.end());
   for (const char* setting : kRequiredSettings) command.insert(command.end(), {"-c", setting});

@@ -14,6 +14,8 @@ namespace pagestore::compute {
 Result<std::string> find_postgres_program(const std::optional<std::string>& bin_directory,
                                           uint16_t major_version);
 
+// Returns value as libpq's connection strings need it.
+[[nodiscard]] std::string quote_connection_value(const std::string& value);
 // Returns libpq's parameters for the server whose postmaster.pid has status_file_content.
 [[nodiscard]] std::string format_connection_string(ByteSpan status_file_content);
 

@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "compute/cached_page_lists.h"
+#include "compute/horizon_slot.h"
 #include "compute/mismatch_report.h"
 #include "compute/postgres_command.h"
 #include "compute/role.h"
@@ -129,10 +130,11 @@ class PrimaryRole final : public Role {
   [[nodiscard]] ServerWal& get_wal() override { return *appender_; }
   [[nodiscard]] SavedFiles* find_saved_files() override { return &*saved_files_; }
 
-  void prepare_cache(PageCache& cache, const StartupState& state) override {
+  void prepare_directory(MountedDirectory& directory, const StartupState& state) override {
+    directory.set_open_filter(std::bind_front(&HorizonSlot::filter_open, &horizon_slot_));
     if (!warm_pages_) return;
     warm_pages_->start_serving(state);
-    cache.set_warm_pages(*warm_pages_);
+    directory.get_cache().set_warm_pages(*warm_pages_);
   }
 
   Task<Result<std::vector<std::string>>> prepare_server() override {
@@ -147,6 +149,7 @@ class PrimaryRole final : public Role {
       if (!status && status.error().code == ErrorCode::kFenced) server_.reset();
       CO_RETURN_IF_ERROR(status);
       saved_lease_ = record.lease;
+      co_await horizon_slot_.read_first_horizon();
     }
     co_return std::vector<std::string>();
   }
@@ -164,6 +167,8 @@ class PrimaryRole final : public Role {
 
   Task<> serve_standbys(MountedDirectory& directory) override {
     Scheduler& scheduler = context_.runtime;
+    TaskGroup tasks;
+    tasks.spawn(horizon_slot_.follow_horizon(directory));
     while (true) {
       while (!lease_->has_standby()) co_await sleep_for(scheduler, kWriterAnnouncementInterval);
       co_await share_cached_pages(scheduler, context_.database, directory.get_tree(),
@@ -377,6 +382,7 @@ class PrimaryRole final : public Role {
   std::optional<SavedFiles> saved_files_;
   std::optional<WalAppender> appender_;
   Descriptor port_marker_{-1};
+  HorizonSlot horizon_slot_{context_};
   TaskGroup tasks_;
 };
 

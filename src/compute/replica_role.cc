@@ -53,6 +53,7 @@ class ReplicaRole final : public Role {
         {.access = {context_.options.owner.user_id},
          .start_cursor = wal_->get_start_cursor(),
          .feedback_interval = kFeedbackInterval,
+         .get_cluster_version = [this] { return context_.client.get_cluster_version(); },
          .on_feedback = std::bind_front(&ReceivedWal::advance_replayed_lsn, &*wal_),
          .on_log_response = [this](TimePoint request_time) { confirmation_time_ = request_time; },
          .on_missing_wal = on_failure_}));

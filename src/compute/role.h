@@ -27,7 +27,7 @@ class Role {
   [[nodiscard]] virtual ServerWal& get_wal() = 0;
   [[nodiscard]] virtual SavedFiles* find_saved_files() { return nullptr; }
   // Is called before the directory is mounted on state.
-  virtual void prepare_cache(PageCache& /*cache*/, const StartupState& /*state*/) {}
+  virtual void prepare_directory(MountedDirectory& /*directory*/, const StartupState& /*state*/) {}
   // Returns further settings of the server, as NAME=VALUE, when it may start.
   virtual Task<Result<std::vector<std::string>>> prepare_server() = 0;
   // Returns the descriptor that the server's processes must inherit, if any.
@@ -44,7 +44,7 @@ class Role {
   virtual Task<Status> check_server(MountedDirectory& directory) = 0;
   // Is called once, when the server accepts connections. A failure replaces the server.
   virtual Task<Status> record_readiness() { co_return {}; }
-  // Runs beside the server, and is cancelled before directory is destroyed.
+  // Starts when the server accepts connections, and is cancelled before directory is destroyed.
   virtual Task<> serve_standbys(MountedDirectory& /*directory*/) { co_return; }
   // Is called if the server has exited without a failure, while directory is still mounted.
   virtual Task<Status> report_mismatches(MountedDirectory& /*directory*/) { co_return {}; }

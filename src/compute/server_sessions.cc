@@ -2,13 +2,13 @@
 
 #include <csignal>
 
+#include "compute/files/path_rules.h"
 #include "compute/images/process_title.h"
 
 namespace pagestore::compute {
 
-// Every process that uses a database reads this file at its start.
 void ServerSessions::record_open(const Node& node, pid_t caller_id) {
-  if (node.path != "global/pg_filenode.map" || caller_id <= 0) return;
+  if (node.path != kSharedRelationMapPath || caller_id <= 0) return;
   const ProcessKind kind = read_process_kind(caller_id);
   if (kind == ProcessKind::kLauncher || kind == ProcessKind::kStartup) return;
   processes_[caller_id] =

@@ -67,6 +67,7 @@ class LogWorkerImpl final : public LogWorker {
     register_writer_handlers<OpenMarkedWriterRequest, AnnounceMarkedWriterRequest>();
     register_handlers<CloseMarkedWriterRequest, WatchWriterRequest, TakeOverRequest>();
     register_handlers<ShareCachedPagesRequest, GetCachedPagesRequest>();
+    register_handlers<ReportHorizonRequest, GetHorizonRequest>();
     environment_.on_log_left = [this](DatabaseId database_id) {
       archive_verifier_.remove_log(database_id);
       eraser_.request_erasure();
@@ -390,6 +391,18 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<GetCachedPagesRequest::Response>> handle(GetCachedPagesRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return leader->get_cached_pages(request.known_id);
+  }
+
+  Task<Result<EmptyResponse>> handle(ReportHorizonRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    CO_RETURN_IF_ERROR(
+        leader->get_standby_horizons().record_report(request, environment_.runtime.get_time()));
+    co_return EmptyResponse{};
+  }
+
+  Task<Result<GetHorizonRequest::Response>> handle(GetHorizonRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return leader->get_standby_horizons().get_horizon(environment_.runtime.get_time());
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {

@@ -14,6 +14,7 @@
 #include "protocol/compute_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/deletion_messages.h"
+#include "protocol/horizon_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/latency_messages.h"
 #include "protocol/link_messages.h"
@@ -133,7 +134,8 @@ AccessRules create_rules() {
             ReportAuditFindingRequest>(rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest, GetVersionsRequest>(rules, {kMonitor});
-  add_rules<AwaitLogRequest>(rules, {kRead});
+  add_rules<AwaitLogRequest, ReportHorizonRequest>(rules, {kRead});
+  add_rules<GetHorizonRequest>(rules, {kWrite});
   add_rules<ListRecordCursorsRequest>(rules, {kRead, kWrite});
   add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
   add_rules<WatchWriterRequest, TakeOverRequest, ShareCachedPagesRequest, GetCachedPagesRequest>(

@@ -13,6 +13,8 @@ struct ServerOptions {
   Duration feedback_interval = 10s;
 
   // The functions may be empty.
+  // With this one, hot_standby_feedback goes to the log.
+  std::function<uint32_t()> get_cluster_version;
   // Is called to retain the WAL that a connected client would request after a restart.
   std::function<LeaseRequester(const Database&)> make_lease_requester;
   // Opens an ancestor of a branch, whose log has the WAL before the branch point.

@@ -1,6 +1,7 @@
 #include "wal_server/wal_stream.h"
 
 #include "metadata/replaced_name.h"
+#include "protocol/horizon_messages.h"
 #include "runtime/retry.h"
 #include "wal_server/log_reader.h"
 
@@ -39,6 +40,7 @@ class WalStream {
     tasks.spawn(end_stream_after(send_wal()));
     tasks.spawn(end_stream_after(receive_feedback()));
     tasks.spawn(end_stream_after(request_feedback()));
+    if (options_.get_cluster_version) tasks.spawn(report_horizon());
     hold_lease(database_, kMaxLsn);
     if (!status_) co_await stream_ended_.wait();
     // No task may be cancelled within a message.
@@ -158,6 +160,28 @@ class WalStream {
     }
   }
 
+  // The last report expires by itself, and so also covers a reconnection of the client.
+  Task<> report_horizon() {
+    ReportHorizonRequest request{database_.get_route().database_id, scheduler_.get_random()};
+    while (true) {
+      if (horizon_ == Horizon{}) co_await horizon_received_.wait();
+      request.horizon = horizon_;
+      if (options_.get_cluster_version() >= kFirstVersionWithHorizons)
+        std::ignore = co_await database_.call_leader(request);
+      co_await sleep_for(scheduler_, kHorizonReportInterval);
+    }
+  }
+
+  void receive_horizon(ByteReader& reader) {
+    std::ignore = read_integer<int64_t>(reader);  // The client's time.
+    for (uint64_t* full_id : {&horizon_.xmin, &horizon_.catalog_xmin}) {
+      const auto id = read_integer<uint32_t>(reader);
+      const uint64_t epoch = read_integer<uint32_t>(reader);
+      *full_id = id == 0 ? 0 : epoch << 32 | id;
+    }
+    if (horizon_ != Horizon{}) horizon_received_.notify_all();
+  }
+
   Task<Status> receive_feedback() {
     while (true) {
       connection_.set_deadline(scheduler_.get_time() + kClientTimeout);
@@ -166,7 +190,9 @@ class WalStream {
       if (message.type != 'd')
         co_return make_error(ErrorCode::kUnavailable, "the client has abandoned the stream");
       ByteReader reader(message.body);
-      if (read_integer<char>(reader) != 'r') continue;  // No primary gets hot_standby_feedback.
+      const char type = read_integer<char>(reader);
+      if (type == 'h') receive_horizon(reader);
+      if (type != 'r') continue;
       const Lsn written_lsn{read_integer<uint64_t>(reader)};
       const Lsn flushed_lsn{read_integer<uint64_t>(reader)};
       // By default, pg_receivewal reports no flushed LSN. It syncs each segment before the next.
@@ -188,6 +214,8 @@ class WalStream {
   Lsn sent_lsn_;
   Lsn flushed_lsn_;
   Lsn replayed_lsn_;
+  Horizon horizon_;
+  Signal horizon_received_{scheduler_};
   Semaphore send_mutex_{scheduler_, 1};
   std::optional<Status> status_;
   Signal stream_ended_{scheduler_};

@@ -20,6 +20,10 @@ constexpr size_t kKeepaliveMessageSize = 18;
 // From 1970 to 2000, the epoch of PostgreSQL's timestamps.
 constexpr auto kEpochOffset = 946'684'800s;
 
+uint64_t get_postgres_time() {
+  return (std::chrono::system_clock::now().time_since_epoch() - kEpochOffset) / 1us;
+}
+
 std::string_view remove_newline(std::string_view message) {
   return message.substr(0, message.find_last_not_of('\n') + 1);
 }
@@ -233,6 +237,8 @@ std::string ReplicationConnection::get_parameter(const char* name) const {
 
 int ReplicationConnection::get_socket() const { return PQsocket(connection_); }
 
+int ReplicationConnection::get_process_id() const { return PQbackendPID(connection_); }
+
 ReplicationConnection::Endpoint ReplicationConnection::get_endpoint() const {
   // An empty item in a list of ports selects the default port.
   const char* port = PQport(connection_);
@@ -291,14 +297,23 @@ Status ReplicationConnection::end_stream() {
 }
 
 void ReplicationConnection::send_status(Lsn written_lsn, Lsn flushed_lsn, bool requests_reply) {
-  const auto time = std::chrono::system_clock::now().time_since_epoch() - kEpochOffset;
-  const uint64_t lsn = flushed_lsn.value;
+  send_copy_data('r',
+                 {written_lsn.value, flushed_lsn.value, flushed_lsn.value, get_postgres_time()},
+                 std::array{static_cast<uint8_t>(requests_reply)});
+}
+
+// The lower half of each ID precedes its epoch.
+void ReplicationConnection::send_feedback(uint64_t xmin, uint64_t catalog_xmin) {
+  send_copy_data('h', {get_postgres_time(), std::rotl(xmin, 32), std::rotl(catalog_xmin, 32)});
+}
+
+void ReplicationConnection::send_copy_data(char type, std::initializer_list<uint64_t> fields,
+                                           ByteSpan suffix) {
   Bytes message;
-  message.push_back('r');
-  for (const uint64_t field : {written_lsn.value, lsn, lsn, static_cast<uint64_t>(time / 1us)}) {
+  message.push_back(type);
+  for (const uint64_t field : fields)
     store(message.extend(sizeof(field)), __builtin_bswap64(field));
-  }
-  message.push_back(requests_reply ? 1 : 0);
+  message.append(suffix);
   const Lock lock(mutex_);
   if (PQputCopyData(connection_, reinterpret_cast<const char*>(message.data()),
                     static_cast<int>(message.size())) == 1) {

@@ -73,6 +73,7 @@ class ReplicationConnection {
   [[nodiscard]] std::string get_parameter(const char* name) const;
 
   [[nodiscard]] int get_socket() const;
+  [[nodiscard]] int get_process_id() const;  // Of the WAL sender.
   [[nodiscard]] Endpoint get_endpoint() const;
 
   // Returns nullopt if no message arrives within timeout, kUnavailable at the end of the stream,
@@ -85,6 +86,8 @@ class ReplicationConnection {
   // Reports flushed_lsn, which may be 0 for none, as flushed and applied. Never blocks;
   // read_message reports a failure.
   void send_status(Lsn written_lsn, Lsn flushed_lsn, bool requests_reply);
+  // Likewise sends the 64-bit transaction IDs of hot_standby_feedback, of which 0 is none.
+  void send_feedback(uint64_t xmin, uint64_t catalog_xmin);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -94,6 +97,7 @@ class ReplicationConnection {
   Status receive_input(Lock& lock, Clock::time_point deadline);
   Result<QueryResult> wait_for_result(Lock& lock);
   Result<QueryResult> wait_for_success(Lock& lock, const WaitCheck& check_wait);
+  void send_copy_data(char type, std::initializer_list<uint64_t> fields, ByteSpan suffix = {});
   Status discard_copy_data(Lock& lock);
   Status receive_answer(Lock& lock, Clock::time_point deadline);
   [[nodiscard]] Failure make_connection_error() const;

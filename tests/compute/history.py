@@ -201,12 +201,18 @@ class History:
             if write.write_id and write.outcome is Outcome.ACKNOWLEDGED:
                 for key, version, *_ in write.rows:
                     commits[key].append((version, write))
-        for key_commits in commits.values():
+        # For each commit of a key, the earliest end among it and those of later versions.
+        first_end_times: dict[int, list[float]] = defaultdict(list)
+        for key, key_commits in commits.items():
             key_commits.sort(key=itemgetter(0))
+            end_times = first_end_times[key] = [write.end_time for _, write in key_commits]
+            for index in reversed(range(len(end_times) - 1)):
+                end_times[index] = min(end_times[index : index + 2])
         for read in self._list_reads():
             for key, version, *_ in read.rows:
                 index = bisect.bisect(commits[key], version, key=itemgetter(0))
-                for _, write in commits[key][index:]:
+                end = bisect.bisect_left(first_end_times[key], read.start_time)
+                for _, write in commits[key][index:end]:
                     if (age := read.start_time - write.end_time) > 0:
                         yield read, float("inf") if write.compute is read.compute else age
 

@@ -102,3 +102,14 @@ def test_default_ring_of_vacuum_yields_to_the_settings_of_the_user(start_compute
     assert compute.run_sql("show vacuum_buffer_usage_limit") == [("32MB",)]
     compute.run_sql("alter system set vacuum_buffer_usage_limit = '1MB'")
     assert start_compute().run_sql("show vacuum_buffer_usage_limit") == [("1MB",)]
+
+
+def test_slot_for_the_feedback_of_a_replica_needs_no_page_images(start_compute):
+    primary = start_compute()
+    start_compute("--read-only", hot_standby_feedback="on", wal_receiver_status_interval="1s")
+    statement = "select from pg_replication_slots where xmin is not null"
+    wait_until(lambda: primary.run_sql(statement), "a slot has the horizon", 120)
+    primary.stop()
+    primary = start_compute()
+    assert primary.run_sql(statement)
+    assert primary.run_sql("show full_page_writes") == [("off",)]

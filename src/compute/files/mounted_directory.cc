@@ -235,6 +235,11 @@ Task<Status> MountedDirectory::mount_files(fs::path startup_path,
 }
 
 Task<Reply<>> MountedDirectory::record_open(const Node& node, int flags, pid_t caller_id) {
+  if (open_filter_ && !co_await open_filter_(node, caller_id)) co_return {};
+  co_return co_await record_client_open(node, flags, caller_id);
+}
+
+Task<Reply<>> MountedDirectory::record_client_open(const Node& node, int flags, pid_t caller_id) {
   if (context_.options.idle_timeout) sessions_.record_open(node, caller_id);
   if (image_policy_) co_return co_await image_policy_->record_open(node, flags, caller_id);
   replica_clients_.record_open(node, flags, caller_id);

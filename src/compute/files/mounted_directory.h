@@ -11,6 +11,9 @@ namespace pagestore::compute {
 
 class MountedDirectory {
  public:
+  // Can delay the opening of a file. Returns false if the caller is no client of the server.
+  using OpenFilter = std::function<Task<bool>(const Node&, pid_t caller_id)>;
+
   // saved_files is null for a replica. After a call of on_failure, the object must be destroyed
   // before the event loop polls again.
   MountedDirectory(const ComputeContext& context, const CacheFiles& files, ServerWal& wal,
@@ -21,6 +24,9 @@ class MountedDirectory {
   Task<Status> mount_files(std::filesystem::path startup_path,
                            std::vector<DeferredFile> deferred_files);
 
+  void set_open_filter(OpenFilter filter) { open_filter_ = std::move(filter); }
+  // Is called for each opening that the filter passes.
+  Task<Reply<>> record_client_open(const Node& node, int flags, pid_t caller_id);
   void set_postmaster_id(pid_t process_id) { directory_.set_postmaster_id(process_id); }
   [[nodiscard]] SwitchedSetting& get_size_limit_setting() { return *size_limit_setting_; }
   // Returns the settings, as NAME=VALUE, that must override the directory's files.
@@ -84,6 +90,7 @@ class MountedDirectory {
       std::make_shared<SwitchedSetting>("", "default_transaction_read_only = on");
   std::vector<std::string> overrides_;
   ServerSessions sessions_;
+  OpenFilter open_filter_;
   std::optional<PageImagePolicy> image_policy_;  // Of a primary.
   StockClients replica_clients_{wal_.get_start_cursor().major_version, /*is_replica=*/true};
   std::unique_ptr<fuse::Session> session_;

@@ -5,6 +5,8 @@
 
 namespace pagestore::compute {
 
+// Every process that uses a database or the roles reads this file at its start.
+constexpr std::string_view kSharedRelationMapPath = "global/pg_filenode.map";
 constexpr std::string_view kAutomaticSettingsPath = "postgresql.auto.conf";
 constexpr std::string_view kNewSettingsPath = "postgresql.auto.conf.tmp";
 // postgresql.conf includes these. Base backups omit the files of their directory, so a copy of the

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "compute/cache/relation_file.h"
+#include "compute/files/path_rules.h"
 #include "compute/images/process_title.h"
 
 namespace pagestore::compute {
@@ -37,8 +38,7 @@ StockClients::Activity StockClients::classify_open(const Node& node, pid_t calle
     return read_process_kind(caller_id) == ProcessKind::kStartup ? Activity::kNone
                                                                  : Activity::kBackup;
   }
-  // Each new connection reads this file.
-  if (node.path == "global/pg_filenode.map") {
+  if (node.path == kSharedRelationMapPath) {
     const ProcessKind kind = read_process_kind(caller_id);
     if (!is_wal_sender(kind)) return Activity::kNone;
     check_senders();

@@ -7,6 +7,7 @@
 #include "log/leader/append_admission.h"
 #include "log/leader/append_preparation.h"
 #include "log/leader/commit_tracker.h"
+#include "log/leader/standby_horizons.h"
 #include "log/leader/writer_contacts.h"
 #include "log/replication/election.h"
 #include "log/replication/follower_stream.h"
@@ -54,6 +55,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] WriterContacts& get_writer_contacts() { return writer_contacts_; }
   Task<Result<WatchWriterRequest::Response>> watch_vacancy();
   [[nodiscard]] bool is_vacant() const;
+  [[nodiscard]] StandbyHorizons& get_standby_horizons() { return standby_horizons_; }
   Result<EmptyResponse> share_cached_pages(CachedPageList list);
   [[nodiscard]] GetCachedPagesRequest::Response get_cached_pages(uint64_t known_id) const;
 
@@ -252,6 +254,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   std::optional<std::set<const RpcChannel*>> writer_channels_;
   int presence_task_count_ = 0;
   WriterContacts writer_contacts_;
+  StandbyHorizons standby_horizons_{start_time_};
   std::unique_ptr<CachedPageList> cached_pages_;
   // The open channels of watch_marked_writer, each with its highest writer epoch.
   std::map<const RpcChannel*, uint64_t> marked_epochs_by_channel_;
