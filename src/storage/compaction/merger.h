@@ -39,6 +39,7 @@ struct BaseRequest {
 struct MergeStatistics {
   Lsn min_lsn = kMaxLsn;
   Lsn max_lsn;
+  Lsn min_page_lsn = kMaxLsn;
   uint64_t input_bytes = 0;  // In the unit of the next two.
   uint64_t live_bytes = 0;
   uint64_t history_bytes = 0;
@@ -65,7 +66,8 @@ class Merger {
         duplicate_encoder_(options) {}
 
   [[nodiscard]] MergeInput& get_input() { return input_; }
-  Result<std::vector<BaseRequest>> plan_step();
+  // Takes up to step_bytes of pieces from the input.
+  Result<std::vector<BaseRequest>> plan_step(size_t step_bytes);
   // bases has one element for each request. Without a base, the image is omitted.
   Result<std::vector<FileChunk>> encode_step(const std::vector<std::optional<Chain>>& bases);
   [[nodiscard]] bool is_finished() const { return is_finished_; }
