@@ -1,4 +1,4 @@
-#include "log/leader/standby_horizons.h"
+#include "log/standby_horizons.h"
 
 #include <gtest/gtest.h>
 
