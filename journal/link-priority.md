@@ -18,6 +18,7 @@ On separate machines (a232e011; links of 175 to 280 MB/s), `whole_log.toml` fail
 | Sharing | Also when reads queue on the link or at the loop, or after `overloaded` | Counting the rate for each server, which would need the link's capacity |
 | End of both | A minute after the last evidence | At once: each remedy removes its own evidence, so it would oscillate |
 | Copies | Parts of 128 KiB in the window of an `IoScheduler` for each peer. If four consecutive parts queue at the minimum window, or take 10 ms, copies use the object store for 10 s. This deletes `prefetch_bytes_per_second` and the pauses | A window alone: four workers with one part each keep a queue of 25 ms on a link with 20 MB/s to spare (calculated). A pause in proportion to the queue was written, and removed before it ran: a replica that lags fetches 128 KiB for each miss, at the priority of a read |
+| Small copies | The first 32 MiB from a peer are exempt | No exemption: on a machine that is short of CPU, the move of a small shard would go to the store, which `test_s3.py` forbids (by reading; not observed) |
 | A point read within a copy | It fetches its own chunk | Waiting, which would give it the copy's priority |
 | Moves | A link is busy for the fraction of the last 10 pings that queued for 5 ms, and the limit is 70% as for loops. A shard with a quarter of its server's load still gets a warm replica | Refusing every move from a full link: sharing is its only relief, so the overload would be permanent |
 
@@ -30,7 +31,7 @@ On separate machines (a232e011; links of 175 to 280 MB/s), `whole_log.toml` fail
 | The link has four times the rate of the replies | No page is compressed, no read is shared, and all 13.9 MB of a new replica come from the primary |
 | One link with 0.85 times that rate | No failed read; p99 2.1 ms. Compression saves 2,735 bytes a page |
 | Two links with 0.45 times that rate each | No failed read; p99 33 ms |
-| Other traffic keeps 5 to 25 ms queued on the primary's link | The primary sends 0.67 MB for a new replica, and the store 13.2 |
+| Other traffic keeps 5 to 25 ms queued on the primary's link | The primary sends 6.5 MB for a new replica, and the store 7.5. Of the former, 4.3 are the exemption of small copies, and 2.2 point reads of the replica, mostly during that copy. Without the exemption it was 0.67 and 13.2 |
 
 **Two wrong guesses.** With two full links the p99 was first 195 ms. A replica that loses four hedged races gets no reads for a time that doubles up to 1 s, so the two exchanged the whole load in turn.
 That time now stays at 20 ms while the winner is congested too. I had expected under 20 ms, and did not trace the rest.

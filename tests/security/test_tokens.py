@@ -17,6 +17,7 @@ PAGE = ["--relation=1663/5/1259", "--block=0"]
 DATABASE_REQUESTS = {
     53: ("controller", {"admin"}),
     54: ("controller", {"read"}),
+    69: ("controller", {"write"}),
     80: ("controller", {"read", "write", "admin"}),
     81: ("controller", {"admin"}),
     82: ("controller", {"admin"}),

@@ -86,4 +86,4 @@ class Connection:
 
 def encode_read_target(database_id: int, lsn: int) -> bytes:
     """Returns a ReadTarget for shard 1 with the whole hash range and an empty CommitProof."""
-    return encode(database_id, 1, 0, 2**32 - 1, 0, lsn, 0, 5000, 0, 0) + bytes(4)
+    return encode(database_id, 1, 0, 2**32 - 1, 0, lsn, 0, 5000, 0, 0) + bytes(4) + encode(0)

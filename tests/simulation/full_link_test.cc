@@ -123,7 +123,9 @@ TEST_F(FullLinkTest, NewReplicaCopiesFromTheObjectStoreWhileThePrimaryLinkIsFull
   start_shard(2, 500);
   limit_links(4 * kReplyBytesPerSecond);
   tasks.spawn(fill_primary_link());
-  EXPECT_LT(add_warm_replica(), 0.15);
+  // The first 16 ranges, 4 of about 14 MB, come from the primary in any case. So do about 2 MB of
+  // point reads during their copy.
+  EXPECT_LT(add_warm_replica(), 0.6);
 }
 
 }  // namespace

@@ -14,12 +14,15 @@ constexpr Duration kMaxPartDuration = 10ms;
 // milliseconds on a link that is nearly full.
 constexpr size_t kCongestedPartCount = 4;
 constexpr Duration kCongestionDuration = 10s;
+// The copy of a small shard takes little from any link, and so always saves the store its requests.
+constexpr size_t kSmallCopyRangeCount = 16;
 
 }  // namespace
 
 CopyLink::CopyLink(Scheduler& scheduler, size_t part_bytes, size_t max_copy_bytes)
     : scheduler_(scheduler),
       part_bytes_(part_bytes),
+      small_copy_bytes_(kSmallCopyRangeCount * max_copy_bytes),
       transfers_(scheduler, {.min_window_bytes = part_bytes,
                              .max_window_bytes = std::max(part_bytes, max_copy_bytes),
                              .max_queueing_delay = kMaxQueueingDelay}) {}
@@ -64,7 +67,8 @@ Task<Result<Buffer>> CopyLink::copy_part(RpcChannelPtr channel, ReadCachedRangeR
       baseline_.measure_queueing_delay(now - start_time, now) > kMaxQueueingDelay;
   const bool is_delayed = (is_queued && transfers_.get_window_bytes() == part_bytes_) ||
                           now - start_time > kMaxPartDuration;
-  delayed_part_count_ = is_delayed ? delayed_part_count_ + 1 : 0;
+  small_copy_bytes_ -= std::min(small_copy_bytes_, part_bytes_);
+  delayed_part_count_ = is_delayed && small_copy_bytes_ == 0 ? delayed_part_count_ + 1 : 0;
   if (delayed_part_count_ >= kCongestedPartCount) congestion_end_time_ = now + kCongestionDuration;
   held_permit.record_completion();
   co_return bytes;

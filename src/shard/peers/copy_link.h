@@ -25,6 +25,7 @@ class CopyLink {
 
   Scheduler& scheduler_;
   const size_t part_bytes_;
+  size_t small_copy_bytes_;  // What remains of the bytes that cannot cause congestion.
   IoScheduler transfers_;
   RoundTripBaseline baseline_;
   size_t delayed_part_count_ = 0;  // Consecutive ones.
