@@ -48,6 +48,9 @@ pgbench scale 30, 8 clients, 64 MB of shared buffers; all processes on 4 cores o
 | SIGKILL | An operator, and 23.4 s on another machine | 3.54; 3.41 s, of which 2.8 s are the lease |
 | SIGTERM after `CHECKPOINT` | An operator | 0.78; 0.74 s: 0.1 to 0.2 s of shutdown, 0.35 s for the verification of the last written pages and the standby's next request, and 0.2 to 0.3 s for the start |
 
+`PAGESTORE_HISTORY_SEED=1` gives `tests/compute/test_standby_history.py` 200 random faults of three computes and the servers. Its 84,586 operations had no lost commit and no stale read. None of the 20 pauses of the log's leader and the
+20 kills of a shard server changed the writer. A first such run has no verdict: the checker of stale reads was quadratic, and I ended it after 11 minutes.
+
 ## The warm cache
 
 | Option | Objection |
@@ -73,7 +76,7 @@ The loads differ, so only the counts compare. The remaining five seconds are the
 ## What remains
 
 - The kernel's cache and the shared buffers start empty.
-- A page that the writer has only in its memory, because its cache directory is smaller than that, is not listed.
+- A page that the writer has only in its memory is not listed: a new one before its first write, or any if the cache directory is smaller than the memory.
 - A paused virtual machine can still answer between its resumption and its watchdog's first step.
 - A writer whose machine reaches the log, but no shard or no client, keeps its lease.
 - The lease is never lengthened again while a server runs.

@@ -52,5 +52,4 @@ An empty database on a directory store; all processes on 4 cores of a machine wi
 ## What remains
 
 - The wake with S3's latency, and 1,000 socket units under a real systemd, are not measured.
-- A stop still loses the free space maps of indexes, until their next `VACUUM`.
 - `sockmap` could take the relay's threads out of the path.

@@ -123,3 +123,20 @@ def test_source_directory_is_required_after_a_recovery_before_the_activation(
         except RuntimeError as error:
             assert "follows a source" in str(error)  # noqa: PT017
         check_promise(not compute.is_running(), "the compute lacks the source's last commit")
+
+
+def test_standby_needs_version_9_but_no_restart_of_the_writer(sources, scratch_directory):
+    primary = import_stopped_source(sources)
+    with (
+        Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute,
+        Compute(sources.cluster, DATABASE_NAME, scratch_directory / "standby") as standby,
+    ):
+        compute.start(primary.get_move_in_option())
+        with pytest.raises(RuntimeError, match="--standby needs version 9"):
+            standby.start("--standby")
+        sources.cluster.run("version", "activate", 9)
+        standby.start("--standby")
+        wait_until(lambda: "writer_lease_shortened" in compute.read_log(), "the writer knows it")
+        compute.kill()
+        standby.wait_for_server(1)
+        assert standby.run_sql(NOTES_QUERY) == [("appended",)]

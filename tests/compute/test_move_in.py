@@ -256,3 +256,24 @@ def test_move_of_a_debian_server_needs_a_choice_of_its_configuration(
             assert compute.run_sql("SHOW default_text_search_config") == [("german",)]
             query = "SELECT user_name FROM pg_hba_file_rules WHERE auth_method = 'reject'"
             assert compute.run_sql(query) == [(["blocked"],)]
+
+
+def test_standby_displaces_no_follower_and_waits_for_the_move(sources, scratch_directory):
+    primary = sources.start_primary()
+    sources.import_server(primary)
+    with (
+        Compute(sources.cluster, DATABASE_NAME, scratch_directory / "standby") as standby,
+        Compute(sources.cluster, DATABASE_NAME, scratch_directory / "compute") as compute,
+    ):
+        with sources.start_follower(primary) as follower:
+            sources.wait_for_log(follower, insert_note(primary, "first"))
+            standby.start("--standby")
+            sources.wait_for_log(follower, insert_note(primary, "second"))
+            primary.stop()
+            follower.terminate()
+        wait_until(lambda: "standby_awaits_move_in" in standby.read_log(), "the log is vacant")
+        assert "standby_took_over" not in standby.read_log()
+        compute.start(primary.get_move_in_option(), "--writer-lease=20")
+        compute.stop()
+        standby.wait_for_server(1)
+        assert standby.run_sql(NOTES_QUERY) == [("first,second",)]

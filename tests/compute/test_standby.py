@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import psycopg2
 import pytest
@@ -11,7 +12,7 @@ import pytest
 from tests.compute.test_fencing import has_stopped_serving
 from tests.compute.test_stale_server import WAIT_EVENT, read_wait_outcome, start_remote_compute
 from tests.support.cluster import wait_until
-from tests.support.compute import Session, act_as_server_user
+from tests.support.compute import Compute, Session, act_as_server_user
 from tests.support.network import FIRST_GROUP_ID
 
 __all__ = ["start_remote_compute"]
@@ -46,7 +47,7 @@ def test_one_of_two_standbys_replaces_a_lost_machine(
     writer = start_remote_compute()
     writer.run_sql("create table t as select 1 id")
     replica = start_compute("--read-only")
-    standbys = [start_compute("--standby") for _ in range(2)]
+    standbys = [start_compute("--standby", *LONG_LEASE) for _ in range(2)]
     computes = [replica, *standbys, writer]
     wait_for_event(writer, "writer_lease_shortened")
     assert run_on_writer(computes, "update t set id = id + 1 returning id") == [(2,)]
@@ -205,3 +206,30 @@ def test_standby_serves_the_writers_pages_except_the_changed_ones(
     assert standby.run_sql("select sum(value) from truncated") == [(3 * 67800 + 100,)]
     assert standby.run_sql("select sum(value) from rewritten") == [(4 * 67800,)]
     standby.check_relations()
+
+
+def test_standby_of_a_branch_outlasts_a_rename_and_exits_after_a_deletion(
+    cluster, create_database, start_compute, scratch_directory
+):
+    create_database()
+    writer = start_compute(*LONG_LEASE)
+    writer.run_sql("create table t as select 1 id")
+    cluster.run("database", "branch", "copy", "--from=db")
+    with ExitStack() as stack:
+        first, second, third = (
+            stack.enter_context(Compute(cluster, "copy", scratch_directory / f"copy_{index}"))
+            for index in range(3)
+        )
+        first.start("--standby", *LONG_LEASE)
+        first.wait_for_server(1)
+        first.run_sql("update t set id = 2")
+        second.start("--standby", *LONG_LEASE)
+        cluster.run("database", "rename", "copy", "renamed")
+        first.stop()
+        second.wait_for_server(1)
+        assert second.run_sql("table t") == [(2,)]
+        third.database_name = "renamed"
+        third.start("--standby")
+        cluster.run("database", "delete", "renamed", "--force")
+        assert third.wait_for_exit() == 1
+    assert writer.run_sql("table t") == [(1,)]

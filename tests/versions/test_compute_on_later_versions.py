@@ -113,3 +113,10 @@ def test_slot_for_the_feedback_of_a_replica_needs_no_page_images(start_compute):
     primary = start_compute()
     assert primary.run_sql(statement)
     assert primary.run_sql("show full_page_writes") == [("off",)]
+
+
+def test_idle_server_stops_and_keeps_its_statistics(start_compute):
+    compute = start_compute("--idle-timeout=10")
+    compute.run_sql("create table t as select generate_series(1, 10)")
+    assert compute.wait_for_exit() == 0
+    assert start_compute().run_sql("select n_tup_ins from pg_stat_user_tables") == [(10,)]
