@@ -14,6 +14,7 @@
 #include "protocol/compute_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/deletion_messages.h"
+#include "protocol/horizon_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/latency_messages.h"
 #include "protocol/link_messages.h"
@@ -38,6 +39,7 @@
 #include "protocol/traffic_messages.h"
 #include "protocol/version_messages.h"
 #include "protocol/writer_messages.h"
+#include "protocol/zone_messages.h"
 
 namespace pagestore {
 namespace {
@@ -133,14 +135,15 @@ AccessRules create_rules() {
             ReportAuditFindingRequest>(rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest, GetVersionsRequest>(rules, {kMonitor});
-  add_rules<AwaitLogRequest>(rules, {kRead});
+  add_rules<AwaitLogRequest, ReportHorizonRequest>(rules, {kRead});
+  add_rules<GetHorizonRequest>(rules, {kWrite});
   add_rules<ListRecordCursorsRequest>(rules, {kRead, kWrite});
   add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
   add_rules<WatchWriterRequest, TakeOverRequest, ShareCachedPagesRequest, GetCachedPagesRequest>(
       rules, {kWrite});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
-  add_rules<RecordSourceRequest>(rules, {kWrite});
+  add_rules<RecordSourceRequest, SetWriterZoneRequest>(rules, {kWrite});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
       rules, {kClusterAdmin});
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,
