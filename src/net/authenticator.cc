@@ -35,7 +35,7 @@ void Authenticator::start_server(const std::shared_ptr<TcpConnection>& connectio
                            Result<std::unique_ptr<TlsSession>> tls) mutable {
     if (tls) {
       connection->establish(std::move(*tls));
-      accepted_connections_.push_back(connection);
+      watch_token(connection);
       return on_success();
     }
     connection->close();
@@ -52,6 +52,11 @@ void Authenticator::start_server(const std::shared_ptr<TcpConnection>& connectio
   handshake->start_server(
       [this, connection](const Identity& identity) { return admit_peer(*connection, identity); });
   if (pending_handshakes_.size() > kMaxPendingHandshakeCount) cancel_overdue_handshakes();
+  schedule_check();
+}
+
+void Authenticator::watch_token(const std::shared_ptr<TcpConnection>& connection) {
+  accepted_connections_.push_back(connection);
   schedule_check();
 }
 

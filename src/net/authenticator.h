@@ -26,6 +26,8 @@ class Authenticator {
   void start_client(const std::shared_ptr<TcpConnection>& connection, std::string host);
   // Establishes an accepted connection and calls on_success, or closes it.
   void start_server(const std::shared_ptr<TcpConnection>& connection, Callback on_success);
+  // Ends an established, accepted connection when its token becomes invalid.
+  void watch_token(const std::shared_ptr<TcpConnection>& connection);
 
  private:
   struct PendingHandshake {

@@ -58,12 +58,12 @@ void ConnectionChannel::start(std::shared_ptr<Connection> connection) {
   });
 }
 
-Frame ConnectionChannel::make_frame(uint16_t type, uint32_t version, SplitBuffer payload) const {
-  return {.type = type,
-          .payload = std::move(payload.first_part),
-          .other_parts = std::move(payload.other_parts),
-          .version = version,
-          .active_version = versions_->get_stated_version()};
+std::shared_ptr<Connection> ConnectionChannel::replace_connection(
+    std::shared_ptr<Connection> connection) {
+  std::shared_ptr<Connection> replaced = std::move(connection_);
+  start(std::move(connection));
+  update_reading_state();
+  return replaced;
 }
 
 void ConnectionChannel::send_request(uint16_t type, uint32_t version, SplitBuffer payload,
@@ -75,7 +75,7 @@ void ConnectionChannel::send_request(uint16_t type, uint32_t version, SplitBuffe
         peer_address_, type));
   }
   timeout = std::min(timeout, kMaxRequestTimeout);
-  Frame frame = make_frame(type, version, std::move(payload));
+  Frame frame = versions_->make_frame(type, version, std::move(payload));
   frame.timeout_us = std::chrono::ceil<std::chrono::microseconds>(timeout).count();
   const size_t byte_count = frame.get_payload_bytes();
   if (byte_count > kMaxFramePayloadBytes) return on_reply(make_size_error(byte_count));
@@ -100,7 +100,7 @@ void ConnectionChannel::send_binding(const std::string& expected_uuid) {
 
 void ConnectionChannel::send_notification(uint16_t type, uint32_t version, SplitBuffer payload) {
   if (is_closed()) return;
-  Frame frame = make_frame(type, version, std::move(payload));
+  Frame frame = versions_->make_frame(type, version, std::move(payload));
   if (const size_t byte_count = frame.get_payload_bytes(); byte_count > kMaxFramePayloadBytes) {
     return close_with_reason(make_size_error(byte_count).value().message);
   }
@@ -129,8 +129,9 @@ void ConnectionChannel::send_reply(uint64_t request_id, uint32_t version, size_t
   if (reply && reply->get_byte_count() > kMaxFramePayloadBytes) {
     reply = make_size_error(reply->get_byte_count());
   }
-  Frame frame = reply ? make_frame(kReplyFrameType, version, std::move(*reply))
-                      : make_frame(kErrorFrameType, version, {encode(reply.error(), version)});
+  Frame frame =
+      reply ? versions_->make_frame(kReplyFrameType, version, std::move(*reply))
+            : versions_->make_frame(kErrorFrameType, version, {encode(reply.error(), version)});
   frame.request_id = request_id;
   connection_->send(std::move(frame));
   --unanswered_request_count_;

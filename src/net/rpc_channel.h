@@ -37,6 +37,9 @@ class ConnectionChannel final : public RpcChannel,
                     uint64_t id, Address peer_address, bool is_shared);
 
   void start(std::shared_ptr<Connection> connection);
+  // Continues on connection. The caller takes the handlers off the returned one at once.
+  std::shared_ptr<Connection> replace_connection(std::shared_ptr<Connection> connection);
+  [[nodiscard]] const VersionTracker& get_versions() const { return *versions_; }
   // These begin and end a request that dispatch_frame delivered.
   void begin_request(size_t held_bytes);
   void send_reply(uint64_t request_id, uint32_t version, size_t held_bytes,
@@ -85,7 +88,6 @@ class ConnectionChannel final : public RpcChannel,
 
   Scheduler& get_scheduler() override { return scheduler_; }
 
-  [[nodiscard]] Frame make_frame(uint16_t type, uint32_t version, SplitBuffer payload) const;
   void handle_frame(Frame frame);
   void complete_call(Frame frame);
   void expire_call(uint64_t request_id);

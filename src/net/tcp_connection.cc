@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <boost/asio/steady_timer.hpp>
 #include <list>
@@ -69,6 +70,10 @@ void configure_socket(int descriptor) {
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
   disable_pacing(descriptor);
+}
+
+DetachedConnection::~DetachedConnection() {
+  if (descriptor >= 0) ::close(descriptor);
 }
 
 struct TcpConnection::ConnectAttempts {
@@ -158,6 +163,42 @@ void TcpConnection::establish(std::unique_ptr<TlsSession> tls) {
   is_established_ = true;
   if (get_queued_bytes() != 0) schedule_flush();
   schedule_delivery();
+}
+
+void TcpConnection::detach(DetachHandler on_detached) {
+  CHECK(is_established_ && !is_closed_ && quota_ == nullptr && !allows_parallel_writes_);
+  handlers_ = nullptr;
+  is_reading_paused_ = true;
+  on_detached_ = std::move(on_detached);
+  boost::system::error_code error;
+  std::ignore = socket_.cancel(error);
+  network_.scheduler_.post([self = shared_from_this()] { self->finish_detach(); });
+}
+
+void TcpConnection::finish_detach() {
+  if (!on_detached_ || is_reading_) return;
+  auto detached = std::make_unique<DetachedConnection>();
+  boost::system::error_code error;
+  detached->protocol = socket_.local_endpoint(error).protocol();
+  detached->descriptor = socket_.release(error);
+  detached->tls = std::move(tls_);
+  detached->peer_identity = peer_identity_;
+  detached->parser = std::exchange(parser_, {});
+  detached->writer = std::exchange(writer_, {});
+  is_closed_ = true;
+  std::exchange(on_detached_, nullptr)(std::move(detached));
+}
+
+void TcpConnection::attach(DetachedConnection& detached) {
+  boost::system::error_code error;
+  if (socket_.assign(detached.protocol, detached.descriptor, error)) {
+    return fail(make_socket_error(error));
+  }
+  detached.descriptor = -1;
+  peer_identity_ = std::move(detached.peer_identity);
+  parser_ = std::move(detached.parser);
+  writer_ = std::move(detached.writer);
+  establish(std::move(detached.tls));
 }
 
 void TcpConnection::fail(Error error) {
@@ -345,7 +386,7 @@ void TcpConnection::deliver_frames() {
       break;
     }
   }
-  if (is_closed_) return;
+  if (is_closed_ || on_detached_) return;
   if (failure_) {
     close();
     if (handlers->on_close) handlers->on_close(*failure_);
@@ -391,6 +432,10 @@ std::optional<TimePoint> TcpConnection::compute_read_deadline() const {
 }
 
 void TcpConnection::start_read() {
+  if (on_detached_) {
+    is_reading_ = false;
+    return network_.scheduler_.post([self = shared_from_this()] { self->finish_detach(); });
+  }
   if (is_closed_) return;
   read_start_time_ = network_.scheduler_.get_time();
   const MutableByteSpan space = prepare_read();
@@ -400,6 +445,7 @@ void TcpConnection::start_read() {
         self->network_.jobs_.record_wakeup();
         self->is_reading_ = false;
         self->commit_read(byte_count);
+        if (self->on_detached_) return self->finish_detach();
         if (error && !self->failure_) self->failure_ = make_socket_error(error);
         self->deliver_frames();
       });

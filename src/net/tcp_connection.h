@@ -20,12 +20,27 @@ void disable_pacing(int descriptor);
 // close-on-exec.
 void configure_socket(int descriptor);
 
+// An established connection between two event loops. Any thread may hold and destroy it.
+struct DetachedConnection {
+  DetachedConnection() = default;
+  DetachedConnection(const DetachedConnection&) = delete;
+  ~DetachedConnection();
+
+  int descriptor = -1;
+  boost::asio::ip::tcp protocol = boost::asio::ip::tcp::v4();
+  std::unique_ptr<TlsSession> tls;
+  Identity peer_identity;
+  FrameParser parser;
+  FrameWriter writer;
+};
+
 // Outlives the user's handle while asynchronous operations refer to it.
 class TcpConnection final : public Connection,
                             public ByteStream,
                             public std::enable_shared_from_this<TcpConnection> {
  public:
   using Endpoint = boost::asio::ip::tcp::endpoint;
+  using DetachHandler = absl::AnyInvocable<void(std::unique_ptr<DetachedConnection>)>;
 
   explicit TcpConnection(TcpNetwork& network);
   ~TcpConnection() override;
@@ -41,6 +56,11 @@ class TcpConnection final : public Connection,
   void set_peer(Identity identity, std::unique_ptr<ClientQuota> quota);
   // Starts the exchange of frames. tls is nullptr for plaintext.
   void establish(std::unique_ptr<TlsSession> tls);
+  // For a node's connection without parallel writes. Calls no handler any more, and on_detached
+  // from the event loop once no read is in progress. This object is closed then.
+  void detach(DetachHandler on_detached);
+  // Continues a detached connection. A failure that its former loop has seen occurs again.
+  void attach(DetachedConnection& detached);
   // Calls on_close from the event loop.
   void fail(Error error);
   // As fail, and tells the peer.
@@ -88,6 +108,7 @@ class TcpConnection final : public Connection,
   [[nodiscard]] bool allows_large_receive_buffers() const {
     return quota_ == nullptr || quota_->allows_large_receive_buffers();
   }
+  void finish_detach();
   void schedule_flush();
   void write_frames();
   void close_socket();
@@ -106,6 +127,7 @@ class TcpConnection final : public Connection,
   boost::asio::ip::tcp::socket socket_;
   std::unique_ptr<ConnectAttempts> attempts_;  // Until the result of connect is known.
   std::shared_ptr<Handlers> handlers_;
+  DetachHandler on_detached_;
   TimePoint read_start_time_;
   std::unique_ptr<TlsSession> tls_;
   Identity peer_identity_ = get_trusted_identity();

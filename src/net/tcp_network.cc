@@ -179,6 +179,13 @@ std::shared_ptr<Connection> TcpNetwork::connect(const Address& address) {
   return connection->create_handle();
 }
 
+std::shared_ptr<Connection> TcpNetwork::attach(DetachedConnection& detached) {
+  const auto connection = std::make_shared<TcpConnection>(*this);
+  connection->attach(detached);
+  if (authenticator_ != nullptr) authenticator_->watch_token(connection);
+  return connection->create_handle();
+}
+
 // A connection delivers no frames until its job ends. An outgoing one expects replies, such as a
 // follower's acknowledgements, so it never shares a job with the many streams to subscribers.
 void TcpNetwork::start_parallel_writes(const Connections& candidates) {

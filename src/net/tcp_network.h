@@ -14,6 +14,7 @@ namespace pagestore {
 class Authenticator;
 class JobRunner;
 class TcpConnection;
+struct DetachedConnection;
 
 // Connections and listeners must be destroyed before the network.
 class TcpNetwork final : public Network {
@@ -25,6 +26,8 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(const Address& address,
                                            AcceptHandler on_accept) override;
   std::shared_ptr<Connection> connect(const Address& address) override;
+  // Continues a connection that another network with the same credentials has accepted.
+  [[nodiscard]] std::shared_ptr<Connection> attach(DetachedConnection& detached);
 
   // Writes the frames that connections have queued. Returns false if there were none.
   bool flush_connections();

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/result.h"
-#include "base/version.h"
+#include "base/codec.h"
+#include "runtime/network.h"
 
 namespace pagestore {
 
@@ -15,8 +15,14 @@ class VersionTracker {
   [[nodiscard]] uint32_t get_request_version() const {
     return is_node_ ? get_active_version() : client_version_;
   }
-  // Returns Frame::active_version for an outgoing frame.
-  [[nodiscard]] uint32_t get_stated_version() const { return is_node_ ? get_active_version() : 0; }
+  // Returns an outgoing frame, which states the active version of a node.
+  [[nodiscard]] Frame make_frame(uint16_t type, uint32_t version, SplitBuffer payload) const {
+    return {.type = type,
+            .payload = std::move(payload.first_part),
+            .other_parts = std::move(payload.other_parts),
+            .version = version,
+            .active_version = is_node_ ? get_active_version() : 0};
+  }
   // active_version is from a frame of a peer in this cluster that has the scope of a node.
   void adopt_stated_version(uint32_t active_version);
 

@@ -7,9 +7,9 @@ namespace {
 
 TEST(VersionTrackerTest, OnlyNodesStateTheActiveVersion) {
   VersionTracker tracker;
-  EXPECT_EQ(tracker.get_stated_version(), 0);
+  EXPECT_EQ(tracker.make_frame(1, kCurrentVersion, {}).active_version, 0);
   tracker.set_node();
-  EXPECT_EQ(tracker.get_stated_version(), kCurrentVersion);
+  EXPECT_EQ(tracker.make_frame(1, kCurrentVersion, {}).active_version, kCurrentVersion);
 }
 
 TEST(VersionTrackerTest, VersionsThatTheProgramLacksAreNotAdopted) {

@@ -37,9 +37,9 @@ class ShardServerWorker final : public RoleWorker {
 
 class LogServerWorker final : public RoleWorker {
  public:
-  LogServerWorker(WorkerContext& context, const RoleOptions& options)
+  LogServerWorker(WorkerContext& context, const RoleOptions& options, SideLoop& stream_loop)
       : log_(LogWorker::create(context, options.log)),
-        streams_(context.runtime, context.endpoint, *log_, options.streams),
+        streams_(context.runtime, stream_loop, context.endpoint, *log_, options.streams),
         relay_(context.runtime, context.endpoint),
         progress_relay_(context.endpoint) {
     log_->set_observer(streams_);
@@ -55,9 +55,11 @@ class LogServerWorker final : public RoleWorker {
 }  // namespace
 
 std::unique_ptr<RoleWorker> create_role_worker(NodeRole role, WorkerContext& context,
-                                               const RoleOptions& options) {
+                                               const RoleOptions& options, SideLoop* stream_loop) {
   if (role == NodeRole::kController) return std::make_unique<ControllerWorker>(context, options);
-  if (role == NodeRole::kLogServer) return std::make_unique<LogServerWorker>(context, options);
+  if (role == NodeRole::kLogServer) {
+    return std::make_unique<LogServerWorker>(context, options, *stream_loop);
+  }
   return std::make_unique<ShardServerWorker>(context, options);
 }
 

@@ -4,7 +4,8 @@
 #include "controller/controller_options.h"
 #include "log/log_options.h"
 #include "metadata/records.h"
-#include "router/database_streams.h"
+#include "router/stream_options.h"
+#include "runtime/side_loop.h"
 #include "shard/shard_worker.h"
 
 namespace pagestore {
@@ -28,8 +29,10 @@ class RoleWorker {
   virtual Task<> prepare_for_exit(TimePoint /*deadline*/) { co_return; }
 };
 
-// context.node is the result of register_node, and context must outlive the worker.
+// context.node is the result of register_node, and context must outlive the worker. So must
+// stream_loop, which only a log server needs.
 [[nodiscard]] std::unique_ptr<RoleWorker> create_role_worker(NodeRole role, WorkerContext& context,
-                                                             const RoleOptions& options);
+                                                             const RoleOptions& options,
+                                                             SideLoop* stream_loop);
 
 }  // namespace pagestore

@@ -8,7 +8,7 @@
 #include "metadata/history_guard.h"
 #include "metadata/node_registration.h"
 #include "net/cluster_binding.h"
-#include "net/system_runtime.h"
+#include "net/system_side_loop.h"
 #include "node/access_rules.h"
 #include "node/time_exchange.h"
 
@@ -46,9 +46,15 @@ Status WorkerThread::check_liveness() const {
                     age / 1s);
 }
 
-Task<> WorkerThread::record_heartbeats(Runtime& runtime) {
-  for (;; co_await sleep_for(runtime, kHeartbeatInterval))
-    heartbeat_time_ = std::chrono::steady_clock::now();
+Task<> WorkerThread::record_heartbeats(Runtime& runtime, SideLoop* stream_loop) {
+  const auto record_heartbeat = [this] { heartbeat_time_ = std::chrono::steady_clock::now(); };
+  for (;; co_await sleep_for(runtime, kHeartbeatInterval)) {
+    if (stream_loop != nullptr) {
+      stream_loop->post_to_side(record_heartbeat);
+    } else {
+      record_heartbeat();
+    }
+  }
 }
 
 void WorkerThread::start_stop_preparation(StopStep step, Duration timeout) {
@@ -68,8 +74,13 @@ Status WorkerThread::run(const Address& listen_address) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index_).c_str());
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(options_.credentials));
   runtime->enable_step_monitor();
-  if (options_.role != NodeRole::kController) {
-    runtime->set_high_load_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
+  const std::chrono::microseconds poll_duration(options_.busy_poll_us);
+  if (options_.role != NodeRole::kController) runtime->set_high_load_poll_duration(poll_duration);
+  std::unique_ptr<SideLoop> stream_loop;
+  if (options_.role == NodeRole::kLogServer) {
+    ASSIGN_OR_RETURN(
+        stream_loop,
+        create_side_loop(*runtime, fmt::format("stream-{}", worker_index_), poll_duration));
   }
   // A store uses one member until that fails, so each worker has its own order of the members.
   std::vector<std::string> etcd_endpoints = options_.etcd_endpoints;
@@ -98,9 +109,10 @@ Status WorkerThread::run(const Address& listen_address) {
                         .worker_index = worker_index_,
                         .data_directory = directory,
                         .history_guard = &history_guard};
-  const auto worker = create_role_worker(options_.role, context, options_.role_options);
+  const auto worker =
+      create_role_worker(options_.role, context, options_.role_options, stream_loop.get());
   TaskGroup tasks;
-  tasks.spawn(record_heartbeats(*runtime));
+  tasks.spawn(record_heartbeats(*runtime, stream_loop.get()));
   serve_time_exchange(context, tasks);
   if (is_controller && options_.credentials) tasks.spawn(distribute_cluster_time(context));
   if (is_controller) tasks.spawn(maintain_controller_registration(context));

@@ -22,7 +22,7 @@ class WorkerThread {
   // Returns the bound address. Call once.
   Result<Address> wait_until_listening() { return bound_address_.get_future().get(); }
   void start_serving(NodeIdentity identity) { identity_.set_value(std::move(identity)); }
-  // Thread-safe. Fails if the event loop has started, and has not run a timer for 30 s.
+  // Thread-safe. Fails if the event loops have started, and one has not run a callback for 30 s.
   Status check_liveness() const;
   // Thread-safe. Runs step, if the worker is serving.
   void start_stop_preparation(StopStep step, Duration timeout);
@@ -31,7 +31,7 @@ class WorkerThread {
  private:
   Status run(const Address& listen_address);
   Task<> prepare_for_stop(Runtime& runtime, RoleWorker& worker, StopStep step, Duration timeout);
-  Task<> record_heartbeats(Runtime& runtime);
+  Task<> record_heartbeats(Runtime& runtime, SideLoop* stream_loop);
 
   const NodeOptions& options_;
   uint32_t worker_index_;

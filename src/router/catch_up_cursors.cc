@@ -52,6 +52,15 @@ std::vector<std::vector<LogEntryPtr>> divide_step(const std::vector<LogEntryPtr>
   return parts;
 }
 
+// The LSN of a log is 0 until its first WAL or the end of its import, which have no bytes below
+// them.
+Lsn find_first_lsn(const std::vector<LogEntryPtr>& entries) {
+  for (const LogEntryPtr& entry : entries) {
+    if (const auto* chunk = entry->find_content<WalChunk>()) return chunk->start_lsn;
+  }
+  return entries.back()->position.lsn;
+}
+
 Result<std::vector<RoutedBatch>> route_entries(Router& router,
                                                const std::vector<LogEntryPtr>& entries) {
   for (const LogEntryPtr& entry : entries) RETURN_IF_ERROR(router.add_entry(*entry));
@@ -70,7 +79,7 @@ bool CatchUpCursors::Cursor::has_primary() const {
   return !std::ranges::all_of(subscribers, &Subscriber::is_secondary);
 }
 
-CatchUpCursors::CatchUpCursors(const StreamContext& context, CatchUpObserver& observer)
+CatchUpCursors::CatchUpCursors(StreamContext& context, CatchUpObserver& observer)
     : context_(context),
       observer_(observer),
       keeps_stale_targets_(is_test_hook_active("defect.router.keep_stale_targets")) {}
@@ -108,17 +117,13 @@ Task<> CatchUpCursors::run_cursor(CursorIterator cursor) {
 }
 
 Task<Status> CatchUpCursors::advance_cursor(Cursor& cursor) {
-  const LogStatus* log_status = context_.source.find_status(context_.database_id);
-  if (log_status == nullptr) {
-    co_return make_error(ErrorCode::kUnavailable, "the log replica has stopped");
-  }
-  if (cursor.position == log_status->commit_position) {
+  if (cursor.position == context_.log.get_commit_position()) {
     for (const SubscriberPtr& subscriber : std::exchange(cursor.subscribers, {})) {
       observer_.make_live(*subscriber);
     }
     co_return {};
   }
-  const RpcChannelPtr channel = cursor.subscribers.front()->channel;
+  const SideChannelPtr channel = cursor.subscribers.front()->channel;
   const bool has_congestion =
       std::ranges::any_of(cursor.subscribers, std::bind_front(&CatchUpCursors::is_congested, this));
   if (has_congestion && std::ranges::count(cursor.subscribers, channel, &Subscriber::channel) ==
@@ -127,8 +132,7 @@ Task<Status> CatchUpCursors::advance_cursor(Cursor& cursor) {
     co_return {};
   }
   const TimePoint start_time = context_.scheduler.get_time();
-  if (cursor.wait_budget > 0s &&
-      (has_congestion || has_cursor_to_await(cursor, log_status->commit_position.lsn))) {
+  if (cursor.wait_budget > 0s && (has_congestion || has_cursor_to_await(cursor))) {
     co_await sleep_for(context_.scheduler, kPollInterval);
     cursor.wait_budget -= context_.scheduler.get_time() - start_time;
     co_return {};
@@ -161,7 +165,8 @@ void CatchUpCursors::absorb_equal_cursors(Cursor& cursor) {
   }
 }
 
-bool CatchUpCursors::has_cursor_to_await(const Cursor& cursor, Lsn commit_lsn) const {
+bool CatchUpCursors::has_cursor_to_await(const Cursor& cursor) const {
+  const Lsn commit_lsn = context_.log.get_commit_position().lsn;
   const uint64_t lag_bytes = commit_lsn - cursor.position.lsn;
   if (!cursor.can_merge() || lag_bytes <= context_.options.catch_up_step_bytes) return false;
   const TimePoint now = context_.scheduler.get_time();
@@ -189,7 +194,7 @@ bool CatchUpCursors::is_congested(const SubscriberPtr& subscriber) const {
 }
 
 void CatchUpCursors::detach_congested_channel(Cursor& cursor) {
-  const RpcChannelPtr channel =
+  const SideChannelPtr channel =
       (*std::ranges::find_if(cursor.subscribers,
                              std::bind_front(&CatchUpCursors::is_congested, this)))
           ->channel;
@@ -212,37 +217,39 @@ void CatchUpCursors::make_exclusive(Cursor& cursor, uint64_t end_index) {
 
 // Large steps amortize the hand-offs between threads; small ones keep frames short near the end.
 size_t CatchUpCursors::choose_step_bytes(const LogPosition& from) const {
-  const LogStatus* status = context_.source.find_status(context_.database_id);
-  const uint64_t lag_bytes = status != nullptr ? status->commit_position.lsn - from.lsn : 0;
+  const uint64_t lag_bytes = context_.log.get_commit_position().lsn - from.lsn;
   const size_t min_bytes = context_.options.catch_up_step_bytes;
   return std::clamp(lag_bytes / 16, min_bytes, 16 * min_bytes);
 }
 
-LogReadEstimate CatchUpCursors::estimate_step(const LogPosition& from) const {
-  return context_.source.estimate_read(context_.database_id, from.index + 1,
-                                       choose_step_bytes(from));
+Task<LogReadEstimate> CatchUpCursors::estimate_step(const LogPosition& from) {
+  return context_.log.estimate_read(from.index + 1, choose_step_bytes(from));
 }
 
 void CatchUpCursors::start_read(Cursor& cursor, const LogPosition& from,
                                 ByteSemaphore::Permit permit) {
-  auto read =
-      context_.source.read_entries(context_.database_id, from.index + 1, choose_step_bytes(from));
+  auto read = context_.log.read_entries(from.index + 1, choose_step_bytes(from));
   cursor.next_step.emplace(
       Step{start_task(context_.scheduler, cursor.read_task, std::move(read)), std::move(permit)});
 }
 
 Task<> CatchUpCursors::start_read_in_turn(Cursor& cursor) {
-  const auto [read_class, byte_count] = estimate_step(cursor.position);
-  ByteSemaphore::Permit permit =
-      co_await context_.limits.get_step_bytes(read_class).acquire_bytes(byte_count);
-  // The earlier holders may have filled a channel. An entry that has left the journal meanwhile
-  // could hold this permit throughout an outage of the object store.
+  const auto [read_class, byte_count] = co_await estimate_step(cursor.position);
+  const auto grant = context_.limits.get_step_bytes(read_class).acquire_bytes(byte_count);
+  const bool has_waited = !grant.is_ready();
+  ByteSemaphore::Permit permit = co_await grant;
+  // An entry that has left the journal meanwhile could hold this permit throughout an outage of the
+  // object store.
+  if (has_waited && read_class != LogReadClass::kArchived &&
+      (co_await estimate_step(cursor.position)).read_class == LogReadClass::kArchived) {
+    co_return;
+  }
+  // A cursor behind this one may have started, and the earlier holders may have filled a channel.
+  if (cursor.wait_budget > 0s && has_cursor_to_await(cursor)) co_return;
   cursor.remove_ended_subscribers();
   if (!cursor.subscribers.empty() &&
       std::ranges::none_of(cursor.subscribers,
-                           std::bind_front(&CatchUpCursors::is_congested, this)) &&
-      (read_class == LogReadClass::kArchived ||
-       estimate_step(cursor.position).read_class != LogReadClass::kArchived)) {
+                           std::bind_front(&CatchUpCursors::is_congested, this))) {
     start_read(cursor, cursor.position, std::move(permit));
   }
 }
@@ -266,6 +273,13 @@ Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
   const LogEntryPtr& last_entry = entries.back();
   const LogPosition& to = last_entry->position;
   const size_t last_entry_bytes = count_decoded_wal_bytes(*last_entry);
+  // Near the end, a read ahead would miss the commits during this step, and so would every next
+  // one.
+  std::optional<LogReadEstimate> next_estimate;
+  if (const LogPosition end = context_.log.get_commit_position();
+      to != end && (to.lsn == Lsn{} || end.lsn - to.lsn > context_.options.catch_up_step_bytes)) {
+    next_estimate = co_await estimate_step(to);
+  }
   if (last_entry_bytes > LiveCursor::kMaxEntryBytes) make_exclusive(cursor, to.index);
   std::optional<Semaphore::Permit> permit;
   if (last_entry_bytes >= kMinLargeEntryBytes) {
@@ -277,15 +291,10 @@ Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
   if (cursor.subscribers.empty()) co_return {};
 
   // The last step runs on the event loop, so that no commit can come between it and going live.
-  const LogStatus* status = context_.source.find_status(context_.database_id);
-  const bool is_last_step = status != nullptr && to == status->commit_position &&
-                            last_entry_bytes <= LiveCursor::kMaxEntryBytes;
-  // Near the end, a read ahead would miss the commits during this step, and so would every next
-  // one.
-  if (status != nullptr && !is_last_step &&
-      (to.lsn == Lsn{} ||
-       status->commit_position.lsn - to.lsn > context_.options.catch_up_step_bytes)) {
-    const auto [read_class, byte_count] = estimate_step(to);
+  const bool is_last_step =
+      to == context_.log.get_commit_position() && last_entry_bytes <= LiveCursor::kMaxEntryBytes;
+  if (next_estimate) {
+    const auto [read_class, byte_count] = *next_estimate;
     // The cursor keeps this permit while it waits for a congested channel.
     if (auto spare =
             context_.limits.get_step_bytes(read_class).try_acquire_spare_bytes(byte_count)) {
@@ -300,9 +309,12 @@ Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
     if (!parts.empty()) cursor.router = nullptr;
     parts.emplace_back(part.back(), start_routing(cursor, group, part, is_last_step));
   }
+  const Lsn first_lsn = find_first_lsn(entries);
   for (auto& [part_end, routing] : parts) {
     const Result<std::vector<RoutedBatch>> batches = co_await routing;
     if (batches) {
+      count_routed_range(std::clamp(first_lsn, cursor.position.lsn, part_end->position.lsn),
+                         part_end->position.lsn);
       // The children of a sealed subscriber join this cursor.
       cursor.is_routing = part_end != last_entry;
       finish_part(cursor, group, *part_end, *batches);
@@ -369,10 +381,9 @@ void CatchUpCursors::finish_part(Cursor& cursor, const SubscriberGroup& group,
   StreamFrame frame{.database_id = context_.database_id,
                     .from = cursor.position,
                     .to = last_entry.position,
-                    .delegation = context_.source.get_delegation(context_.database_id)};
+                    .delegation = context_.log.get_delegation()};
   add_control_entry(last_entry, frame);
   group.send_frames(frame, batches);
-  count_routed_range(frame.from.lsn, frame.to.lsn);
   cursor.position = frame.to;
   for (const SubscriberPtr& subscriber : group.get_subscribers()) {
     if (subscriber->mode == Subscriber::Mode::kEnded) continue;

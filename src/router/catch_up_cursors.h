@@ -4,8 +4,8 @@
 
 #include <list>
 
-#include "log/log_source.h"
 #include "router/router.h"
+#include "router/stream_log.h"
 #include "router/stream_options.h"
 #include "router/subscriber.h"
 #include "runtime/byte_semaphore.h"
@@ -32,7 +32,7 @@ struct CatchUpLimits {
 // What the cursors of one log replica share.
 struct StreamContext {
   Scheduler& scheduler;
-  LogSource& source;
+  StreamLog log;
   const StreamOptions& options;
   CatchUpLimits& limits;
   DatabaseId database_id = DatabaseId::kNone;
@@ -67,10 +67,11 @@ class CatchUpCursors {
   static constexpr Duration kInitialWaitBudget = 1s;
 
   // Both arguments outlive the object.
-  CatchUpCursors(const StreamContext& context, CatchUpObserver& observer);
+  CatchUpCursors(StreamContext& context, CatchUpObserver& observer);
 
   // The catch-up lasts while the mode of subscriber is kCatchingUp.
   void add_subscriber(SubscriberPtr subscriber);
+  [[nodiscard]] bool is_empty() const { return cursors_.empty(); }
 
  private:
   struct Step {
@@ -107,7 +108,7 @@ class CatchUpCursors {
   Task<Status> advance_cursor(Cursor& cursor);
   Task<> wait_until_drained(Cursor& cursor);
   void absorb_equal_cursors(Cursor& cursor);
-  [[nodiscard]] bool has_cursor_to_await(const Cursor& cursor, Lsn commit_lsn) const;
+  [[nodiscard]] bool has_cursor_to_await(const Cursor& cursor) const;
   // Returns the index of the nearest cursor ahead that cursor could absorb, or the maximum.
   [[nodiscard]] uint64_t find_merge_index(const Cursor& cursor) const;
   [[nodiscard]] bool is_congested(const SubscriberPtr& subscriber) const;
@@ -115,7 +116,7 @@ class CatchUpCursors {
   // Gives each subscriber but one a cursor of its own up to end_index.
   void make_exclusive(Cursor& cursor, uint64_t end_index);
   [[nodiscard]] size_t choose_step_bytes(const LogPosition& from) const;
-  [[nodiscard]] LogReadEstimate estimate_step(const LogPosition& from) const;
+  Task<LogReadEstimate> estimate_step(const LogPosition& from);
   void start_read(Cursor& cursor, const LogPosition& from, ByteSemaphore::Permit permit);
   // Sets cursor.next_step, unless the subscribers cannot take a step once there is memory for it.
   Task<> start_read_in_turn(Cursor& cursor);
@@ -132,7 +133,7 @@ class CatchUpCursors {
                    const std::vector<RoutedBatch>& batches);
   void count_routed_range(Lsn from, Lsn to);
 
-  const StreamContext& context_;
+  StreamContext& context_;
   CatchUpObserver& observer_;
   const bool keeps_stale_targets_;
   std::list<Cursor> cursors_;

@@ -18,9 +18,9 @@ Counter& unprepared_commits =
 
 }  // namespace
 
-SubscriberPtr DatabaseStreams::find_subscriber(const RpcChannel& channel, ShardId shard_id) const {
+SubscriberPtr DatabaseStreams::find_subscriber(uint64_t channel_id, ShardId shard_id) const {
   const auto iterator = std::ranges::find_if(subscribers_, [&](const SubscriberPtr& subscriber) {
-    return subscriber->shard_id == shard_id && subscriber->channel.get() == &channel;
+    return subscriber->shard_id == shard_id && subscriber->channel->get_id() == channel_id;
   });
   return iterator != subscribers_.end() ? *iterator : nullptr;
 }
@@ -37,8 +37,10 @@ void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
   }
 }
 
-void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel) {
-  const SubscriberPtr previous = find_subscriber(*channel, request.shard_id);
+void DatabaseStreams::subscribe(const SubscribeRequest& request, const SideChannelPtr& channel,
+                                LogHead head) {
+  context_.log.set_head(std::move(head));
+  const SubscriberPtr previous = find_subscriber(channel->get_id(), request.shard_id);
   if (previous && request.continues_parent &&
       std::exchange(previous->unconfirmed_position, std::nullopt) == request.position) {
     return;
@@ -54,44 +56,46 @@ void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChanne
   catch_up_cursors_.add_subscriber(subscriber);
 }
 
-void DatabaseStreams::unsubscribe(const RpcChannel& channel, ShardId shard_id) {
-  if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
+void DatabaseStreams::unsubscribe(uint64_t channel_id, ShardId shard_id) {
+  if (const SubscriberPtr subscriber = find_subscriber(channel_id, shard_id)) {
     set_mode(*subscriber, Mode::kEnded);
   }
 }
 
-void DatabaseStreams::mark_primary(const RpcChannel& channel, ShardId shard_id) {
-  if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
+void DatabaseStreams::mark_primary(uint64_t channel_id, ShardId shard_id) {
+  if (const SubscriberPtr subscriber = find_subscriber(channel_id, shard_id)) {
     subscriber->is_secondary = false;
   }
 }
 
 // remove_channel is not called for a channel whose subscription was refused, so it gets no state.
-void DatabaseStreams::record_demand(const RpcChannelPtr& channel, const StreamDemand& demand) {
-  if (std::ranges::count(subscribers_, channel, &Subscriber::channel) > 0) {
-    frame_batcher_.record_demand(channel, demand);
+void DatabaseStreams::record_demand(uint64_t channel_id, const StreamDemand& demand) {
+  for (const SubscriberPtr& subscriber : subscribers_) {
+    if (subscriber->channel->get_id() == channel_id) {
+      return frame_batcher_.record_demand(subscriber->channel, demand);
+    }
   }
 }
 
-void DatabaseStreams::remove_channel(const RpcChannel& channel) {
+void DatabaseStreams::remove_channel(uint64_t channel_id) {
   for (const SubscriberPtr& subscriber : std::vector(subscribers_)) {
-    if (subscriber->channel.get() == &channel) set_mode(*subscriber, Mode::kEnded);
+    if (subscriber->channel->get_id() == channel_id) set_mode(*subscriber, Mode::kEnded);
   }
   update_live_targets();  // Releases the channel.
-  frame_batcher_.remove_channel(channel);
+  frame_batcher_.remove_channel(channel_id);
 }
 
 void DatabaseStreams::make_live(Subscriber& subscriber) {
   if (live_position_ != subscriber.position) discard_live_cursor();
   live_position_ = subscriber.position;
+  context_.log.retain_entries({}, 0);
   set_mode(subscriber, Mode::kLive);
-  send_frame(*subscriber.channel,
-             {.database_id = context_.database_id,
-              .from = live_position_,
-              .to = live_position_,
-              .is_live = true,
-              .idle_shard_ids = {subscriber.shard_id},
-              .delegation = context_.source.get_delegation(context_.database_id)});
+  send_frame(*subscriber.channel, {.database_id = context_.database_id,
+                                   .from = live_position_,
+                                   .to = live_position_,
+                                   .is_live = true,
+                                   .idle_shard_ids = {subscriber.shard_id},
+                                   .delegation = context_.log.get_delegation()});
 }
 
 void DatabaseStreams::end_stream(Subscriber& subscriber, const Error& cause) {
@@ -105,7 +109,7 @@ void DatabaseStreams::finish_stream(Subscriber& subscriber, const ShardMap& map)
   const ShardInfo* left = map.find_left_child(subscriber.shard_id);
   if (left == nullptr) return;
   for (const ShardId child_id : {left->id, get_right_child_id(left->id)}) {
-    if (find_subscriber(*subscriber.channel, child_id)) continue;
+    if (find_subscriber(subscriber.channel->get_id(), child_id)) continue;
     const SubscriberPtr child = subscribers_.emplace_back(
         std::make_shared<Subscriber>(Subscriber{.shard_id = child_id,
                                                 .range = map.find_shard(child_id)->range,
@@ -174,7 +178,7 @@ void DatabaseStreams::send_early_frames() {
   StreamFrame frame{.database_id = context_.database_id,
                     .to = live_position_,
                     .is_live = true,
-                    .delegation = context_.source.get_delegation(context_.database_id),
+                    .delegation = context_.log.get_delegation(),
                     .is_early = true};
   const TimePoint now = context_.scheduler.get_time();
   const auto entries = live_cursor_->list_routed_entries(kMaxEarlyEntryCount);
@@ -185,13 +189,13 @@ void DatabaseStreams::send_early_frames() {
   }
 }
 
-void DatabaseStreams::on_unretained_append(const LogEntry& entry) {
-  uncommitted_entries_.erase(uncommitted_entries_.lower_bound(entry.position.index),
+void DatabaseStreams::drop_uncommitted_entries(uint64_t first_index) {
+  uncommitted_entries_.erase(uncommitted_entries_.lower_bound(first_index),
                              uncommitted_entries_.end());
 }
 
 void DatabaseStreams::on_append(const LogEntryPtr& entry) {
-  on_unretained_append(*entry);
+  drop_uncommitted_entries(entry->position.index);
   uncommitted_entries_.emplace(entry->position.index, entry);
   prepare_uncommitted_entries();
 }
@@ -207,7 +211,10 @@ void DatabaseStreams::prepare_uncommitted_entries() {
   }
 }
 
-void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
+void DatabaseStreams::on_commit(LogHead head, const std::vector<LogEntryPtr>& entries) {
+  context_.log.set_head(std::move(head));
+  context_.log.retain_entries(
+      entries, catch_up_cursors_.is_empty() ? 0 : 2 * context_.options.catch_up_step_bytes);
   has_recent_commit_ = true;
   if (entries.empty()) {
     uncommitted_entries_.clear();
@@ -252,7 +259,7 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
                     .from = live_position_,
                     .to = entry.position,
                     .is_live = true,
-                    .delegation = context_.source.get_delegation(context_.database_id)};
+                    .delegation = context_.log.get_delegation()};
   add_control_entry(entry, frame);
   live_position_ = entry.position;
   live_group_.send_frames(frame, batches, &frame_batcher_);

@@ -8,7 +8,7 @@
 
 namespace pagestore {
 
-// The subscribers of one log replica.
+// The subscribers of one log replica, on the stream loop.
 //
 // Live subscribers are all at the commit position and share one cursor, which routes an entry
 // while the log replicates it. Those that demand it get that entry at once, in an early frame. The
@@ -16,31 +16,33 @@ namespace pagestore {
 // children of a live subscriber are live from the entry that seals it.
 class DatabaseStreams : private CatchUpObserver {
  public:
-  explicit DatabaseStreams(const StreamContext& context) : context_(context) {}
+  explicit DatabaseStreams(StreamContext context) : context_(std::move(context)) {}
 
   // request.position is at or below the commit position.
-  void subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel);
-  void unsubscribe(const RpcChannel& channel, ShardId shard_id);
+  void subscribe(const SubscribeRequest& request, const SideChannelPtr& channel, LogHead head);
+  void unsubscribe(uint64_t channel_id, ShardId shard_id);
   // The shard has reported its progress, so it serves reads. Its stream may be elsewhere.
-  void mark_primary(const RpcChannel& channel, ShardId shard_id);
-  void record_demand(const RpcChannelPtr& channel, const StreamDemand& demand);
-  void remove_channel(const RpcChannel& channel);
+  void mark_primary(uint64_t channel_id, ShardId shard_id);
+  void record_demand(uint64_t channel_id, const StreamDemand& demand);
+  void remove_channel(uint64_t channel_id);
   void end_all_streams(const Error& cause);
   [[nodiscard]] bool is_unused() const { return subscribers_.empty(); }
 
   // As in LogObserver.
   void on_append(const LogEntryPtr& entry);
-  void on_unretained_append(const LogEntry& entry);
-  void on_commit(const std::vector<LogEntryPtr>& entries);
+  void on_commit(LogHead head, const std::vector<LogEntryPtr>& entries);
+  // Other entries have replaced those from first_index.
+  void drop_uncommitted_entries(uint64_t first_index);
 
   // Frees the live cursor if no entry was committed since the last call. Returns true if it is
   // free.
   bool release_idle_cursor();
+  [[nodiscard]] bool has_live_cursor() const { return live_cursor_ != nullptr; }
 
  private:
   using Mode = Subscriber::Mode;
 
-  [[nodiscard]] SubscriberPtr find_subscriber(const RpcChannel& channel, ShardId shard_id) const;
+  [[nodiscard]] SubscriberPtr find_subscriber(uint64_t channel_id, ShardId shard_id) const;
   void set_mode(Subscriber& subscriber, Mode mode);
   void make_live(Subscriber& subscriber) override;
   void end_stream(Subscriber& subscriber, const Error& cause) override;
@@ -59,7 +61,7 @@ class DatabaseStreams : private CatchUpObserver {
   void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches);
   void discard_live_cursor();
 
-  const StreamContext context_;
+  StreamContext context_;
 
   std::vector<SubscriberPtr> subscribers_;
 

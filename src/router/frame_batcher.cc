@@ -17,11 +17,11 @@ size_t count_piece_bytes(const StreamFrame& frame) {
 
 }  // namespace
 
-FrameBatcher::Queue& FrameBatcher::get_queue(const RpcChannelPtr& channel) {
+FrameBatcher::Queue& FrameBatcher::get_queue(const SideChannelPtr& channel) {
   return queues_.try_emplace(channel->get_id(), scheduler_, channel).first->second;
 }
 
-void FrameBatcher::add_frame(const RpcChannelPtr& channel, const StreamFrame& frame) {
+void FrameBatcher::add_frame(const SideChannelPtr& channel, const StreamFrame& frame) {
   Queue& queue = get_queue(channel);
   const TimePoint now = scheduler_.get_time();
   const bool only_confirms = frame.batches.empty() && frame.idle_shard_ids.empty();
@@ -46,7 +46,7 @@ void FrameBatcher::add_frame(const RpcChannelPtr& channel, const StreamFrame& fr
   queue.frames.push_back(frame);
 }
 
-void FrameBatcher::record_demand(const RpcChannelPtr& channel, const StreamDemand& demand) {
+void FrameBatcher::record_demand(const SideChannelPtr& channel, const StreamDemand& demand) {
   Queue& queue = get_queue(channel);
   TimePoint& expiry_time =
       demand.has_proof ? queue.early_demand_expiry_time : queue.demand_expiry_time;
@@ -55,12 +55,12 @@ void FrameBatcher::record_demand(const RpcChannelPtr& channel, const StreamDeman
   if (!queue.frames.empty()) flush_queue(queue);
 }
 
-bool FrameBatcher::needs_early_frames(const RpcChannel& channel, TimePoint now) const {
+bool FrameBatcher::needs_early_frames(const SideChannel& channel, TimePoint now) const {
   const auto entry = queues_.find(channel.get_id());
   return entry != queues_.end() && now < entry->second.early_demand_expiry_time;
 }
 
-void FrameBatcher::flush_channel(const RpcChannel& channel) {
+void FrameBatcher::flush_channel(const SideChannel& channel) {
   const auto entry = queues_.find(channel.get_id());
   if (entry != queues_.end() && !entry->second.frames.empty()) flush_queue(entry->second);
 }

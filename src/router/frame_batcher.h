@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "net/side_channel.h"
 #include "protocol/stream_messages.h"
 #include "runtime/synchronization.h"
 
@@ -17,23 +18,23 @@ class FrameBatcher {
   explicit FrameBatcher(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   // Sends the frames of each channel in order, and within kMaxDelay.
-  void add_frame(const RpcChannelPtr& channel, const StreamFrame& frame);
-  void record_demand(const RpcChannelPtr& channel, const StreamDemand& demand);
-  [[nodiscard]] bool needs_early_frames(const RpcChannel& channel, TimePoint now) const;
+  void add_frame(const SideChannelPtr& channel, const StreamFrame& frame);
+  void record_demand(const SideChannelPtr& channel, const StreamDemand& demand);
+  [[nodiscard]] bool needs_early_frames(const SideChannel& channel, TimePoint now) const;
   // Returns true if any channel may need them.
   [[nodiscard]] bool needs_early_frames() const {
     return scheduler_.get_time() < early_demand_expiry_time_;
   }
   // Must precede any other message about a live stream of channel.
-  void flush_channel(const RpcChannel& channel);
-  void remove_channel(const RpcChannel& channel) { queues_.erase(channel.get_id()); }
+  void flush_channel(const SideChannel& channel);
+  void remove_channel(uint64_t channel_id) { queues_.erase(channel_id); }
 
  private:
   struct Queue {
-    Queue(Scheduler& scheduler, RpcChannelPtr channel)
+    Queue(Scheduler& scheduler, SideChannelPtr channel)
         : channel(std::move(channel)), timer(scheduler) {}
 
-    RpcChannelPtr channel;
+    SideChannelPtr channel;
     Timer timer;  // Runs while frames is not empty.
     std::vector<StreamFrame> frames;
     size_t byte_count = 0;  // Of the pieces in frames.
@@ -42,7 +43,7 @@ class FrameBatcher {
     TimePoint early_demand_expiry_time;  // Of the demands with has_proof.
   };
 
-  Queue& get_queue(const RpcChannelPtr& channel);
+  Queue& get_queue(const SideChannelPtr& channel);
   void flush_queue(Queue& queue);
 
   Scheduler& scheduler_;

@@ -1,6 +1,7 @@
 #include "router/frame_transfer.h"
 
 #include "log/traffic_counters.h"
+#include "net/side_channel.h"
 
 namespace pagestore {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 constexpr size_t kMaxWholeFrameBytes = 16 * kMiB;
 constexpr size_t kPartBytes = kMiB;
 
-void send_parts(RpcChannel& channel, const StreamFrame& frame) {
+void send_parts(SideChannel& channel, const StreamFrame& frame) {
   const uint32_t version = channel.get_version();
   SplitEncoder output;
   append_version_tag(output, version);
@@ -28,7 +29,7 @@ void send_parts(RpcChannel& channel, const StreamFrame& frame) {
 
 }  // namespace
 
-void send_frame(RpcChannel& channel, const StreamFrame& frame) {
+void send_frame(SideChannel& channel, const StreamFrame& frame) {
   const size_t queued_bytes = channel.get_queued_bytes();
   size_t piece_bytes = 0;
   for (const StreamFrame::Batch& batch : frame.batches) piece_bytes += batch.pieces.size();

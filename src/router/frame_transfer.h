@@ -7,8 +7,10 @@
 
 namespace pagestore {
 
+class SideChannel;
+
 // Sends a frame with many bytes of pieces as consecutive StreamFrameParts.
-void send_frame(RpcChannel& channel, const StreamFrame& frame);
+void send_frame(SideChannel& channel, const StreamFrame& frame);
 
 // Joins the parts that arrive on each channel.
 class FrameAssembler {

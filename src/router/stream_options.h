@@ -5,7 +5,8 @@
 namespace pagestore {
 
 struct StreamOptions {
-  // A live subscriber whose channel has queued more than this moves to a catch-up cursor.
+  // A live subscriber whose channel has queued more than this moves to a catch-up cursor. So do all
+  // that get an entry while the stream loop has more than this to handle.
   size_t max_queued_bytes = 64 * kMiB;
   // Log bytes that a catch-up cursor routes, on the thread pool, in one step; up to 16 times
   // as many while it is far behind.

@@ -1,10 +1,16 @@
 #include "router/stream_server.h"
 
+#include "base/metrics.h"
+
 namespace pagestore {
 namespace {
 
-constexpr Duration kCursorIdleInterval = 30s;
 constexpr Duration kMaxDelegateWait = 50ms;
+constexpr size_t kUpdateOverheadBytes = 256;
+
+Counter& stream_overruns = get_counter(
+    "router_stream_overruns_total",
+    "Times that a log's streams started a catch-up because the stream loop was behind.");
 
 Status check_subscription(const SubscribeRequest& request, const LogStatus* status) {
   const ShardInfo* shard = status != nullptr ? status->map.find_shard(request.shard_id) : nullptr;
@@ -26,9 +32,17 @@ Status check_subscription(const SubscribeRequest& request, const LogStatus* stat
 
 }  // namespace
 
-StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSource& source,
-                           StreamOptions options)
-    : scheduler_(scheduler), handlers_(endpoint), source_(source), options_(options) {
+StreamServer::StreamServer(Scheduler& scheduler, SideLoop& stream_loop, RpcEndpoint& endpoint,
+                           LogSource& source, StreamOptions options)
+    : scheduler_(scheduler),
+      stream_loop_(stream_loop),
+      handlers_(endpoint),
+      source_(source),
+      options_(options),
+      table_(stream_loop, source, options_, [this](DatabaseId database_id, uint64_t number) {
+        stream_loop_.post_to_owner(
+            [this, database_id, number] { forget_database(database_id, number); });
+      }) {
   handlers_.handle_request<SubscribeRequest>(tasks_,
                                              std::bind_front(&StreamServer::subscribe, this));
   handlers_.handle_request<WatchLogsRequest>(tasks_,
@@ -37,34 +51,55 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
       tasks_, std::bind_front(&StreamServer::get_commit_index, this));
   handlers_.handle_notification<StreamDemand>(
       [this](const StreamDemand& demand, const RpcChannelPtr& channel) {
-        if (DatabaseStreams* streams = find_streams(demand.database_id)) {
-          streams->record_demand(channel, demand);
-        }
+        post_update(demand.database_id, [id = channel->get_id(), demand](DatabaseStreams& streams) {
+          streams.record_demand(id, demand);
+        });
       });
-  handlers_.handle_notification<Unsubscribe>(
-      [this](const Unsubscribe& request, const RpcChannelPtr& channel) {
-        if (!request.is_temporary) {
-          source_.remove_progress(request.database_id, channel->get_id(), request.shard_id);
-        }
-        if (DatabaseStreams* streams = find_streams(request.database_id)) {
-          streams->unsubscribe(*channel, request.shard_id);
-          if (streams->is_unused()) databases_.erase(request.database_id);
-        }
-      });
+  handlers_.handle_notification<Unsubscribe>(std::bind_front(&StreamServer::unsubscribe, this));
   handlers_.handle_notification<StreamProgress>(
-      [this](const StreamProgress& report, const RpcChannelPtr& channel) {
-        if (source_.find_status(report.database_id) == nullptr) return;
-        attach_channel(report.database_id, channel);
-        source_.apply_progress(channel->get_id(), report);
-        if (DatabaseStreams* streams = find_streams(report.database_id)) {
-          streams->mark_primary(*channel, report.shard_id);
-        }
-      });
+      std::bind_front(&StreamServer::apply_progress, this));
 }
 
-DatabaseStreams* StreamServer::find_streams(DatabaseId database_id) {
-  const auto iterator = databases_.find(database_id);
-  return iterator != databases_.end() ? iterator->second.get() : nullptr;
+template <typename Update>
+void StreamServer::post_update(DatabaseId database_id, Update update, size_t entry_bytes) {
+  if (!subscription_numbers_.contains(database_id)) return;
+  const size_t byte_count = kUpdateOverheadBytes + entry_bytes;
+  backlog_bytes_ += byte_count;
+  stream_loop_.post_to_side([this, database_id, update = std::move(update), byte_count] {
+    table_.update_streams(database_id, update);
+    backlog_bytes_ -= byte_count;
+  });
+}
+
+bool StreamServer::accept_event(DatabaseId database_id) {
+  if (!subscription_numbers_.contains(database_id) || skipped_database_ids_.contains(database_id)) {
+    return false;
+  }
+  if (backlog_bytes_ <= options_.max_queued_bytes) return true;
+  if (skipped_database_ids_.empty()) {
+    stream_loop_.post_to_side(
+        [this] { stream_loop_.post_to_owner([this] { resume_skipped_databases(); }); });
+  }
+  stream_overruns.Increment();
+  skipped_database_ids_.insert(database_id);
+  return false;
+}
+
+void StreamServer::resume_skipped_databases() {
+  for (const DatabaseId id : std::exchange(skipped_database_ids_, {})) post_commit(id, {});
+}
+
+void StreamServer::forget_database(DatabaseId database_id, uint64_t subscription_number) {
+  const auto entry = subscription_numbers_.find(database_id);
+  if (entry != subscription_numbers_.end() && entry->second == subscription_number) {
+    subscription_numbers_.erase(entry);
+  }
+}
+
+LogHead StreamServer::get_head(DatabaseId database_id) const {
+  const LogStatus* status = source_.find_status(database_id);
+  return {status != nullptr ? status->commit_position : LogPosition{},
+          source_.get_delegation(database_id)};
 }
 
 // A shard that moves from the leader to a delegate can be ahead of the delegate.
@@ -91,17 +126,36 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
   response.is_referred =
       request.accepts_referral &&
       status->commit_position.lsn > request.position.lsn + options_.max_leader_catch_up_bytes;
-  if (response.is_referred) co_return response;
-  channel->allow_parallel_writes();
-  attach_channel(request.database_id, channel);
-  std::unique_ptr<DatabaseStreams>& streams = databases_[request.database_id];
-  if (!streams) {
-    streams = std::make_unique<DatabaseStreams>(StreamContext{scheduler_, source_, options_,
-                                                              catch_up_limits_, request.database_id,
-                                                              request.stripe_size_pages});
-  }
-  streams->subscribe(request, channel);
+  if (response.is_referred || channel->is_closed()) co_return response;
+  const DatabaseId database_id = request.database_id;
+  attach_channel(database_id, channel);
+  channels_.move_channel(*channel);
+  if (skipped_database_ids_.erase(database_id) != 0) post_commit(database_id, {});
+  const uint64_t number = subscription_numbers_[database_id] = ++last_subscription_number_;
+  // The response is posted in the same callback, and so precedes the first frame.
+  stream_loop_.post_to_side(
+      [this, request, id = channel->get_id(), head = get_head(database_id), number] {
+        table_.subscribe(request, channels_.find_side_channel(id), head, number);
+      });
   co_return response;
+}
+
+void StreamServer::unsubscribe(const Unsubscribe& request, const RpcChannelPtr& channel) {
+  const uint64_t id = channel->get_id();
+  if (!request.is_temporary) source_.remove_progress(request.database_id, id, request.shard_id);
+  post_update(request.database_id, [id, shard_id = request.shard_id](DatabaseStreams& streams) {
+    streams.unsubscribe(id, shard_id);
+  });
+}
+
+void StreamServer::apply_progress(const StreamProgress& report, const RpcChannelPtr& channel) {
+  if (source_.find_status(report.database_id) == nullptr) return;
+  const uint64_t id = channel->get_id();
+  attach_channel(report.database_id, channel);
+  source_.apply_progress(id, report);
+  post_update(report.database_id, [id, shard_id = report.shard_id](DatabaseStreams& streams) {
+    streams.mark_primary(id, shard_id);
+  });
 }
 
 void StreamServer::attach_channel(DatabaseId database_id, const RpcChannelPtr& channel) {
@@ -127,50 +181,56 @@ Task<Result<WatchLogsRequest::Response>> StreamServer::watch_logs(WatchLogsReque
 
 Task<> StreamServer::remove_channel_on_close(RpcChannelPtr channel) {
   co_await channel->wait_until_closed();
-  const auto entry = database_ids_by_channel_.extract(channel->get_id());
+  const uint64_t id = channel->get_id();
+  const auto entry = database_ids_by_channel_.extract(id);
   for (const DatabaseId database_id : entry.mapped()) {
-    source_.remove_progress(database_id, channel->get_id(), std::nullopt);
-    if (DatabaseStreams* streams = find_streams(database_id)) streams->remove_channel(*channel);
+    source_.remove_progress(database_id, id, std::nullopt);
+    post_update(database_id, [id](DatabaseStreams& streams) { streams.remove_channel(id); });
   }
 }
 
 void StreamServer::on_append(DatabaseId database_id, const LogEntryPtr& entry) {
-  if (DatabaseStreams* streams = find_streams(database_id)) streams->on_append(entry);
+  if (!accept_event(database_id)) return;
+  post_update(
+      database_id, [entry](DatabaseStreams& streams) { streams.on_append(entry); },
+      count_entry_bytes(*entry));
 }
 
 void StreamServer::on_unretained_append(DatabaseId database_id, const LogEntry& entry) {
-  if (DatabaseStreams* streams = find_streams(database_id)) streams->on_unretained_append(entry);
+  if (!accept_event(database_id)) return;
+  post_update(database_id, [index = entry.position.index](DatabaseStreams& streams) {
+    streams.drop_uncommitted_entries(index);
+  });
 }
 
 void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) {
   watches_.on_commit(database_id);
-  DatabaseStreams* streams = find_streams(database_id);
-  if (streams == nullptr) return;
-  streams->on_commit(entries);
-  active_database_ids_.insert(database_id);
-  if (release_task_.get_task_count() == 0) release_task_.spawn(release_idle_cursors());
+  if (accept_event(database_id)) post_commit(database_id, entries);
+}
+
+void StreamServer::post_commit(DatabaseId database_id, std::vector<LogEntryPtr> entries) {
+  size_t byte_count = 0;
+  for (const LogEntryPtr& entry : entries) byte_count += count_entry_bytes(*entry);
+  post_update(
+      database_id,
+      [head = get_head(database_id), entries = std::move(entries)](DatabaseStreams& streams) {
+        streams.on_commit(head, entries);
+      },
+      byte_count);
 }
 
 bool StreamServer::needs_entries(DatabaseId database_id) {
-  return find_streams(database_id) != nullptr;
+  return subscription_numbers_.contains(database_id) &&
+         !skipped_database_ids_.contains(database_id);
 }
 
 void StreamServer::on_remove(DatabaseId database_id) {
   watches_.remove_database(database_id);
-  if (DatabaseStreams* streams = find_streams(database_id)) {
-    streams->end_all_streams({ErrorCode::kUnavailable, "the log replica has been removed"});
-    databases_.erase(database_id);
-  }
-}
-
-Task<> StreamServer::release_idle_cursors() {
-  while (!active_database_ids_.empty()) {
-    co_await sleep_for(scheduler_, kCursorIdleInterval);
-    absl::erase_if(active_database_ids_, [this](DatabaseId database_id) {
-      DatabaseStreams* streams = find_streams(database_id);
-      return streams == nullptr || streams->release_idle_cursor();
-    });
-  }
+  post_update(database_id, [](DatabaseStreams& streams) {
+    streams.end_all_streams({ErrorCode::kUnavailable, "the log replica has been removed"});
+  });
+  subscription_numbers_.erase(database_id);
+  skipped_database_ids_.erase(database_id);
 }
 
 }  // namespace pagestore

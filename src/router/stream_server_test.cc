@@ -35,7 +35,9 @@ class MemoryLog : public LogSource {
                                                       uint64_t first_index,
                                                       size_t /*max_bytes*/) override {
     ++read_count;
-    co_return std::vector{entries.at(first_index - 1)};
+    const auto suffix = std::span(entries).subspan(first_index - 1);
+    const auto result = suffix.first(std::min(suffix.size(), max_read_entry_count));
+    co_return std::vector(result.begin(), result.end());
   }
 
   void apply_progress(uint64_t /*channel_id*/, const StreamProgress& report) override {
@@ -64,6 +66,7 @@ class MemoryLog : public LogSource {
   std::vector<LogEntryPtr> entries;
   std::set<ShardId> reporting_shard_ids;
   uint64_t journal_bytes = 0;
+  size_t max_read_entry_count = 1;
   size_t read_count = 0;
   bool is_route_leader = false;
 };
@@ -160,13 +163,16 @@ class StreamServerTest : public testing::Test {
   }
 
   Simulator simulator;
-  Runtime& log_runtime = simulator.add_node("log").get_runtime();
+  SimulatedNode& log_node = simulator.add_node("log");
+  Runtime& log_runtime = log_node.get_runtime();
+  std::unique_ptr<SideLoop> stream_loop = log_node.create_side_loop();
   std::unique_ptr<RpcEndpoint> log_endpoint = RpcEndpoint::create(log_runtime);
   std::unique_ptr<RpcEndpoint> shard_endpoint =
       RpcEndpoint::create(simulator.add_node("shard").get_runtime());
   RpcChannelPtr channel = shard_endpoint->get_channel(kLogAddress);
   MemoryLog log;
   StreamServer server{log_runtime,
+                      *stream_loop,
                       *log_endpoint,
                       log,
                       {.max_queued_bytes = 2 * kMiB, .catch_up_step_bytes = 16 * kKiB}};
@@ -446,6 +452,45 @@ TEST_F(StreamServerTest, LiveSubscriberGetsCommitWhoseEntriesAreNotInMemory) {
   log.status.commit_position = log.entries.back()->position;
   server.on_commit(kDatabaseId, {});
   expect_stream(1, 0, 2);
+}
+
+TEST_F(StreamServerTest, StalledStreamLoopHoldsBoundedEntriesAndThenCatchesUp) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  commit_wal(1, 1s);
+  log_node.pause_side_loops();
+  commit_wal(1000);
+  size_t held_bytes = 0;
+  for (const LogEntryPtr& entry : log.entries) {
+    if (entry.use_count() > 1) held_bytes += count_entry_bytes(*entry);
+  }
+  EXPECT_GT(held_bytes, 512 * kKiB);
+  EXPECT_LE(held_bytes, kMiB);
+  log_node.resume();
+  commit_wal(10);
+  expect_stream(1, 0, 1011);
+}
+
+TEST_F(StreamServerTest, CatchUpEndsAlthoughCommitsOvertakeEachReadFromCommitLoop) {
+  log.max_read_entry_count = SIZE_MAX;
+  commit_wal(20);
+  std::ignore = subscribe(1, 0);
+  commit_wal(3000, 2us);
+  const size_t read_count = log.read_count;
+  commit_wal(500, 2us);
+  EXPECT_EQ(log.read_count, read_count);
+  expect_stream(1, 0, 3520);
+}
+
+TEST_F(StreamServerTest, SubscriptionThatCrossesRemovalOfUnusedStreamsStaysLive) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{1}});
+  std::ignore = subscribe(2, 0);
+  simulator.run_for(1s);
+  commit_wal(3);
+  expect_stream(2, 0, 3);
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{2}});
+  simulator.run_for(1s);
+  EXPECT_FALSE(server.needs_entries(kDatabaseId));
 }
 
 TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailBecomesLong) {

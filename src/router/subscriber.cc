@@ -36,7 +36,7 @@ SubscriberGroup::SubscriberGroup(std::vector<SubscriberPtr> subscribers)
 
 void SubscriberGroup::finish_subscriber(size_t index, StreamFrame& frame,
                                         FrameBatcher* batcher) const {
-  const RpcChannelPtr& channel = subscribers_[index]->channel;
+  const SideChannelPtr& channel = subscribers_[index]->channel;
   if (index + 1 < subscribers_.size() && subscribers_[index + 1]->channel == channel) return;
   if (frame.batches.empty() && frame.idle_shard_ids.empty() && frame.confirmed_shard_ids.empty()) {
     return;

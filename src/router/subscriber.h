@@ -15,7 +15,7 @@ struct Subscriber {
 
   ShardId shard_id = ShardId::kNone;
   HashRange range;
-  RpcChannelPtr channel;
+  SideChannelPtr channel;
   bool is_secondary = false;  // At its subscription, and until it reports progress.
   Mode mode = Mode::kCatchingUp;
   LogPosition position;  // Of the last frame sent; not maintained while live.

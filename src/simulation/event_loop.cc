@@ -9,6 +9,7 @@ namespace {
 
 // Time must advance even if a task only yields.
 constexpr Duration kMinTimerDelay = 1us;
+constexpr Duration kMaxOffloadDuration = 500us;
 constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
 
 }  // namespace
@@ -65,6 +66,15 @@ TimerId EventQueue::start_timer(Duration delay, Callback callback) {
 void EventQueue::cancel_timer(TimerId id) {
   // The callback's destructor may cancel other timers, so it runs after the removal.
   const auto removed_node = timer_callbacks_.extract(id);
+}
+
+void EventQueue::offload(Callback work, Callback completion) {
+  start_timer(loop_.get_random_source().draw_duration(0s, kMaxOffloadDuration),
+              [this, work = std::move(work), completion = std::move(completion)]() mutable {
+                run_without_cost(work);
+                work = nullptr;
+                completion();
+              });
 }
 
 void EventQueue::set_paused(bool is_paused) {
@@ -130,12 +140,14 @@ bool EventQueue::fire_timer(TimerId id) {
   timer_callbacks_.erase(entry);
   loop_.add_to_trace(loop_.time_.time_since_epoch().count() ^ static_cast<uint64_t>(id) << 32);
   step_budget_.used_bytes = 0;
+  ++counts_.wakeup_count;
   run_callback(std::move(callback));
   return true;
 }
 
 void EventQueue::run_callback(Callback callback) {
   ++loop_.event_count_;
+  ++counts_.callback_count;
   loop_.running_queue_name_ = name_;
   if (cost_model_) {
     // A task that yields continues after kMinTimerDelay.

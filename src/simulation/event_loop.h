@@ -64,13 +64,22 @@ class EventLoop {
   std::deque<EventQueue*> ready_queues_;
 };
 
-// The posted callbacks and timers of one process. Must exist for as long as its loop runs.
+// The work of one event loop so far.
+struct LoopCounts {
+  uint64_t wakeup_count = 0;  // Timers, arrivals of frames and completions that it has handled.
+  uint64_t callback_count = 0;
+  uint64_t send_count = 0;  // Writes to a socket, each of any number of frames.
+  uint64_t sent_bytes = 0;
+};
+
+// The posted callbacks and timers of one event loop. Must exist for as long as its loop runs.
 class EventQueue {
  public:
   EventQueue(EventLoop& loop, std::string name) : loop_(loop), name_(std::move(name)) {}
   EventQueue(const EventQueue&) = delete;
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+  [[nodiscard]] LoopCounts& get_counts() { return counts_; }
 
   // From now on, callbacks take time, and the timers that become due meanwhile wait in order.
   void set_cost_model(CostModel cost_model) { cost_model_ = std::move(cost_model); }
@@ -85,6 +94,8 @@ class EventQueue {
   void post(Callback callback);
   TimerId start_timer(Duration delay, Callback callback);
   void cancel_timer(TimerId id);
+  // As in Scheduler. Both run in one callback, after a random delay.
+  void offload(Callback work, Callback completion);
 
   // While paused, callbacks accumulate. They run in their original order on resumption.
   void set_paused(bool is_paused);
@@ -109,6 +120,7 @@ class EventQueue {
   std::deque<Callback> posted_callbacks_;
   absl::flat_hash_map<TimerId, Callback> timer_callbacks_;
   std::vector<TimerId> deferred_timers_;
+  LoopCounts counts_;
   StepBudget step_budget_;
   CostModel cost_model_;
   std::optional<Duration> callback_start_cost_;  // Set during a callback with a cost.

@@ -40,6 +40,12 @@ void SimulatedSocket::attach_peer(const std::shared_ptr<SimulatedSocket>& peer) 
   schedule_flush();
 }
 
+void SimulatedSocket::move_to(EventQueue& events) {
+  events_ = &events;
+  handlers_ = nullptr;
+  is_reading_paused_ = false;
+}
+
 void SimulatedSocket::start(Handlers handlers) {
   if (is_closed_) return;
   handlers_ = std::make_shared<Handlers>(std::move(handlers));
@@ -62,7 +68,7 @@ void SimulatedSocket::send(Frame frame) {
 
 void SimulatedSocket::schedule_flush() {
   if (is_closed_ || std::exchange(is_flush_scheduled_, true)) return;
-  events_.post([self = shared_from_this()] {
+  events_->post([self = shared_from_this()] {
     self->is_flush_scheduled_ = false;
     self->flush();
     const std::shared_ptr<Handlers> handlers = self->handlers_;
@@ -83,10 +89,12 @@ void SimulatedSocket::flush() {
   }
   if (inject_send_fault(*peer)) return;
   const Duration latency = fabric_.draw_latency();
+  ++events_->get_counts().send_count;
   while (!queued_frames_.empty() &&
          peer->incoming_bytes_ < fabric_.get_faults().socket_buffer_bytes) {
     const size_t byte_count = get_wire_size(queued_frames_.front());
     queued_bytes_ -= byte_count;
+    events_->get_counts().sent_bytes += byte_count;
     if (!corrupt_frame(queued_frames_.front())) return reset();
     peer->receive_packet(latency + fabric_.reserve_bandwidth(host_, byte_count),
                          std::move(queued_frames_.front()));
@@ -97,7 +105,7 @@ void SimulatedSocket::flush() {
 bool SimulatedSocket::corrupt_frame(Frame& frame) {
   const NetworkFaults& faults = fabric_.get_faults();
   if (faults.corruption_probability == 0 ||
-      !events_.get_loop().get_random_source().draw_boolean(faults.corruption_probability)) {
+      !events_->get_loop().get_random_source().draw_boolean(faults.corruption_probability)) {
     return true;
   }
   Bytes bytes;
@@ -121,7 +129,7 @@ bool SimulatedSocket::corrupt_frame(Frame& frame) {
 }
 
 bool SimulatedSocket::inject_send_fault(SimulatedSocket& peer) {
-  RandomSource& random = events_.get_loop().get_random_source();
+  RandomSource& random = events_->get_loop().get_random_source();
   if (random.draw_boolean(fabric_.get_faults().reset_probability)) {
     reset();
     return true;
@@ -136,7 +144,7 @@ bool SimulatedSocket::inject_send_fault(SimulatedSocket& peer) {
 void SimulatedSocket::receive_packet(Duration latency, std::optional<Frame> frame) {
   if (is_closed_ || is_discarding_input_) return;
   if (frame) incoming_bytes_ += get_wire_size(*frame);
-  incoming_packets_.push_back({events_.get_loop().get_time() + latency, std::move(frame)});
+  incoming_packets_.push_back({events_->get_loop().get_time() + latency, std::move(frame)});
   schedule_delivery(latency);
 }
 
@@ -146,19 +154,19 @@ void SimulatedSocket::schedule_delivery(Duration delay) {
     self->is_delivery_scheduled_ = false;
     self->deliver_packet();
   };
-  const Duration busy_duration = events_.get_time() - events_.get_loop().get_time();
+  const Duration busy_duration = events_->get_time() - events_->get_loop().get_time();
   if (delay <= 0s && (busy_duration == 0s || delivered_bytes_ < kReceiveBufferBytes)) {
-    return events_.post(std::move(callback));
+    return events_->post(std::move(callback));
   }
   delivered_bytes_ = 0;
-  events_.start_timer(delay - busy_duration, std::move(callback));
+  events_->start_timer(delay - busy_duration, std::move(callback));
 }
 
 void SimulatedSocket::deliver_packet() {
   if (handlers_ == nullptr) return;
   if (failure_reason_) return report_closure(*failure_reason_);
   if (incoming_packets_.empty() || (is_reading_paused_ && incoming_packets_.front().frame)) return;
-  const Duration delay = incoming_packets_.front().arrival_time - events_.get_loop().get_time();
+  const Duration delay = incoming_packets_.front().arrival_time - events_->get_loop().get_time();
   if (delay > 0s) return schedule_delivery(delay);
   if (fabric_.is_blocked(peer_host_, host_)) {
     if (-delay < kSimulatedTcpTimeout) return schedule_delivery(kRetransmissionInterval);
@@ -175,7 +183,7 @@ void SimulatedSocket::deliver_packet() {
   if (!incoming_packets_.empty()) schedule_delivery(0s);
   spdlog::trace("frame from {}: type={} request_id={} payload_bytes={}", peer_host_, frame->type,
                 frame->request_id, frame->payload.size());
-  events_.get_loop().add_to_trace(compute_frame_hash(*frame));
+  events_->get_loop().add_to_trace(compute_frame_hash(*frame));
   const std::shared_ptr<Handlers> handlers = handlers_;  // The handler may close the socket.
   handlers->on_frame(std::move(*frame));
 }
@@ -213,7 +221,7 @@ void SimulatedSocket::fail_after(Duration delay, std::string reason) {
 }
 
 void SimulatedSocket::report_failure_after(Duration delay, std::string reason) {
-  events_.start_timer(delay, [self = shared_from_this(), reason = std::move(reason)] {
+  events_->start_timer(delay, [self = shared_from_this(), reason = std::move(reason)] {
     self->failure_reason_ = reason;
     self->deliver_packet();
   });

@@ -12,12 +12,14 @@ class SimulatedSocket final : public Connection,
                               public std::enable_shared_from_this<SimulatedSocket> {
  public:
   SimulatedSocket(NetworkFabric& fabric, std::string host, EventQueue& events)
-      : fabric_(fabric), host_(std::move(host)), events_(events) {}
+      : fabric_(fabric), host_(std::move(host)), events_(&events) {}
 
   // Returns a reference whose last copy closes the socket.
   [[nodiscard]] std::shared_ptr<Connection> create_handle();
   // Establishes the connection between this socket and peer.
   void attach_peer(const std::shared_ptr<SimulatedSocket>& peer);
+  // Drops the handlers. Those of the next start run on events.
+  void move_to(EventQueue& events);
 
   void start(Handlers handlers) override;
   void send(Frame frame) override;
@@ -34,7 +36,7 @@ class SimulatedSocket final : public Connection,
   void abort(bool notifies_peer);
 
   [[nodiscard]] const std::string& get_host() const { return host_; }
-  [[nodiscard]] EventQueue& get_events() const { return events_; }
+  [[nodiscard]] EventQueue& get_events() const { return *events_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
  private:
@@ -57,7 +59,7 @@ class SimulatedSocket final : public Connection,
   NetworkFabric& fabric_;
   std::string host_;
   std::string peer_host_;
-  EventQueue& events_;
+  EventQueue* events_;
   std::weak_ptr<SimulatedSocket> peer_;
   std::shared_ptr<Handlers> handlers_;
   std::deque<Frame> queued_frames_;

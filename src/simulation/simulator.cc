@@ -1,11 +1,12 @@
 #include "simulation/simulator.h"
 
+#include "simulation/simulated_side_loop.h"
+
 namespace pagestore {
 
 namespace {
 
 constexpr std::chrono::milliseconds kInitialUnixTime{1'700'000'000'000};
-constexpr Duration kMaxOffloadDuration = 500us;
 
 }  // namespace
 
@@ -13,6 +14,7 @@ SimulatedNode::SimulatedNode(Simulator& simulator, std::string name)
     : name_(std::move(name)),
       fabric_(simulator.fabric_),
       events_(simulator.loop_, name_),
+      side_events_(simulator.loop_, name_),
       disk_(*this, simulator.loop_) {
   const ServiceRoute route{name_, *this, simulator.service_events_, fabric_};
   object_store_ = create_simulated_object_store(route, simulator.object_store_state_, disk_);
@@ -27,9 +29,11 @@ SimulatedNode::SimulatedNode(Simulator& simulator, std::string name)
 void SimulatedNode::crash(CrashKind kind, Callback destroy_workers) {
   fabric_.handle_crash(name_, kind == CrashKind::kProcessKill);
   events_.clear();  // Callbacks may own objects whose destructors use the workers.
+  side_events_.clear();
   if (destroy_workers) destroy_workers();
   if (reopen_object_store_) reopen_object_store_();
   fabric_.handle_crash(name_, false);
+  side_events_.clear();
   events_.clear();
   disk_.handle_crash(kind);
   resume();
@@ -52,14 +56,11 @@ TimerId SimulatedNode::start_timer(Duration delay, Callback callback) {
 void SimulatedNode::cancel_timer(TimerId id) { events_.cancel_timer(id); }
 
 void SimulatedNode::offload(Callback work, Callback completion) {
-  const Duration duration =
-      events_.get_loop().get_random_source().draw_duration(0s, kMaxOffloadDuration);
-  start_timer(duration,
-              [this, work = std::move(work), completion = std::move(completion)]() mutable {
-                events_.run_without_cost(work);
-                work = nullptr;
-                completion();
-              });
+  events_.offload(std::move(work), std::move(completion));
+}
+
+std::unique_ptr<SideLoop> SimulatedNode::create_side_loop() {
+  return create_simulated_side_loop(*this, side_events_);
 }
 
 Result<std::unique_ptr<Listener>> SimulatedNode::listen(const Address& address,

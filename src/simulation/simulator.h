@@ -19,6 +19,7 @@
 
 namespace pagestore {
 
+class SideLoop;
 class Simulator;
 
 // One machine with one process. Its workers share the runtime, and use distinct addresses (any
@@ -33,19 +34,33 @@ class SimulatedNode final : private Runtime, private Network {
   [[nodiscard]] ObjectStore& get_object_store() { return *object_store_; }
   [[nodiscard]] MetadataStore& get_metadata_store() { return *metadata_store_; }
   [[nodiscard]] SimulatedDisk& get_disk() override { return disk_; }
+  // The side loops of a node share one queue of events. Destroy them with its workers.
+  [[nodiscard]] std::unique_ptr<SideLoop> create_side_loop();
+  [[nodiscard]] LoopCounts get_counts() { return events_.get_counts(); }
+  [[nodiscard]] LoopCounts get_side_counts() { return side_events_.get_counts(); }
 
   // Drops the node's timers, posted callbacks, connections, listeners and pending disk operations,
   // and ends a pause. destroy_workers must destroy every object and task that runs on the node.
   // New workers can be created as soon as this returns. Must not be called from this node's code.
   void crash(CrashKind kind = CrashKind::kPowerLoss, Callback destroy_workers = {});
   // A paused node runs no callback. Its kernel still accepts connections and frames.
-  void pause() { events_.set_paused(true); }
-  void resume() { events_.set_paused(false); }
+  void pause() {
+    events_.set_paused(true);
+    pause_side_loops();
+  }
+  void pause_side_loops() { side_events_.set_paused(true); }
+  void resume() {
+    events_.set_paused(false);
+    side_events_.set_paused(false);
+  }
   [[nodiscard]] bool is_paused() const { return events_.is_paused(); }
   // Makes the work on the node's event loop take time. Offloaded work stays free.
   void set_cost_model(CostModel cost_model) { events_.set_cost_model(std::move(cost_model)); }
   // See base/step_budget.h.
-  void set_max_step_bytes(size_t byte_count) { events_.set_max_step_bytes(byte_count); }
+  void set_max_step_bytes(size_t byte_count) {
+    events_.set_max_step_bytes(byte_count);
+    side_events_.set_max_step_bytes(byte_count);
+  }
   // Shifts the node's wall clock.
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
 
@@ -66,6 +81,7 @@ class SimulatedNode final : private Runtime, private Network {
   std::string name_;
   NetworkFabric& fabric_;
   EventQueue events_;
+  EventQueue side_events_;
   SimulatedDisk disk_;
   std::unique_ptr<ObjectStore> object_store_;
   absl::AnyInvocable<void()> reopen_object_store_;  // The S3 store has state, which a crash ends.

@@ -77,9 +77,11 @@ void SimulatedServer::add_worker(const NodeIdentity& identity, uint32_t worker_i
   WorkerContext& context =
       worker.context.emplace(runtime, *worker.endpoint, guard, guard.get_object_store(), identity,
                              worker_index, directory, &guard);
+  if (registration_.role == NodeRole::kLogServer) worker.stream_loop = node_.create_side_loop();
   worker.role_worker =
       create_role_worker(registration_.role, context,
-                         {options_.controller, options_.log, options_.stream, options_.shard});
+                         {options_.controller, options_.log, options_.stream, options_.shard},
+                         worker.stream_loop.get());
 }
 
 }  // namespace pagestore::simulation

@@ -47,6 +47,7 @@ class SimulatedServer {
     std::unique_ptr<RpcEndpoint> endpoint;
     std::optional<HistoryGuard> history_guard;
     std::optional<WorkerContext> context;
+    std::unique_ptr<SideLoop> stream_loop;
     std::unique_ptr<RoleWorker> role_worker;
   };
 
