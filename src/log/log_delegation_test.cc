@@ -1,4 +1,4 @@
-// Compression and delegation on networks with limited bandwidth.
+// Delegation of a busy log, and compression on networks with limited bandwidth.
 #include "log/payload_format.h"
 #include "log/testing/log_scenario.h"
 #include "log/traffic_counters.h"
@@ -30,26 +30,39 @@ class LogDelegationTest : public testing::Test {
   }
   NetworkFaults& get_network_faults() { return log_.simulator.get_network().get_faults(); }
   LogDelegation get_delegation() { return log_.servers[0].worker->get_delegation(kDatabaseId); }
-  LogDelegation limit_links() {
+  void limit_links() {
     get_network_faults().host_bytes_per_second = kLimitedBytesPerSecond;
     append_for(1s);
+  }
+  LogDelegation start_delegation() {
+    append_for(2100ms);
     return get_delegation();
   }
 
   LogScenario log_{make_options()};
 };
 
-TEST_F(LogDelegationTest, LimitedLinkCausesCompressionAndDelegationUntilItIsFast) {
-  const LogDelegation delegation = limit_links();
-  EXPECT_EQ(std::set({delegation.primary_source, delegation.secondary_source}),
-            std::set<std::string>({"log1", "log2"}));
+TEST_F(LogDelegationTest, BusyLogHasDelegateUntilItHasBeenIdleForThirtySeconds) {
+  const LogDelegation delegation = start_delegation();
+  EXPECT_TRUE(delegation.secondary_source == "log1" || delegation.secondary_source == "log2");
+  EXPECT_EQ(delegation.primary_source, "");
+  EXPECT_NE(delegation.proof_key, 0);
   EXPECT_EQ(log_.servers[2].worker->get_delegation(kDatabaseId), delegation);
+  log_.simulator.run_for(28s);
+  EXPECT_EQ(get_delegation(), delegation);
+  log_.simulator.run_for(3s);
+  for (const LogServer& server : log_.servers) {
+    EXPECT_EQ(server.worker->get_delegation(kDatabaseId),
+              LogDelegation{.proof_key = delegation.proof_key});
+  }
+}
+
+TEST_F(LogDelegationTest, LimitedLinkCausesCompressionUntilItIsFast) {
+  limit_links();
   EXPECT_LT(append_for(500ms), 1);
 
   get_network_faults().host_bytes_per_second = 0;
   append_for(1500ms);
-  EXPECT_NE(delegation.proof_key, 0);
-  EXPECT_EQ(get_delegation(), LogDelegation{.proof_key = delegation.proof_key});
   EXPECT_GT(append_for(100ms), 2);
   log_.restart(1);
   log_.expect_complete_log(1);
@@ -60,11 +73,10 @@ TEST_F(LogDelegationTest, LongRoundTripsAndSlowDisksAreNoLinkLimit) {
   for (LogServer& server : log_.servers) server.node.get_disk().get_faults().max_latency = 20ms;
   log_.appoint(1);  // Its links have not seen the short round trips.
   EXPECT_GT(append_for(1s), 2);
-  EXPECT_EQ(get_delegation(), LogDelegation{.proof_key = get_delegation().proof_key});
 }
 
 TEST_F(LogDelegationTest, FollowerArchivesAndLeaderTakesOverWhenItStalls) {
-  const std::string archiver_name = limit_links().secondary_source;
+  const std::string archiver_name = start_delegation().secondary_source;
   NetworkFabric& network = log_.simulator.get_network();
   for (const auto& [blocked_name, duration] :
        {std::pair<std::string, Duration>("log0", 1s), {archiver_name, 4s}}) {
@@ -78,7 +90,7 @@ TEST_F(LogDelegationTest, FollowerArchivesAndLeaderTakesOverWhenItStalls) {
 }
 
 TEST_F(LogDelegationTest, DelegateUploadsNothingWhileLeaderArchives) {
-  limit_links();
+  start_delegation();
   log_.simulator.get_object_store_state().faults.is_unavailable = true;
   append_for(4s);
   EXPECT_TRUE(get_delegation().leader_archives);
@@ -93,10 +105,12 @@ TEST_F(LogDelegationTest, DelegateUploadsNothingWhileLeaderArchives) {
 }
 
 TEST_F(LogDelegationTest, UnreachableDelegateIsReplacedByOtherFollower) {
-  LogDelegation expected = limit_links();
-  log_.simulator.get_network().isolate(
-      std::exchange(expected.primary_source, expected.secondary_source));
-  append_for(1500ms);
+  LogDelegation expected = start_delegation();
+  log_.simulator.run_for(27s);
+  append_for(3s);
+  log_.simulator.get_network().isolate(expected.secondary_source);
+  expected.secondary_source = expected.secondary_source == "log1" ? "log2" : "log1";
+  append_for(2500ms);
   EXPECT_EQ(get_delegation(), expected);
 }
 
@@ -133,7 +147,6 @@ TEST_F(LogDelegationTest, LeaderAsksForCompressionWhileBytesKeepItsDiskBusy) {
   EXPECT_FALSE(append_entries(1100, 40'000, 100us));
   EXPECT_FALSE(append_entries(1100, 1000, 2ms));
   EXPECT_TRUE(append_entries(1100, 40'000, 2ms));
-  EXPECT_EQ(get_delegation(), LogDelegation{.proof_key = get_delegation().proof_key});
   log_.simulator.run_for(3s);
   EXPECT_FALSE(append_entries(0, 0, 2ms));
 }

@@ -25,6 +25,11 @@ LogOptions draw_options(uint64_t seed, const LinkLimitOptions& link_limit) {
   RandomSource random(seed);
   LogOptions options = make_tiny_log_options();
   options.link_limit = link_limit;
+  // With a link limit that jitter exceeds, the log is also busy and idle in turn.
+  if (link_limit.min_bytes_per_second == 0) {
+    options.delegation = {
+        .min_bytes_per_second = 0, .window_duration = 20ms, .min_duration = 300ms};
+  }
   options.segment_bytes = 16 * kKiB << random.draw_below(4);
   options.retained_journal_bytes = 32 * kKiB << random.draw_below(7);
   options.max_concurrent_writes = random.draw_between(1, 4);

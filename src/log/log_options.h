@@ -12,8 +12,18 @@ struct LinkLimitOptions {
   double min_busy_fraction = 0.5;
   // Below this rate, a busy link only shows jitter.
   double min_bytes_per_second = 4e6;
-  // How long after the last limited window leaders compress and delegate.
+  // How long after the last limited window leaders compress.
   Duration relief_duration = 30s;
+};
+
+// When a follower relieves the leader of a log; see delegation_rule.h.
+struct DelegationOptions {
+  double min_bytes_per_second = 4e6;
+  // The rate is measured over this time. A delegate that lags for as long is replaced.
+  Duration window_duration = 1s;
+  // The delegation lasts this long after the last such window. It is also the shortest time between
+  // the appointments of two delegates.
+  Duration min_duration = 30s;
 };
 
 // When a journal's disk counts as the limit of commits; see disk_meter.h.
@@ -101,6 +111,7 @@ struct LogOptions {
   Duration disk_stall_timeout = 10s;
 
   LinkLimitOptions link_limit;
+  DelegationOptions delegation;
   DiskLimitOptions disk_limit;
   ScrubOptions scrub;
 };

@@ -63,7 +63,7 @@ class LogObserver {
  public:
   virtual ~LogObserver() = default;
 
-  // The leader, or the follower that streams to primaries, has started to write entry, which may
+  // The leader, or its delegate, has started to write entry, which may
   // never be committed. Work done here overlaps with the wait for the disks.
   virtual void on_append(DatabaseId database_id, const LogEntryPtr& entry) = 0;
   // Replaces on_append while the worker holds LogOptions::max_announced_bytes. The observer must

@@ -116,10 +116,10 @@ class AppendCostTest : public SmallClusterFixture {
 
 TEST_F(AppendCostTest, CommitLoopSendsOnlyToFollowersAndWriter) {
   const LoopCosts costs = measure_costs([&] { return get_leader().get_counts(); });
-  EXPECT_LE(costs.send_count, 4);
+  EXPECT_LE(costs.send_count, 5);
   EXPECT_LE(costs.sent_bytes, 2.05);
-  EXPECT_LE(costs.wakeup_count, 12);
-  EXPECT_LE(costs.callback_count, 60);
+  EXPECT_LE(costs.wakeup_count, 10);
+  EXPECT_LE(costs.callback_count, 40);
 }
 
 TEST_F(AppendCostTest, StreamLoopSendsEachPieceOnce) {

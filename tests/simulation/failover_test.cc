@@ -209,50 +209,80 @@ TEST_F(FailoverTest, SubscriberLeavesStalledFollower) {
   EXPECT_LT(max_read_duration, 600ms);
 }
 
-TEST_F(FailoverTest, LimitedLinkMovesStreamsToFollowerAndBackWhenThatIsCutOff) {
-  options.log.link_limit.min_bytes_per_second = 100e3;
-  reads_per_append = 1;  // The pages must not fill a shard server's link.
-  start_load();
-  const CounterIncrease replicated_bytes("log_replicated_bytes_total");
-  const CounterIncrease streamed_bytes("stream_sent_bytes_total");
-  simulator.run_for(1s);
-  network.get_faults().host_bytes_per_second =
-      1.2 * (replicated_bytes.get_value() + streamed_bytes.get_value());
-  network.get_faults().socket_buffer_bytes = 16 * kKiB;  // In proportion to that rate.
-  simulator.run_for(3s);
-  const LogPlacement log = fetch_route().log;
-  max_read_duration = {};
-  network.partition(get_primary_name(), log.leader_name);
-  simulator.run_for(1s);
-  EXPECT_LT(max_read_duration, 100ms);  // A stream at the leader would need 200 ms to leave it.
-  network.heal();
-  for (const LogMember& member : log.members) {
-    if (log.is_leader(member.location)) continue;
-    network.partition(member.location.node_name, log.leader_name);
-    simulator.run_for(1s);
-    network.heal();
-    simulator.run_for(3s);
+class DelegationTest : public FailoverTest {
+ protected:
+  DelegationTest() {
+    options.log.delegation.min_bytes_per_second = options.log.link_limit.min_bytes_per_second =
+        100e3;
+    options.controller.warm_replica_reads_per_second = 1;
+    reads_per_append = 1;  // The pages must not fill a shard server's link.
+    start_load();
+    simulator.run_for(2s);
+    log = fetch_route().log;
   }
+
+  // Returns the bytes that the leader and the followers stream for each byte of log.
+  std::pair<double, double> measure_streams() {
+    const auto count_bytes = [&](bool is_leader) {
+      double byte_count = 0;
+      for (const LogMember& member : log.members) {
+        if (log.is_leader(member.location) != is_leader) continue;
+        byte_count += static_cast<double>(
+            get_server(member.location.node_name).get_node().get_side_counts().sent_bytes);
+      }
+      return byte_count;
+    };
+    const CounterIncrease appended_bytes("log_appended_bytes_total");
+    const double leader_bytes = count_bytes(true);
+    const double follower_bytes = count_bytes(false);
+    simulator.run_for(1s);
+    return {(count_bytes(true) - leader_bytes) / appended_bytes.get_value(),
+            (count_bytes(false) - follower_bytes) / appended_bytes.get_value()};
+  }
+
+  void partition_followers_in_turn() {
+    for (const LogMember& member : log.members) {
+      if (log.is_leader(member.location)) continue;
+      network.partition(member.location.node_name, log.leader_name);
+      simulator.run_for(1s);
+      network.heal();
+      simulator.run_for(3s);
+    }
+  }
+
+  LogPlacement log;
+};
+
+TEST_F(DelegationTest, SecondariesStreamFromFollowerAndLeaveItWhenItIsCutOff) {
+  const auto [leader_bytes, follower_bytes] = measure_streams();
+  fmt::print("leader_bytes={} follower_bytes={}\n", leader_bytes, follower_bytes);
+  EXPECT_LT(leader_bytes, 1.2);
+  EXPECT_GT(follower_bytes, leader_bytes * 0.8);
+  const CounterIncrease moves("shard_stream_moves_total");
+  partition_followers_in_turn();
+  EXPECT_GE(moves.get_value(), kShardCount);
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, 600ms);
 }
 
-TEST_F(FailoverTest, FullLinksMoveEveryStreamToFollowerAndBack) {
-  options.log.link_limit.min_bytes_per_second = 100e3;
-  start_load();
+TEST_F(DelegationTest, LimitedLinkMovesNoStreamAndCausesNoElection) {
+  SimulatedNode& leader = get_server(log.leader_name).get_node();
+  const auto count_sent_bytes = [&] {
+    return leader.get_counts().sent_bytes + leader.get_side_counts().sent_bytes;
+  };
+  const uint64_t initial_bytes = count_sent_bytes();
+  simulator.run_for(1s);
   const CounterIncrease moves("shard_stream_moves_total");
-  network.get_faults().host_bytes_per_second = 1.6e6;
-  simulator.run_for(3s);
-  EXPECT_EQ(moves.get_value(), kShardCount);
-  const LogPlacement log = fetch_route().log;
-  for (const LogMember& member : log.members) {
-    if (log.is_leader(member.location)) continue;
-    network.partition(member.location.node_name, log.leader_name);
-    simulator.run_for(1s);
-    network.heal();
-    simulator.run_for(3s);
-  }
-  EXPECT_GE(moves.get_value(), 2 * kShardCount);
+  // That is less than the leader would need for the secondaries too.
+  network.get_faults().host_bytes_per_second =
+      1.1 * static_cast<double>(count_sent_bytes() - initial_bytes);
+  network.get_faults().socket_buffer_bytes = 16 * kKiB;  // In proportion to that rate.
+  simulator.run_for(10s);
+  EXPECT_EQ(moves.get_value(), 0);
+  EXPECT_LT(max_read_duration, 100ms);
+  // The catch-ups of the followers fill the link, which must cause no election.
+  partition_followers_in_turn();
+  EXPECT_EQ(fetch_route().log.epoch, log.epoch);
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, 600ms);
 }

@@ -21,12 +21,14 @@ LogOptions draw_log_options(RandomSource& random) {
   options.cache_bytes = draw_scaled(random, 4 * kKiB, 256 * kKiB);
   options.archive_object_bytes = draw_scaled(random, 8 * kKiB, 128 * kKiB);
   options.max_batch_bytes = draw_scaled(random, 2 * kKiB, 32 * kKiB);
-  // In a third of the seeds, jitter starts and ends compression and delegation.
+  // In a third of the seeds, jitter starts and ends compression, and pauses do so for delegation.
   if (options.max_concurrent_writes == 2) {
     options.link_limit = {.window_duration = 20ms,
                           .min_busy_fraction = 0.01,
                           .min_bytes_per_second = 0,
                           .relief_duration = 300ms};
+    options.delegation = {
+        .min_bytes_per_second = 0, .window_duration = 50ms, .min_duration = 300ms};
   }
   return options;
 }

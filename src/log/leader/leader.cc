@@ -47,11 +47,9 @@ void Leader::start() {
                                  admission_.grant_credits();
                                },
                            .on_step_down = [this] { stop(); }});
-  // The previous leader's link was the limit, so this one's probably is.
-  LogDelegation delegation = replica_->get_delegation();
-  if (delegation.has_delegate()) environment_.mark_link_limited();
-  delegation.proof_key = environment_.runtime.get_random();
-  replica_->set_delegation(std::move(delegation));
+  const std::string& delegate = replica_->get_delegation().secondary_source;
+  replica_->set_delegation(
+      {.secondary_source = delegate, .proof_key = environment_.runtime.get_random()});
   election_ = std::make_unique<Election>(replica_, links_, epoch_);
   environment_.tasks.spawn(become_leader(shared_from_this()));
 }
@@ -68,6 +66,7 @@ void Leader::stop() {
   admission_.stop(check_leading().error());
   entry_waiters_.fail_all();
   expiry_timer_.cancel();
+  delegation_timer_.cancel();
   staged_chunk_ = nullptr;
   election_signal_.notify_all();
   mark_active();
@@ -110,6 +109,7 @@ Task<> Leader::become_leader([[maybe_unused]] std::shared_ptr<Leader> self) {
     ready_index_ = propose(state, MapEntry{map});
   }
   update_streams();
+  start_delegation_timer();
   advance_commit_index();
   election_signal_.notify_all();
 }
@@ -327,7 +327,6 @@ void Leader::advance_commit_index() {
     update_delegation();
     replica_->advance_commit_index(index);
     schedule_streams();
-    send_commit_index_to_primary_source();
     mark_active();
     start_archiving_backlog(replica_);
     admission_.grant_credits();

@@ -7,6 +7,7 @@
 #include "log/leader/append_admission.h"
 #include "log/leader/append_preparation.h"
 #include "log/leader/commit_tracker.h"
+#include "log/leader/delegation_rule.h"
 #include "log/replication/election.h"
 #include "log/replication/follower_stream.h"
 #include "protocol/branch_messages.h"
@@ -144,7 +145,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // leader_delegation.cc
   [[nodiscard]] std::vector<std::string_view> list_caught_up_followers() const;
   void update_delegation();
-  void send_commit_index_to_primary_source();
+  void start_delegation_timer();
   [[nodiscard]] bool should_take_over_archive(TimePoint now);
 
   // leader_requests.cc
@@ -230,7 +231,10 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Timer expiry_timer_;
   bool is_expiry_timer_running_ = false;
   TimePoint archive_takeover_end_time_;
-  TimePoint redelegation_time_ = TimePoint::min();  // No follower becomes a delegate before this.
+  DelegationRule delegation_rule_{environment_.options.delegation,
+                                  replica_->get_delegation().secondary_source,
+                                  environment_.runtime.get_time()};
+  Timer delegation_timer_{environment_.runtime};
   // Archive objects below this index have been removed by this leader; 0 before the first release.
   uint64_t swept_index_ = 0;
 

@@ -1,34 +1,15 @@
-// While the worker's link is the limit, followers send the pieces and upload the archive.
+// A follower of a busy log streams to secondaries and uploads the archive.
 #include "base/log.h"
+#include "log/archive/backlog_archiver.h"
 #include "log/leader/leader.h"
 
 namespace pagestore {
 namespace {
 
-// A follower that alternates between caught up and behind must not move the streams each time.
-constexpr Duration kRedelegationDelay = 2s;
 // The leader archives if its delegate has left this many objects, and added none for this long.
 constexpr size_t kMaxDelegatedObjectCount = 8;
 constexpr Duration kDelegatedArchiveTimeout = 3s;
 constexpr Duration kArchiveTakeoverDuration = 10s;
-
-// Keeps the delegates that are among candidates. A single candidate gets both roles, and gives up
-// the secondary one only if may_add_delegate.
-LogDelegation choose_delegation(LogDelegation delegation, std::vector<std::string_view> candidates,
-                                bool may_add_delegate) {
-  std::string& primary = delegation.primary_source;
-  std::string& secondary = delegation.secondary_source;
-  if (std::erase(candidates, primary) == 0) primary.clear();
-  if (std::erase(candidates, secondary) == 0) secondary.clear();
-  if (primary.empty()) primary.swap(secondary);
-  for (std::string* node_name : {&primary, &secondary}) {
-    if (!node_name->empty() || candidates.empty() || !may_add_delegate) continue;
-    *node_name = candidates.back();
-    candidates.pop_back();
-  }
-  if (secondary.empty()) secondary = primary;
-  return delegation;
-}
 
 }  // namespace
 
@@ -48,31 +29,35 @@ std::vector<std::string_view> Leader::list_caught_up_followers() const {
 }
 
 void Leader::update_delegation() {
-  const bool is_limited = environment_.is_link_limited();
-  if (!is_limited && !replica_->get_delegation().has_delegate()) return;
   const TimePoint now = environment_.runtime.get_time();
-  LogDelegation delegation =
-      is_limited ? choose_delegation(replica_->get_delegation(), list_caught_up_followers(),
-                                     now >= redelegation_time_)
-                 : LogDelegation{.proof_key = replica_->get_delegation().proof_key};
+  LogDelegation delegation = replica_->get_delegation();
+  if (!delegation.has_delegate() && now >= delegation_rule_.get_busy_end_time()) return;
+  delegation.secondary_source = delegation_rule_.choose_delegate(list_caught_up_followers(), now);
+  // An archive on the journal's disk takes nothing from a link, and its uploads grant credits. The
+  // leader's first backlog shows whether it is one.
   delegation.leader_archives =
-      !delegation.secondary_source.empty() && should_take_over_archive(now);
+      delegation.has_delegate() &&
+      (should_take_over_archive(now) || environment_.shares_disk_with_archive.value_or(true));
   if (delegation == replica_->get_delegation()) return;
   log_info("log_delegation_changed", {{"database_id", replica_->get_database_id()},
-                                      {"primary_source", delegation.primary_source},
-                                      {"secondary_source", delegation.secondary_source},
+                                      {"delegate", delegation.secondary_source},
                                       {"leader_archives", delegation.leader_archives}});
-  redelegation_time_ = now + kRedelegationDelay;
   replica_->set_delegation(std::move(delegation));
+  start_delegation_timer();
 }
 
-// Reads at the acknowledged LSN wait for this message, so it does not wait for the next entry.
-void Leader::send_commit_index_to_primary_source() {
-  for (const auto& stream : streams_) {
-    if (stream->get_member().location.node_name == replica_->get_delegation().primary_source) {
-      return stream->get_link().send_now();
-    }
-  }
+// Without commits, nothing else would end the delegation, or notice that the delegate has stopped.
+void Leader::start_delegation_timer() {
+  if (!replica_->get_delegation().has_delegate()) return delegation_timer_.cancel();
+  delegation_timer_.start(delegation_rule_.get_busy_end_time() - environment_.runtime.get_time(),
+                          [this] {
+                            update_delegation();
+                            if (replica_->get_delegation().has_delegate()) {
+                              return start_delegation_timer();
+                            }
+                            start_archiving_backlog(replica_);
+                            std::ignore = confirm_leadership();  // Tells the followers.
+                          });
 }
 
 // One replica archives at a time: a second one would add load to a store that is already slow.

@@ -343,6 +343,7 @@ Task<Status> Leader::validate_and_replicate() {
     state.tail = tail;
     replicate_entry(state, encoded);
     batch[index]->position = tail.position;
+    delegation_rule_.record_append(batch[index]->byte_count, environment_.runtime.get_time());
     admission_.record_append(count_content_bytes(batch[index]->received.entry.content));
     appended_bytes.Increment(static_cast<double>(batch[index]->byte_count));
   }
