@@ -159,7 +159,6 @@ SideChannel::SideChannel(ChannelMover& mover, uint64_t id, VersionTracker versio
 
 void SideChannel::attach(std::shared_ptr<Connection> connection) {
   connection_ = std::move(connection);
-  connection_->allow_parallel_writes();
   connection_->start({.on_frame = [this](Frame frame) { forward_frame(std::move(frame)); },
                       .on_close =
                           [this](const Error& cause) {

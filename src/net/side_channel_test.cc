@@ -63,6 +63,7 @@ class SideChannelTest : public testing::TestWithParam<bool> {
   Task<bool> exchange(uint64_t request_count, uint64_t first_moving_number) {
     const auto get_size = [](uint64_t number) { return number % 7 == 0 ? 700 * kKiB : number; };
     std::vector<Future<Result<Buffer>>> replies;
+    replies.reserve(request_count);
     for (uint64_t number = 0; number < request_count; ++number) {
       replies.push_back(channel_->call(EchoRequest{number, number >= first_moving_number,
                                                    make_padding(number, get_size(number))},

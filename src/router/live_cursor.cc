@@ -59,8 +59,7 @@ void LiveCursor::add_entry(LogEntryPtr entry, bool should_notify) {
     if (const auto on_routed = reference.lock()) (*on_routed)();
   };
   if (byte_count < min_parallel_bytes_ && state_->unrouted_entries.size() == 1) {
-    // After the poll, so that the journal's write starts first.
-    if (should_notify) scheduler_.post_after_poll(notify);
+    if (should_notify) scheduler_.post(notify);
     return state_->route_next_entry(lock);
   }
   lock.unlock();

@@ -16,9 +16,10 @@ struct StreamOptions {
   // The leader refers a subscriber to a follower if it lags by more than this. The default is
   // below LogOptions::cache_bytes, so a catch-up does not read the leader's disk.
   uint64_t max_leader_catch_up_bytes = 32 * kMiB;
-  // The live cursor routes an entry of this size on another thread. A smaller one does
-  // not repay the wakeup.
-  size_t min_parallel_entry_bytes = 16 * kKiB;
+  // The live cursor routes an entry of this size on another thread, so that it does not delay the
+  // frames of other logs. For a smaller one the two hand-overs cost more; see
+  // journal/stream-loop.md.
+  size_t min_parallel_entry_bytes = 512 * kKiB;
   TailLimits tail_limits;
 };
 
