@@ -84,7 +84,7 @@ class SideChannelTest : public testing::TestWithParam<bool> {
   TemporaryCredentials credentials_;
   std::unique_ptr<SystemRuntime> runtime_ =
       SystemRuntime::create(GetParam() ? credentials_.load_node() : nullptr).value();
-  std::unique_ptr<SideLoop> loop_ = create_side_loop(*runtime_, "side", 0s).value();
+  std::unique_ptr<SideLoop> loop_ = create_side_loop(*runtime_, "side").value();
   std::unique_ptr<RpcEndpoint> server_ = RpcEndpoint::create(*runtime_);
   std::unique_ptr<RpcEndpoint> client_ = RpcEndpoint::create(*runtime_);
   std::optional<ChannelMover> mover_{std::in_place, *runtime_, *loop_};

@@ -13,7 +13,7 @@ class SystemSideLoop final : public SideLoop {
   explicit SystemSideLoop(SystemRuntime& owner) : SideLoop(owner), owner_runtime_(owner) {}
   ~SystemSideLoop() override { stop(); }
 
-  Status start(const std::string& thread_name, Duration poll_duration) {
+  Status start(const std::string& thread_name) {
     std::promise<Status> outcome;
     std::future<Status> status = outcome.get_future();
     thread_ = std::thread([=, this, outcome = std::move(outcome)]() mutable {
@@ -22,7 +22,6 @@ class SystemSideLoop final : public SideLoop {
       if (!runtime) return outcome.set_value(Failure(runtime.error()));
       runtime_ = std::move(*runtime);
       runtime_->enable_step_monitor();
-      runtime_->set_high_load_poll_duration(poll_duration);
       outcome.set_value({});
       runtime_->run();
     });
@@ -68,10 +67,9 @@ class SystemSideLoop final : public SideLoop {
 }  // namespace
 
 Result<std::unique_ptr<SideLoop>> create_side_loop(SystemRuntime& owner,
-                                                   const std::string& thread_name,
-                                                   Duration high_load_poll_duration) {
+                                                   const std::string& thread_name) {
   auto loop = std::make_unique<SystemSideLoop>(owner);
-  RETURN_IF_ERROR(loop->start(thread_name, high_load_poll_duration));
+  RETURN_IF_ERROR(loop->start(thread_name));
   return loop;
 }
 

@@ -5,10 +5,9 @@
 
 namespace pagestore {
 
-// Starts a thread with its own SystemRuntime, which has the credentials of owner, reports its steps
-// and polls like set_high_load_poll_duration. owner must outlive the result.
+// Starts a thread with its own SystemRuntime, which has the credentials of owner and reports its
+// steps. It neither polls nor reserves a CPU. owner must outlive the result.
 Result<std::unique_ptr<SideLoop>> create_side_loop(SystemRuntime& owner,
-                                                   const std::string& thread_name,
-                                                   Duration high_load_poll_duration);
+                                                   const std::string& thread_name);
 
 }  // namespace pagestore

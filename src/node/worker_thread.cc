@@ -74,13 +74,13 @@ Status WorkerThread::run(const Address& listen_address) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index_).c_str());
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(options_.credentials));
   runtime->enable_step_monitor();
-  const std::chrono::microseconds poll_duration(options_.busy_poll_us);
-  if (options_.role != NodeRole::kController) runtime->set_high_load_poll_duration(poll_duration);
+  if (options_.role != NodeRole::kController) {
+    runtime->set_high_load_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
+  }
   std::unique_ptr<SideLoop> stream_loop;
   if (options_.role == NodeRole::kLogServer) {
-    ASSIGN_OR_RETURN(
-        stream_loop,
-        create_side_loop(*runtime, fmt::format("stream-{}", worker_index_), poll_duration));
+    ASSIGN_OR_RETURN(stream_loop,
+                     create_side_loop(*runtime, fmt::format("stream-{}", worker_index_)));
   }
   // A store uses one member until that fails, so each worker has its own order of the members.
   std::vector<std::string> etcd_endpoints = options_.etcd_endpoints;
