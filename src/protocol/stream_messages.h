@@ -50,8 +50,9 @@ struct StreamFrame {
   struct Batch {
     ShardId shard_id = ShardId::kNone;
     HashRange range;
-    Buffer pieces;     // Written by PieceWriter.
-    uint32_t crc = 0;  // Of pieces, computed by the router.
+    Buffer pieces;                 // Written by PieceWriter.
+    uint32_t crc = 0;              // Of the uncompressed pieces, computed by the router.
+    Since<9, bool> is_compressed;  // pieces is a frame of base/compression.h.
   };
 
   DatabaseId database_id = DatabaseId::kNone;

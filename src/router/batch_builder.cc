@@ -1,9 +1,12 @@
 #include "router/batch_builder.h"
 
+#include "base/compression.h"
 #include "base/metrics.h"
 
 namespace pagestore {
 namespace {
+
+constexpr size_t kMinCompressedBatchBytes = 512;
 
 struct Metrics {
   std::array<Counter*, kPieceKindCount> pieces{};
@@ -23,6 +26,16 @@ Metrics process_metrics;
 Metrics& get_metrics() { return process_metrics; }
 
 }  // namespace
+
+void compress_batches(std::vector<RoutedBatch>& batches) {
+  for (RoutedBatch& batch : batches) {
+    const size_t byte_count = batch.pieces.size();
+    if (byte_count < kMinCompressedBatchBytes || byte_count > kMaxCompressedBatchBytes) continue;
+    Bytes frame;
+    append_frame(frame, batch.pieces, Compression::kLz4);
+    if (frame.size() < byte_count) batch.compressed_pieces = std::move(frame);
+  }
+}
 
 void BatchBuilder::set_targets(std::span<const HashRange> ranges) {
   index_ = TargetIndex(ranges);

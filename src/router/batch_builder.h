@@ -12,7 +12,14 @@ namespace pagestore {
 struct RoutedBatch {
   Buffer pieces;
   uint32_t crc = 0;
+  Buffer compressed_pieces;  // Empty unless compress_batches has saved bytes.
 };
+
+// The receiver's event loop decompresses a batch in one step, so a larger one is not compressed.
+constexpr size_t kMaxCompressedBatchBytes = 4 * kMiB;
+
+// Sets compressed_pieces, with LZ4. Thread-safe.
+void compress_batches(std::vector<RoutedBatch>& batches);
 
 // Appends each piece to the batches of the targets that own it.
 class BatchBuilder {

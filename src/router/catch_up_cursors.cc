@@ -64,7 +64,9 @@ Lsn find_first_lsn(const std::vector<LogEntryPtr>& entries) {
 Result<std::vector<RoutedBatch>> route_entries(Router& router,
                                                const std::vector<LogEntryPtr>& entries) {
   for (const LogEntryPtr& entry : entries) RETURN_IF_ERROR(router.add_entry(*entry));
-  return router.take_batches();
+  std::vector<RoutedBatch> batches = router.take_batches();
+  compress_batches(batches);
+  return batches;
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "router/frame_transfer.h"
 
+#include "base/compression.h"
 #include "log/traffic_counters.h"
 #include "net/side_channel.h"
+#include "router/batch_builder.h"
 
 namespace pagestore {
 namespace {
@@ -40,6 +42,14 @@ void send_frame(SideChannel& channel, const StreamFrame& frame) {
   }
   streamed_bytes.Increment(
       static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
+}
+
+Status decompress_batches(StreamFrame& frame) {
+  for (StreamFrame::Batch& batch : frame.batches) {
+    if (!std::exchange(*batch.is_compressed, false)) continue;
+    ASSIGN_OR_RETURN(batch.pieces, decode_frames(batch.pieces, kMaxCompressedBatchBytes));
+  }
+  return {};
 }
 
 Result<std::optional<StreamFrame>> FrameAssembler::add_part(const RpcChannel& channel,

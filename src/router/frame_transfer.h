@@ -12,6 +12,9 @@ class SideChannel;
 // Sends a frame with many bytes of pieces as consecutive StreamFrameParts.
 void send_frame(SideChannel& channel, const StreamFrame& frame);
 
+// Replaces the compressed pieces of frame by their content. Returns kCorruption for malformed ones.
+Status decompress_batches(StreamFrame& frame);
+
 // Joins the parts that arrive on each channel.
 class FrameAssembler {
  public:

@@ -3,6 +3,12 @@
 #include "log/leader/append_validation.h"
 
 namespace pagestore {
+namespace {
+
+// A loop with a longer backlog lacks CPU time, and compression costs about as much as routing.
+constexpr Duration kMaxCompressionBacklog = 2ms;
+
+}  // namespace
 
 Result<std::vector<RoutedBatch>> LiveCursor::SharedState::route_entry(const LogEntry& entry) {
   if (const size_t byte_count = count_decoded_wal_bytes(entry); byte_count > kMaxEntryBytes) {
@@ -10,7 +16,9 @@ Result<std::vector<RoutedBatch>> LiveCursor::SharedState::route_entry(const LogE
                       byte_count, kMaxEntryBytes);
   }
   RETURN_IF_ERROR(router.add_entry(entry));
-  return router.take_batches();
+  std::vector<RoutedBatch> batches = router.take_batches();
+  if (compresses) compress_batches(batches);
+  return batches;
 }
 
 void LiveCursor::SharedState::route_next_entry(std::unique_lock<std::mutex>& lock) {
@@ -52,6 +60,7 @@ void LiveCursor::add_entry(LogEntryPtr entry, bool should_notify) {
   const size_t byte_count = std::max(append != nullptr ? count_content_bytes(append->content) : 0,
                                      count_decoded_wal_bytes(*entry));
   positions_.push_back(entry->position);
+  state_->compresses = scheduler_.get_backlog_duration() < kMaxCompressionBacklog;
   std::unique_lock lock(state_->mutex);
   state_->unrouted_entries.push_back(std::move(entry));
   if (state_->is_routing) return;  // The other thread continues with this entry.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <memory>
@@ -52,6 +53,7 @@ class LiveCursor {
 
     Result<std::vector<RoutedBatch>> route_entry(const LogEntry& entry);
 
+    std::atomic<bool> compresses = true;
     std::mutex mutex;
     std::condition_variable entry_routed;
     bool is_routing = false;  // The thread that has set it owns router.

@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "postgres/wal_test_support.h"
+#include "router/frame_transfer.h"
 #include "simulation/simulator.h"
 
 namespace pagestore {
@@ -82,8 +83,9 @@ class StreamServerTest : public testing::Test {
   StreamServerTest() {
     CHECK(log_endpoint->listen(kLogAddress));
     shard_endpoint->handle_notification<StreamFrame>(
-        [this](const StreamFrame& frame, const RpcChannelPtr& /*channel*/) {
+        [this](StreamFrame frame, const RpcChannelPtr& /*channel*/) {
           ++frame_count;
+          ASSERT_TRUE(decompress_batches(frame));
           if (frame.is_early) return early_positions.push_back(frame.to);
           if (!frame.confirmed_shard_ids.empty()) confirmed_position = frame.to;
           for (const auto& batch : frame.batches) receive(frame, batch.shard_id, batch.pieces);

@@ -10,9 +10,14 @@ namespace {
 void add_batch(const Subscriber& subscriber, const RoutedBatch& batch, StreamFrame& frame) {
   if (batch.pieces.empty()) {
     frame.idle_shard_ids.push_back(subscriber.shard_id);
-  } else {
-    frame.batches.push_back({subscriber.shard_id, subscriber.range, batch.pieces, batch.crc});
+    return;
   }
+  const bool is_compressed = !batch.compressed_pieces.empty() &&
+                             subscriber.channel->get_version() >=
+                                 decltype(StreamFrame::Batch::is_compressed)::kFirstVersion;
+  frame.batches.push_back({subscriber.shard_id, subscriber.range,
+                           is_compressed ? batch.compressed_pieces : batch.pieces, batch.crc,
+                           is_compressed});
 }
 
 }  // namespace

@@ -462,7 +462,15 @@ class DefaultShardWorker : public ShardWorker {
     co_return database_ids;
   }
 
-  void on_frame(const StreamFrame& frame, const RpcChannelPtr& channel) {
+  static void reject_malformed_frame(const Error& error, RpcChannel& channel) {
+    log_error("stream_frame_malformed", {{"error", error}});
+    channel.close();
+  }
+
+  void on_frame(StreamFrame frame, const RpcChannelPtr& channel) {
+    if (const Status status = decompress_batches(frame); !status) {
+      return reject_malformed_frame(status.error(), *channel);
+    }
     // The map comes first: no replica may reach a position without the map of that position.
     if (HostedDatabase* database =
             frame.map ? replicas_.find_database(frame.database_id) : nullptr) {
@@ -497,13 +505,12 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   void on_frame_part(const StreamFramePart& part, const RpcChannelPtr& channel) {
-    const Result<std::optional<StreamFrame>> frame =
+    Result<std::optional<StreamFrame>> frame =
         channels_.get_frame_assembler().add_part(*channel, part);
     if (!frame) {
-      log_error("stream_frame_malformed", {{"error", frame.error()}});
-      channel->close();
+      reject_malformed_frame(frame.error(), *channel);
     } else if (frame->has_value()) {
-      on_frame(**frame, channel);
+      on_frame(std::move(**frame), channel);
     }
   }
 

@@ -125,7 +125,7 @@ TEST_F(AppendCostTest, CommitLoopSendsOnlyToFollowersAndWriter) {
 TEST_F(AppendCostTest, StreamLoopSendsEachPieceOnce) {
   const LoopCosts costs = measure_costs([&] { return get_leader().get_side_counts(); });
   EXPECT_LE(costs.send_count, kShardServerCount * kWorkerCount + 0.5);
-  EXPECT_LE(costs.sent_bytes, 1.05);
+  EXPECT_LE(costs.sent_bytes, 0.75);
   EXPECT_LE(costs.wakeup_count, 4);
 }
 
