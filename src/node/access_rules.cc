@@ -32,6 +32,7 @@
 #include "protocol/route_copy_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/shared_stream_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/stream_messages.h"
 #include "protocol/traffic_messages.h"
@@ -146,6 +147,7 @@ AccessRules create_rules() {
             LongTailNotice>(rules, {kNode});
   add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest, ReadBackLayersRequest>(rules, {kNode});
   add_rules<CloseIdleLogRequest>(rules, {kNode});
+  add_rules<SharedStreamOffer, SharedStreamState, SharedStreamFrame, StreamFence>(rules, {kNode});
   add_rules<RelayRequest, PaddedProbeRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});

@@ -18,6 +18,7 @@
 #include "node/heap_limiter.h"
 #include "node/heap_prefaulter.h"
 #include "node/node_probe.h"
+#include "node/receiver_thread.h"
 #include "node/termination.h"
 #include "node/worker_thread.h"
 #include "object_store/store_location.h"
@@ -193,7 +194,12 @@ class NodeHost {
     warn_about_plaintext(options_);
     ASSIGN_OR_RETURN(const NodeIdentity identity,
                      runtime_.run_task(register_node(runtime_, *store, registration)));
-    for (const auto& worker : workers_) worker->start_serving(identity);
+    SharedStreamReceiver* receiver = nullptr;
+    if (options_.role == NodeRole::kShardServer) {
+      ASSIGN_OR_RETURN(receiver,
+                       start_receiver_thread(options_.credentials, identity.cluster_uuid));
+    }
+    for (const auto& worker : workers_) worker->start_serving(identity, receiver);
     log_info("node_started",
              {{"role", options_.role},
               {"incarnation", identity.incarnation},

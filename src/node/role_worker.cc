@@ -4,6 +4,7 @@
 #include "log/log_worker.h"
 #include "router/stream_server.h"
 #include "shard/ingest/progress_relay.h"
+#include "shard/ingest/shared_stream_receiver.h"
 #include "shard/peers/request_relay.h"
 
 namespace pagestore {
@@ -20,8 +21,9 @@ class ControllerWorker final : public RoleWorker {
 
 class ShardServerWorker final : public RoleWorker {
  public:
-  ShardServerWorker(WorkerContext& context, const RoleOptions& options)
-      : shards_(ShardWorker::create(context, options.shard)) {}
+  ShardServerWorker(WorkerContext& context, const RoleOptions& options,
+                    const SharedStreamLink& link)
+      : shards_(ShardWorker::create(context, options.shard, link)) {}
 
   Task<> prepare_for_stop(TimePoint deadline) override {
     return shards_->flush_long_tails(deadline);
@@ -55,12 +57,13 @@ class LogServerWorker final : public RoleWorker {
 }  // namespace
 
 std::unique_ptr<RoleWorker> create_role_worker(NodeRole role, WorkerContext& context,
-                                               const RoleOptions& options, SideLoop* stream_loop) {
+                                               const RoleOptions& options, SideLoop* stream_loop,
+                                               const SharedStreamLink& link) {
   if (role == NodeRole::kController) return std::make_unique<ControllerWorker>(context, options);
   if (role == NodeRole::kLogServer) {
     return std::make_unique<LogServerWorker>(context, options, *stream_loop);
   }
-  return std::make_unique<ShardServerWorker>(context, options);
+  return std::make_unique<ShardServerWorker>(context, options, link);
 }
 
 }  // namespace pagestore

@@ -30,9 +30,10 @@ class RoleWorker {
 };
 
 // context.node is the result of register_node, and context must outlive the worker. So must
-// stream_loop, which only a log server needs.
+// stream_loop, which only a log server needs, and the receiver of link, which a shard server uses.
 [[nodiscard]] std::unique_ptr<RoleWorker> create_role_worker(NodeRole role, WorkerContext& context,
                                                              const RoleOptions& options,
-                                                             SideLoop* stream_loop);
+                                                             SideLoop* stream_loop,
+                                                             const SharedStreamLink& link);
 
 }  // namespace pagestore

@@ -11,6 +11,7 @@
 #include "net/system_side_loop.h"
 #include "node/access_rules.h"
 #include "node/time_exchange.h"
+#include "shard/ingest/shared_stream_receiver.h"
 
 namespace pagestore {
 namespace {
@@ -109,8 +110,9 @@ Status WorkerThread::run(const Address& listen_address) {
                         .worker_index = worker_index_,
                         .data_directory = directory,
                         .history_guard = &history_guard};
-  const auto worker =
-      create_role_worker(options_.role, context, options_.role_options, stream_loop.get());
+  const auto worker = create_role_worker(
+      options_.role, context, options_.role_options, stream_loop.get(),
+      {receiver_, std::bind_front(&SystemRuntime::post_from_any_thread, runtime.get())});
   TaskGroup tasks;
   tasks.spawn(record_heartbeats(*runtime, stream_loop.get()));
   serve_time_exchange(context, tasks);

@@ -8,6 +8,8 @@
 
 namespace pagestore {
 
+class SharedStreamReceiver;
+
 // One worker of a node process, with its own event loop and clients of etcd and the object store.
 // It listens first, because the registration needs its address, and serves after the registration.
 class WorkerThread {
@@ -21,7 +23,11 @@ class WorkerThread {
 
   // Returns the bound address. Call once.
   Result<Address> wait_until_listening() { return bound_address_.get_future().get(); }
-  void start_serving(NodeIdentity identity) { identity_.set_value(std::move(identity)); }
+  // receiver is null unless the node is a shard server.
+  void start_serving(NodeIdentity identity, SharedStreamReceiver* receiver) {
+    receiver_ = receiver;
+    identity_.set_value(std::move(identity));
+  }
   // Thread-safe. Fails if the event loops have started, and one has not run a callback for 30 s.
   Status check_liveness() const;
   // Thread-safe. Runs step, if the worker is serving.
@@ -36,6 +42,7 @@ class WorkerThread {
   const NodeOptions& options_;
   uint32_t worker_index_;
   std::promise<Result<Address>> bound_address_;
+  SharedStreamReceiver* receiver_ = nullptr;  // Set before identity_.
   std::promise<std::optional<NodeIdentity>> identity_;
   std::atomic<std::chrono::steady_clock::time_point> heartbeat_time_{};  // Zero before the first.
   std::function<void(StopStep, Duration)> post_stop_preparation_;        // Set before is_serving_.

@@ -32,6 +32,8 @@ struct SubscribeRequest {
   // The recipient is the leader, and the shard could use a follower for a long catch-up.
   bool accepts_referral = false;
   bool is_secondary = false;  // No primary's catch-up waits for this one.
+  // Equal for the workers that can share a connection; see shared_stream_messages.h. 0 for none.
+  Since<9, uint64_t> server_id;
 };
 
 struct Unsubscribe {

@@ -27,7 +27,7 @@ SubscriberPtr DatabaseStreams::find_subscriber(uint64_t channel_id, ShardId shar
 
 // The caller holds a reference to subscriber.
 void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
-  frame_batcher_.flush_channel(*subscriber.channel);
+  subscriber.sender->order_with_channel();
   if (subscriber.mode == Mode::kLive) subscriber.position = live_position_;
   if (subscriber.mode == Mode::kLive || mode == Mode::kLive) are_live_targets_current_ = false;
   subscriber.mode = mode;
@@ -38,7 +38,7 @@ void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
 }
 
 void DatabaseStreams::subscribe(const SubscribeRequest& request, const SideChannelPtr& channel,
-                                LogHead head) {
+                                LiveSenderPtr sender, LogHead head) {
   context_.log.set_head(std::move(head));
   const SubscriberPtr previous = find_subscriber(channel->get_id(), request.shard_id);
   if (previous && request.continues_parent &&
@@ -49,6 +49,7 @@ void DatabaseStreams::subscribe(const SubscribeRequest& request, const SideChann
       std::make_shared<Subscriber>(Subscriber{.shard_id = request.shard_id,
                                               .range = request.range,
                                               .channel = channel,
+                                              .sender = std::move(sender),
                                               .is_secondary = request.is_secondary,
                                               .position = request.position});
   if (previous) set_mode(*previous, Mode::kEnded);
@@ -72,7 +73,8 @@ void DatabaseStreams::mark_primary(uint64_t channel_id, ShardId shard_id) {
 void DatabaseStreams::record_demand(uint64_t channel_id, const StreamDemand& demand) {
   for (const SubscriberPtr& subscriber : subscribers_) {
     if (subscriber->channel->get_id() == channel_id) {
-      return frame_batcher_.record_demand(subscriber->channel, demand);
+      demands_.record_demand(channel_id, demand, context_.scheduler.get_time());
+      return subscriber->sender->send_delayed_frames();
     }
   }
 }
@@ -82,7 +84,7 @@ void DatabaseStreams::remove_channel(uint64_t channel_id) {
     if (subscriber->channel->get_id() == channel_id) set_mode(*subscriber, Mode::kEnded);
   }
   update_live_targets();  // Releases the channel.
-  frame_batcher_.remove_channel(channel_id);
+  demands_.remove_channel(channel_id);
 }
 
 void DatabaseStreams::make_live(Subscriber& subscriber) {
@@ -114,6 +116,7 @@ void DatabaseStreams::finish_stream(Subscriber& subscriber, const ShardMap& map)
         std::make_shared<Subscriber>(Subscriber{.shard_id = child_id,
                                                 .range = map.find_shard(child_id)->range,
                                                 .channel = subscriber.channel,
+                                                .sender = subscriber.sender,
                                                 .is_secondary = subscriber.is_secondary,
                                                 .position = subscriber.position,
                                                 .unconfirmed_position = subscriber.position}));
@@ -147,6 +150,7 @@ void DatabaseStreams::update_live_targets() {
     if (subscriber->mode == Mode::kLive) live_subscribers.push_back(subscriber);
   }
   live_group_ = SubscriberGroup(std::move(live_subscribers));
+  live_group_.offer_shared_connections();
   // The cursor cannot route the prepared entries again, because it has learned sizes from them.
   if (get_prepared_count() > 0 || live_group_.get_ranges().empty()) discard_live_cursor();
   if (live_cursor_) live_cursor_->set_targets(live_group_.get_ranges());
@@ -159,7 +163,8 @@ void DatabaseStreams::prepare_entry(const LogEntryPtr& entry) {
                                                 [this] { send_early_frames(); });
     live_cursor_->set_targets(live_group_.get_ranges());
   }
-  live_cursor_->add_entry(entry, /*should_notify=*/frame_batcher_.needs_early_frames());
+  live_cursor_->add_entry(
+      entry, /*should_notify=*/demands_.needs_early_frames(context_.scheduler.get_time()));
 }
 
 bool DatabaseStreams::can_send_early(const LiveCursor::RoutedEntry& routed) const {
@@ -185,7 +190,7 @@ void DatabaseStreams::send_early_frames() {
   for (const LiveCursor::RoutedEntry& routed : entries) {
     if (routed.position.epoch != entries.front().position.epoch || !can_send_early(routed)) return;
     frame.from = std::exchange(frame.to, routed.position);
-    live_group_.send_early_frames(frame, *routed.batches, frame_batcher_, live_position_, now);
+    live_group_.send_early_frames(frame, *routed.batches, demands_, live_position_, now);
   }
 }
 
@@ -262,7 +267,7 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
                     .delegation = context_.log.get_delegation()};
   add_control_entry(entry, frame);
   live_position_ = entry.position;
-  live_group_.send_frames(frame, batches, &frame_batcher_);
+  live_group_.send_frames(frame, batches, &demands_, context_.scheduler.get_time());
   for (const SubscriberPtr& subscriber : live_group_.get_subscribers()) {
     if (frame.map && subscriber->is_ended_by(*frame.map)) {
       finish_stream(*subscriber, *frame.map);

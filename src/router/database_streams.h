@@ -19,7 +19,8 @@ class DatabaseStreams : private CatchUpObserver {
   explicit DatabaseStreams(StreamContext context) : context_(std::move(context)) {}
 
   // request.position is at or below the commit position.
-  void subscribe(const SubscribeRequest& request, const SideChannelPtr& channel, LogHead head);
+  void subscribe(const SubscribeRequest& request, const SideChannelPtr& channel,
+                 LiveSenderPtr sender, LogHead head);
   void unsubscribe(uint64_t channel_id, ShardId shard_id);
   // The shard has reported its progress, so it serves reads. Its stream may be elsewhere.
   void mark_primary(uint64_t channel_id, ShardId shard_id);
@@ -68,7 +69,7 @@ class DatabaseStreams : private CatchUpObserver {
   // Derived from subscribers_ by update_live_targets.
   bool are_live_targets_current_ = true;
   SubscriberGroup live_group_;
-  FrameBatcher frame_batcher_{context_.scheduler};
+  StreamDemands demands_;
 
   LogPosition live_position_;
   std::unique_ptr<LiveCursor> live_cursor_;  // Its entries follow live_position_.

@@ -11,6 +11,14 @@ namespace {
 constexpr size_t kMaxWholeFrameBytes = 16 * kMiB;
 constexpr size_t kPartBytes = kMiB;
 
+template <typename Message>
+void send_counted_message(SideChannel& channel, const Message& message) {
+  const size_t queued_bytes = channel.get_queued_bytes();
+  channel.notify(message);
+  streamed_bytes.Increment(
+      static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
+}
+
 void send_parts(SideChannel& channel, const StreamFrame& frame) {
   const uint32_t version = channel.get_version();
   SplitEncoder output;
@@ -24,24 +32,26 @@ void send_parts(SideChannel& channel, const StreamFrame& frame) {
   for (const Buffer& buffer : buffers) {
     for (size_t offset = 0; offset < buffer.size(); offset += kPartBytes) {
       part.bytes = buffer.get_slice(offset, std::min(kPartBytes, buffer.size() - offset));
-      channel.notify(part);
+      send_counted_message(channel, part);
     }
   }
 }
 
 }  // namespace
 
+size_t count_piece_bytes(const StreamFrame& frame) {
+  size_t byte_count = 0;
+  for (const StreamFrame::Batch& batch : frame.batches) byte_count += batch.pieces.size();
+  return byte_count;
+}
+
 void send_frame(SideChannel& channel, const StreamFrame& frame) {
-  const size_t queued_bytes = channel.get_queued_bytes();
-  size_t piece_bytes = 0;
-  for (const StreamFrame::Batch& batch : frame.batches) piece_bytes += batch.pieces.size();
-  if (piece_bytes <= kMaxWholeFrameBytes) {
-    channel.notify(frame);
-  } else {
-    send_parts(channel, frame);
-  }
-  streamed_bytes.Increment(
-      static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
+  if (count_piece_bytes(frame) > kMaxWholeFrameBytes) return send_parts(channel, frame);
+  send_counted_message(channel, frame);
+}
+
+void send_shared_frame(SideChannel& connection, const SharedStreamFrame& frame) {
+  send_counted_message(connection, frame);
 }
 
 Status decompress_batches(StreamFrame& frame) {

@@ -3,14 +3,17 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "protocol/stream_messages.h"
+#include "protocol/shared_stream_messages.h"
 
 namespace pagestore {
 
 class SideChannel;
 
+[[nodiscard]] size_t count_piece_bytes(const StreamFrame& frame);
+
 // Sends a frame with many bytes of pieces as consecutive StreamFrameParts.
 void send_frame(SideChannel& channel, const StreamFrame& frame);
+void send_shared_frame(SideChannel& connection, const SharedStreamFrame& frame);
 
 // Replaces the compressed pieces of frame by their content. Returns kCorruption for malformed ones.
 Status decompress_batches(StreamFrame& frame);

@@ -56,6 +56,8 @@ StreamServer::StreamServer(Scheduler& scheduler, SideLoop& stream_loop, RpcEndpo
         });
       });
   handlers_.handle_notification<Unsubscribe>(std::bind_front(&StreamServer::unsubscribe, this));
+  handlers_.handle_notification<SharedStreamState>(
+      std::bind_front(&StreamServer::set_shared_state, this));
   handlers_.handle_notification<StreamProgress>(
       std::bind_front(&StreamServer::apply_progress, this));
 }
@@ -128,7 +130,7 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
       status->commit_position.lsn > request.position.lsn + options_.max_leader_catch_up_bytes;
   if (response.is_referred || channel->is_closed()) co_return response;
   const DatabaseId database_id = request.database_id;
-  attach_channel(database_id, channel);
+  attach_channel(channel).insert(database_id);
   channels_.move_channel(*channel);
   if (skipped_database_ids_.erase(database_id) != 0) post_commit(database_id, {});
   const uint64_t number = subscription_numbers_[database_id] = ++last_subscription_number_;
@@ -151,17 +153,27 @@ void StreamServer::unsubscribe(const Unsubscribe& request, const RpcChannelPtr& 
 void StreamServer::apply_progress(const StreamProgress& report, const RpcChannelPtr& channel) {
   if (source_.find_status(report.database_id) == nullptr) return;
   const uint64_t id = channel->get_id();
-  attach_channel(report.database_id, channel);
+  attach_channel(channel).insert(report.database_id);
   source_.apply_progress(id, report);
   post_update(report.database_id, [id, shard_id = report.shard_id](DatabaseStreams& streams) {
     streams.mark_primary(id, shard_id);
   });
 }
 
-void StreamServer::attach_channel(DatabaseId database_id, const RpcChannelPtr& channel) {
+void StreamServer::set_shared_state(const SharedStreamState& state, const RpcChannelPtr& channel) {
+  attach_channel(channel);
+  channels_.move_channel(*channel);
+  stream_loop_.post_to_side([this, state, id = channel->get_id()] {
+    table_.get_senders().set_shared_state(channels_.find_side_channel(id), state.token,
+                                          state.is_enabled);
+  });
+}
+
+absl::btree_set<DatabaseId>& StreamServer::attach_channel(const RpcChannelPtr& channel) {
+  CHECK(!channel->is_closed(), "channel_id={}", channel->get_id());
   const auto [entry, is_new_channel] = database_ids_by_channel_.try_emplace(channel->get_id());
-  entry->second.insert(database_id);
   if (is_new_channel) tasks_.spawn(remove_channel_on_close(channel));
+  return entry->second;
 }
 
 Task<Result<uint64_t>> StreamServer::get_commit_index(ProbeStreamRequest request,
@@ -187,6 +199,7 @@ Task<> StreamServer::remove_channel_on_close(RpcChannelPtr channel) {
     source_.remove_progress(database_id, id, std::nullopt);
     post_update(database_id, [id](DatabaseStreams& streams) { streams.remove_channel(id); });
   }
+  stream_loop_.post_to_side([this, id] { table_.get_senders().remove_channel(id); });
 }
 
 void StreamServer::on_append(DatabaseId database_id, const LogEntryPtr& entry) {

@@ -7,6 +7,7 @@
 
 #include "log/log_source.h"
 #include "net/rpc_handlers.h"
+#include "protocol/shared_stream_messages.h"
 #include "router/stream_table.h"
 
 namespace pagestore {
@@ -36,11 +37,12 @@ class StreamServer : public LogObserver {
                                                      RpcChannelPtr channel);
   void unsubscribe(const Unsubscribe& request, const RpcChannelPtr& channel);
   void apply_progress(const StreamProgress& report, const RpcChannelPtr& channel);
+  void set_shared_state(const SharedStreamState& state, const RpcChannelPtr& channel);
   Task<Result<WatchLogsRequest::Response>> watch_logs(WatchLogsRequest request,
                                                       RpcChannelPtr channel);
   Task<Result<uint64_t>> get_commit_index(ProbeStreamRequest request, RpcChannelPtr channel);
-  // The database's streams and credits then forget channel when it closes.
-  void attach_channel(DatabaseId database_id, const RpcChannelPtr& channel);
+  // Returns the databases whose streams and credits are to forget channel when it closes.
+  absl::btree_set<DatabaseId>& attach_channel(const RpcChannelPtr& channel);
   Task<> wait_for_delegated_commit(DatabaseId database_id, uint64_t index);
   Task<> remove_channel_on_close(RpcChannelPtr channel);
 

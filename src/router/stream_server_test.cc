@@ -231,6 +231,62 @@ TEST_F(EarlyStreamTest, StalledLogSendsAtMost32EarlyFrames) {
   EXPECT_EQ(confirmed_position, LogPosition{});
 }
 
+TEST_F(EarlyStreamTest, ConfirmationSharesSendOfNextEarlyFrame) {
+  const uint64_t initial_send_count = log_node.get_side_counts().send_count;
+  for (int count = 0; count < 20; ++count) {
+    const LogEntryPtr entry = log.make_wal_entry(writer, 2);
+    append(entry);
+    log.entries.push_back(entry);
+    log.status.commit_position = entry->position;
+    server.on_commit(kDatabaseId, {entry});
+    simulator.run_for(25ms);
+  }
+  simulator.run_for(LiveSender::kMaxDelay);
+  EXPECT_EQ(confirmed_position, get_position(20));
+  EXPECT_EQ(log_node.get_side_counts().send_count - initial_send_count, 21);
+}
+
+TEST_F(StreamServerTest, DelayedFramesOfDifferentLogsShareOneSend) {
+  std::set<DatabaseId> database_ids;
+  shard_endpoint->handle_notification<StreamFrame>(
+      [&](const StreamFrame& frame, const RpcChannelPtr& /*channel*/) {
+        if (frame.to.index == 1) database_ids.insert(frame.database_id);
+      });
+  for (uint64_t number = 1; number <= 10; ++number) {
+    const SubscribeRequest request{DatabaseId{number}, ShardId{1},
+                                   log.status.map.find_shard(ShardId{1})->range, kStripeSizePages,
+                                   get_position(0)};
+    ASSERT_TRUE(simulator.run_task(channel->call(request, 1s)));
+  }
+  simulator.run_for(1s);
+  const uint64_t initial_send_count = log_node.get_side_counts().send_count;
+  const LogEntryPtr entry = log.entries.emplace_back(log.make_wal_entry(writer, 2));
+  log.status.commit_position = entry->position;
+  for (uint64_t number = 1; number <= 10; ++number) {
+    server.on_commit(DatabaseId{number}, {entry});
+    simulator.run_for(2ms);
+  }
+  simulator.run_for(1s);
+  EXPECT_EQ(database_ids.size(), 10);
+  EXPECT_EQ(log_node.get_side_counts().send_count - initial_send_count, 1);
+}
+
+TEST_F(StreamServerTest, CatchUpFromLsnZeroCountsOnlyBytesOfLog) {
+  const Counter& routed_bytes = get_counter("stream_catch_up_bytes_total", "");
+  const double initial_bytes = routed_bytes.Value();
+  const postgres::WalCursor first_cursor = writer.get_cursor();
+  commit(std::make_shared<LogEntry>(
+      LogEntry{{2, 1, first_cursor.end_lsn}, {}, AppendEntry{.content = ImportEnd{first_cursor}}}));
+  commit_wal(3);
+  std::ignore = channel->call(
+      SubscribeRequest{kDatabaseId, ShardId{1}, log.status.map.find_shard(ShardId{1})->range,
+                       kStripeSizePages},
+      1s);
+  expect_stream(1, 0, 4);
+  EXPECT_EQ(routed_bytes.Value() - initial_bytes,
+            writer.get_cursor().end_lsn - first_cursor.end_lsn);
+}
+
 TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   std::ignore = subscribe(1, 0);
   simulator.run_for(1s);
@@ -239,8 +295,8 @@ TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
     return streams.at(ShardId{1}).position.index;
   };
   commit_wal(3);
-  EXPECT_EQ(get_index_after(2ms), 1);  // The first frame after a pause is not delayed.
-  EXPECT_EQ(get_index_after(FrameBatcher::kMaxDelay), 3);
+  EXPECT_EQ(get_index_after(2ms), 0);
+  EXPECT_EQ(get_index_after(LiveSender::kMaxDelay), 3);
   simulator.run_for(1s);
   commit_wal(3);
   channel->notify(StreamDemand{kDatabaseId, 5000});
@@ -249,7 +305,7 @@ TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   EXPECT_EQ(get_index_after(2ms), 9);
   simulator.run_for(5s);
   commit_wal(3);
-  EXPECT_EQ(get_index_after(2ms), 10);
+  EXPECT_EQ(get_index_after(2ms), 9);
   expect_stream(1, 0, 12);
 }
 

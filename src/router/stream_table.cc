@@ -16,7 +16,8 @@ void StreamTable::subscribe(const SubscribeRequest& request, const SideChannelPt
         loop_.get_side_scheduler(), StreamLog(loop_, source_, request.database_id, head), options_,
         catch_up_limits_, request.database_id, request.stripe_size_pages});
   }
-  database.streams->subscribe(request, channel, std::move(head));
+  database.streams->subscribe(request, channel, senders_.add_channel(channel, *request.server_id),
+                              std::move(head));
 }
 
 void StreamTable::update_streams(DatabaseId database_id,

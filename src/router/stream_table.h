@@ -24,6 +24,7 @@ class StreamTable {
                  uint64_t subscription_number);
   // Calls update if the database has subscribers.
   void update_streams(DatabaseId database_id, absl::FunctionRef<void(DatabaseStreams&)> update);
+  [[nodiscard]] LiveSenderTable& get_senders() { return senders_; }
 
  private:
   struct Database {
@@ -38,6 +39,7 @@ class StreamTable {
   const StreamOptions& options_;
   RemovalHandler on_removal_;
   CatchUpLimits catch_up_limits_{loop_.get_side_scheduler(), options_};
+  LiveSenderTable senders_{loop_.get_side_scheduler()};
   absl::btree_map<DatabaseId, Database> databases_;
   absl::btree_set<DatabaseId> active_database_ids_;  // Those that may have a live cursor.
   TaskGroup release_task_;

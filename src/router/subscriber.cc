@@ -40,14 +40,15 @@ SubscriberGroup::SubscriberGroup(std::vector<SubscriberPtr> subscribers)
 }
 
 void SubscriberGroup::finish_subscriber(size_t index, StreamFrame& frame,
-                                        FrameBatcher* batcher) const {
+                                        const StreamDemands* demands, TimePoint now) const {
   const SideChannelPtr& channel = subscribers_[index]->channel;
   if (index + 1 < subscribers_.size() && subscribers_[index + 1]->channel == channel) return;
   if (frame.batches.empty() && frame.idle_shard_ids.empty() && frame.confirmed_shard_ids.empty()) {
     return;
   }
-  if (batcher != nullptr) {
-    batcher->add_frame(channel, frame);
+  if (demands != nullptr) {
+    subscribers_[index]->sender->send_live_frame(
+        frame, demands->needs_frame(channel->get_id(), frame, now));
   } else {
     send_frame(*channel, frame);
   }
@@ -57,7 +58,7 @@ void SubscriberGroup::finish_subscriber(size_t index, StreamFrame& frame,
 }
 
 void SubscriberGroup::send_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
-                                  FrameBatcher* batcher) const {
+                                  const StreamDemands* demands, TimePoint now) const {
   for (size_t index = 0; index < subscribers_.size(); ++index) {
     Subscriber& subscriber = *subscribers_[index];
     if (subscriber.early_position && subscriber.early_position->epoch == frame.to.epoch) {
@@ -67,21 +68,32 @@ void SubscriberGroup::send_frames(StreamFrame frame, const std::vector<RoutedBat
       subscriber.early_position.reset();  // Another leader has replaced any such entries.
       add_batch(subscriber, batches[range_indexes_[index]], frame);
     }
-    finish_subscriber(index, frame, batcher);
+    finish_subscriber(index, frame, demands, now);
   }
 }
 
 void SubscriberGroup::send_early_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
-                                        FrameBatcher& batcher, const LogPosition& commit_position,
-                                        TimePoint now) const {
+                                        const StreamDemands& demands,
+                                        const LogPosition& commit_position, TimePoint now) const {
   for (size_t index = 0; index < subscribers_.size(); ++index) {
     Subscriber& subscriber = *subscribers_[index];
     if (subscriber.early_position.value_or(commit_position) == frame.from &&
-        batcher.needs_early_frames(*subscriber.channel, now)) {
+        demands.needs_early_frames(subscriber.channel->get_id(), now)) {
       subscriber.early_position = frame.to;
       add_batch(subscriber, batches[range_indexes_[index]], frame);
     }
-    finish_subscriber(index, frame, &batcher);
+    finish_subscriber(index, frame, &demands, now);
+  }
+}
+
+void SubscriberGroup::offer_shared_connections() const {
+  absl::flat_hash_map<uint64_t, LiveSender*> first_senders;  // By server ID.
+  for (const SubscriberPtr& subscriber : subscribers_) {
+    LiveSender& sender = *subscriber->sender;
+    LiveSender& first = *first_senders.emplace(sender.get_server_id(), &sender).first->second;
+    if (sender.get_server_id() == 0 || &first == &sender) continue;
+    first.offer_shared_connection();
+    sender.offer_shared_connection();
   }
 }
 

@@ -5,7 +5,8 @@
 
 #include "protocol/stream_messages.h"
 #include "router/batch_builder.h"
-#include "router/frame_batcher.h"
+#include "router/live_sender.h"
+#include "router/stream_demands.h"
 
 namespace pagestore {
 
@@ -16,6 +17,7 @@ struct Subscriber {
   ShardId shard_id = ShardId::kNone;
   HashRange range;
   SideChannelPtr channel;
+  LiveSenderPtr sender;       // Of channel.
   bool is_secondary = false;  // At its subscription, and until it reports progress.
   Mode mode = Mode::kCatchingUp;
   LogPosition position;  // Of the last frame sent; not maintained while live.
@@ -41,17 +43,20 @@ class SubscriberGroup {
   [[nodiscard]] const std::vector<HashRange>& get_ranges() const { return ranges_; }
 
   // Completes frame for each channel and sends it. batches has one element for each range. Omits
-  // the subscribers that have ended. Sends through batcher, unless that is null.
+  // the subscribers that have ended. A live frame needs demands.
   void send_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
-                   FrameBatcher* batcher = nullptr) const;
+                   const StreamDemands* demands = nullptr, TimePoint now = {}) const;
   // The same for an early frame, which goes to the subscribers that need it next.
   void send_early_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches,
-                         FrameBatcher& batcher, const LogPosition& commit_position,
+                         const StreamDemands& demands, const LogPosition& commit_position,
                          TimePoint now) const;
+  // Makes that offer on each channel whose server has another one in this group.
+  void offer_shared_connections() const;
 
  private:
   // Sends frame and empties its lists of shards, if the subscriber is the last of its channel.
-  void finish_subscriber(size_t index, StreamFrame& frame, FrameBatcher* batcher) const;
+  void finish_subscriber(size_t index, StreamFrame& frame, const StreamDemands* demands,
+                         TimePoint now) const;
 
   std::vector<SubscriberPtr> subscribers_;  // Grouped by channel.
   std::vector<size_t> range_indexes_;       // Of each subscriber.

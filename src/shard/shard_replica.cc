@@ -430,10 +430,10 @@ Task<> ShardReplica::subscribe() {
   source_address_ = source->location.address;
   stream_state_ = StreamState::kRequested;
   TaskGroup tasks;
-  tasks.spawn(
-      request_stream({database_->get_id(), shard_id_, get_info().range,
-                      database_->get_map().stripe_size_pages, store_->get_position(),
-                      continues_parent_stream_, sources_.accepts_referral(*source), !is_primary_}));
+  tasks.spawn(request_stream({database_->get_id(), shard_id_, get_info().range,
+                              database_->get_map().stripe_size_pages, store_->get_position(),
+                              continues_parent_stream_, sources_.accepts_referral(*source),
+                              !is_primary_, context_.channels.get_server_id()}));
   tasks.spawn(switch_to_preferred_source());
   while (stream_state_ != StreamState::kNone) co_await stream_signal_.wait();
 }

@@ -10,7 +10,6 @@
 #include "protocol/controller_messages.h"
 #include "protocol/manifest_copy_messages.h"
 #include "protocol/route_copy_messages.h"
-#include "router/frame_transfer.h"
 #include "shard/activity_meter.h"
 #include "shard/cache_eraser.h"
 #include "shard/dependency_monitor.h"
@@ -49,11 +48,13 @@ std::unique_ptr<StorageEngine> create_engine(const WorkerContext& context, Stora
 
 class DefaultShardWorker : public ShardWorker {
  public:
-  DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options)
+  DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options,
+                     SharedStreamLink link)
       : context_(context),
         engine_(create_engine(context, options.storage)),
         channels_(context.runtime, context.endpoint,
-                  std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
+                  std::bind_front(&DefaultShardWorker::on_channel_closed, this),
+                  std::bind_front(&DefaultShardWorker::on_frame, this), std::move(link)),
         spool_(context, options.storage.write_buffer_bytes / 8,
                options.storage.disk_cache_bytes / 16,
                std::bind_front(&DefaultShardWorker::get_pointer_index, this)),
@@ -87,8 +88,6 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<ListQuarantineFindingsRequest>(&DefaultShardWorker::list_quarantine_findings);
     handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
     handle_request<ListSkippedDatabasesRequest>(&DefaultShardWorker::list_skipped_databases);
-    handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
-    handle_notification<StreamFramePart>(&DefaultShardWorker::on_frame_part);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     handle_notification<LongTailNotice>(&DefaultShardWorker::on_long_tail);
     tasks_.spawn(load_routes());
@@ -462,15 +461,7 @@ class DefaultShardWorker : public ShardWorker {
     co_return database_ids;
   }
 
-  static void reject_malformed_frame(const Error& error, RpcChannel& channel) {
-    log_error("stream_frame_malformed", {{"error", error}});
-    channel.close();
-  }
-
-  void on_frame(StreamFrame frame, const RpcChannelPtr& channel) {
-    if (const Status status = decompress_batches(frame); !status) {
-      return reject_malformed_frame(status.error(), *channel);
-    }
+  void on_frame(const StreamFrame& frame, const RpcChannelPtr& channel) {
     // The map comes first: no replica may reach a position without the map of that position.
     if (HostedDatabase* database =
             frame.map ? replicas_.find_database(frame.database_id) : nullptr) {
@@ -504,16 +495,6 @@ class DefaultShardWorker : public ShardWorker {
       start_audit(frame);
   }
 
-  void on_frame_part(const StreamFramePart& part, const RpcChannelPtr& channel) {
-    Result<std::optional<StreamFrame>> frame =
-        channels_.get_frame_assembler().add_part(*channel, part);
-    if (!frame) {
-      reject_malformed_frame(frame.error(), *channel);
-    } else if (frame->has_value()) {
-      on_frame(std::move(**frame), channel);
-    }
-  }
-
   void on_stream_end(const StreamEnd& end, const RpcChannelPtr& channel) {
     if (ShardReplica* replica = replicas_.find_open_replica(end.database_id, end.shard_id)) {
       replica->on_stream_end(*channel, end.cause);
@@ -526,7 +507,6 @@ class DefaultShardWorker : public ShardWorker {
 
   void on_channel_closed(const Address& address, const RpcChannel& channel) {
     idle_shards_.on_channel_closed(address);
-    channels_.get_frame_assembler().remove_channel(channel);
     const Error cause{ErrorCode::kUnavailable, "the channel is closed"};
     for (const auto& [key, replica] : replicas_.get_open_replicas())
       replica->on_stream_end(channel, cause);
@@ -571,11 +551,12 @@ class DefaultShardWorker : public ShardWorker {
 }  // namespace
 
 std::unique_ptr<ShardWorker> ShardWorker::create(const WorkerContext& context,
-                                                 ShardWorkerOptions options) {
+                                                 ShardWorkerOptions options,
+                                                 SharedStreamLink link) {
   if (options.storage.cache_directory.empty()) {
     options.storage.cache_directory = context.data_directory + "/cache";
   }
-  return std::make_unique<DefaultShardWorker>(context, std::move(options));
+  return std::make_unique<DefaultShardWorker>(context, std::move(options), std::move(link));
 }
 
 }  // namespace pagestore

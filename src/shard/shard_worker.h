@@ -9,6 +9,8 @@
 
 namespace pagestore {
 
+struct SharedStreamLink;
+
 struct ShardWorkerOptions {
   StorageOptions storage;  // An empty cache_directory selects one below the worker's directory.
   audit::AuditorOptions auditor;
@@ -20,7 +22,8 @@ struct ShardWorkerOptions {
 class ShardWorker {
  public:
   [[nodiscard]] static std::unique_ptr<ShardWorker> create(const WorkerContext& context,
-                                                           ShardWorkerOptions options);
+                                                           ShardWorkerOptions options,
+                                                           SharedStreamLink link);
   virtual ~ShardWorker() = default;
 
   // Flushes the shards that would replay the most log after a restart, and waits for secondaries

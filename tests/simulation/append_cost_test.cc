@@ -122,11 +122,18 @@ TEST_F(AppendCostTest, CommitLoopSendsOnlyToFollowersAndWriter) {
   EXPECT_LE(costs.callback_count, 40);
 }
 
-TEST_F(AppendCostTest, StreamLoopSendsEachPieceOnce) {
+TEST_F(AppendCostTest, StreamLoopSendsOneCompressedWriteToEachServer) {
   const LoopCosts costs = measure_costs([&] { return get_leader().get_side_counts(); });
-  EXPECT_LE(costs.send_count, kShardServerCount * kWorkerCount + 0.5);
+  EXPECT_LE(costs.send_count, kShardServerCount + 0.1);
   EXPECT_LE(costs.sent_bytes, 0.75);
   EXPECT_LE(costs.wakeup_count, 4);
+}
+
+TEST_F(AppendCostTest, StreamsShareConnectionsAgainAfterReset) {
+  simulator.get_network().reset_connections("shard0");
+  run_appends(1000);
+  const LoopCosts costs = measure_costs([&] { return get_leader().get_side_counts(); });
+  EXPECT_LE(costs.send_count, kShardServerCount + 0.1);
 }
 
 TEST_F(AppendCostTest, CommitsDoNotWaitForStalledStreamLoop) {

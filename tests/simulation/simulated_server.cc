@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "shard/ingest/shared_stream_receiver.h"
+
 namespace pagestore::simulation {
 
 namespace {
@@ -9,6 +11,24 @@ namespace {
 constexpr Duration kRestartDelay = 500ms;
 
 }  // namespace
+
+// It shares the event loop of the workers.
+struct SimulatedServer::Receiver {
+  explicit Receiver(Runtime& runtime) : runtime(runtime) {}
+
+  Runtime& runtime;
+  const std::shared_ptr<bool> lifetime = std::make_shared<bool>();
+  const CallbackPoster post = [&runtime = runtime,
+                               reference = std::weak_ptr(lifetime)](Callback callback) {
+    runtime.post([reference, callback = std::move(callback)]() mutable {
+      if (!reference.expired()) callback();
+    });
+  };
+  const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(runtime);
+  SharedStreamReceiver receiver{runtime, *endpoint, post};
+};
+
+SimulatedServer::~SimulatedServer() { crash(CrashKind::kProcessKill); }
 
 SimulatedServer::SimulatedServer(Simulator& simulator, const std::string& name, NodeRole role,
                                  uint32_t worker_count, const ServerOptions& options)
@@ -47,6 +67,7 @@ void SimulatedServer::crash(CrashKind kind) {
   node_.crash(kind, [this] {
     startup_task_.cancel_all();
     workers_.clear();
+    receiver_ = nullptr;
   });
 }
 
@@ -55,6 +76,9 @@ Task<> SimulatedServer::run_startup() {
     const Result<NodeIdentity> identity =
         co_await register_node(node_.get_runtime(), node_.get_metadata_store(), registration_);
     if (identity) {
+      if (registration_.role == NodeRole::kShardServer) {
+        receiver_ = std::make_unique<Receiver>(node_.get_runtime());
+      }
       for (uint32_t index = 0; index < identity->worker_count; ++index)
         add_worker(*identity, index);
       co_return;
@@ -78,10 +102,11 @@ void SimulatedServer::add_worker(const NodeIdentity& identity, uint32_t worker_i
       worker.context.emplace(runtime, *worker.endpoint, guard, guard.get_object_store(), identity,
                              worker_index, directory, &guard);
   if (registration_.role == NodeRole::kLogServer) worker.stream_loop = node_.create_side_loop();
-  worker.role_worker =
-      create_role_worker(registration_.role, context,
-                         {options_.controller, options_.log, options_.stream, options_.shard},
-                         worker.stream_loop.get());
+  worker.role_worker = create_role_worker(
+      registration_.role, context,
+      {options_.controller, options_.log, options_.stream, options_.shard},
+      worker.stream_loop.get(),
+      receiver_ ? SharedStreamLink{&receiver_->receiver, receiver_->post} : SharedStreamLink{});
 }
 
 }  // namespace pagestore::simulation

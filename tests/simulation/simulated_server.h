@@ -25,7 +25,7 @@ class SimulatedServer {
   // Starts the process. options outlives the server.
   SimulatedServer(Simulator& simulator, const std::string& name, NodeRole role,
                   uint32_t worker_count, const ServerOptions& options);
-  ~SimulatedServer() { crash(CrashKind::kProcessKill); }
+  ~SimulatedServer();
 
   // Has no effect if the process is running or the server is destroyed.
   void start();
@@ -51,6 +51,8 @@ class SimulatedServer {
     std::unique_ptr<RoleWorker> role_worker;
   };
 
+  struct Receiver;
+
   Task<> run_startup();
   void add_worker(const NodeIdentity& identity, uint32_t worker_index);
 
@@ -60,6 +62,7 @@ class SimulatedServer {
   bool is_running_ = false;
   bool is_destroyed_ = false;
   std::optional<Error> stop_cause_;
+  std::unique_ptr<Receiver> receiver_;  // Of a running shard server.
   std::list<Worker> workers_;
   TaskGroup startup_task_;
 };

@@ -28,8 +28,8 @@ TEST(SimulationRunTest, RunsExerciseEveryBackgroundMechanism) {
   const std::string metrics = format_metrics();
   for (const char* name :
        {"log_archived_bytes_total", "log_repaired_entries_total", "log_journal_failures_total",
-        "stream_catch_up_bytes_total", "shard_refusals_total", "storage_fetched_bytes_total",
-        R"(storage_written_bytes_total\{cause="flush"\})",
+        "stream_catch_up_bytes_total", "shard_shared_frames_total", "shard_refusals_total",
+        "storage_fetched_bytes_total", R"(storage_written_bytes_total\{cause="flush"\})",
         R"(storage_written_bytes_total\{cause="compaction"\})",
         R"(storage_written_bytes_total\{cause="summary"\})",
         R"(storage_images_total\{cause="retention"\})",

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/log.h"
 #include "net/byte_stream.h"
 #include "protocol/stream_messages.h"
 #include "shard/padded_probe.h"
@@ -23,7 +24,59 @@ constexpr size_t kMinLargeFrameBytes = kMiB;
 constexpr Duration kMaxReceiveGap =
     1s;  // Within a frame; above TCP's usual retransmission timeout.
 
+void reject_malformed_frame(const Error& error, RpcChannel& channel) {
+  log_error("stream_frame_malformed", {{"error", error}});
+  channel.close();
+}
+
 }  // namespace
+
+StreamChannels::StreamChannels(Runtime& runtime, RpcEndpoint& endpoint, CloseHandler on_close,
+                               StreamMerger::FrameHandler on_frame, SharedStreamLink link)
+    : runtime_(runtime),
+      endpoint_(endpoint),
+      on_close_(std::move(on_close)),
+      on_frame_(std::move(on_frame)),
+      link_(std::move(link)),
+      monitor_(runtime, endpoint) {
+  handlers_.handle_notification<StreamFrame>(std::bind_front(&StreamChannels::receive_frame, this));
+  handlers_.handle_notification<StreamFramePart>(
+      std::bind_front(&StreamChannels::receive_frame_part, this));
+  handlers_.handle_notification<SharedStreamOffer>(
+      std::bind_front(&StreamChannels::accept_offer, this));
+  handlers_.handle_notification<StreamFence>(std::bind_front(&StreamChannels::receive_fence, this));
+}
+
+void StreamChannels::receive_frame(StreamFrame frame, const RpcChannelPtr& channel) {
+  const Status status = decompress_batches(frame);
+  if (!status) return reject_malformed_frame(status.error(), *channel);
+  on_frame_(std::move(frame), channel);
+}
+
+void StreamChannels::receive_frame_part(const StreamFramePart& part, const RpcChannelPtr& channel) {
+  Result<std::optional<StreamFrame>> frame = frame_assembler_.add_part(*channel, part);
+  if (!frame) return reject_malformed_frame(frame.error(), *channel);
+  if (frame->has_value()) receive_frame(std::move(**frame), channel);
+}
+
+void StreamChannels::accept_offer(const SharedStreamOffer& offer, const RpcChannelPtr& channel) {
+  const auto entry =
+      std::ranges::find(channels_, channel, &decltype(channels_)::value_type::second);
+  if (link_.receiver == nullptr || entry == channels_.end()) return;
+  const auto merger =
+      std::make_shared<StreamMerger>(runtime_, *link_.receiver, channel, offer.token, on_frame_);
+  mergers_[channel->get_id()] = merger;
+  merger->start(entry->first, link_.post_to_worker);
+}
+
+void StreamChannels::receive_fence(const StreamFence& fence, const RpcChannelPtr& channel) {
+  const auto merger = mergers_.find(channel->get_id());
+  if (merger == mergers_.end()) {
+    return reject_malformed_frame({ErrorCode::kCorruption, "a StreamFence precedes the offer"},
+                                  *channel);
+  }
+  merger->second->add_fence(fence);
+}
 
 RpcChannelPtr StreamChannels::get_channel(const Address& address) {
   RpcChannelPtr channel = endpoint_.get_channel(address);
@@ -44,6 +97,10 @@ bool StreamChannels::take_probe_token() {
 bool StreamChannels::is_transferring_frame(const Address& address) const {
   const auto entry = channels_.find(address);
   if (entry == channels_.end()) return false;
+  if (const auto merger = mergers_.find(entry->second->get_id());
+      merger != mergers_.end() && merger->second->is_receiving_awaited_frames(kMaxReceiveGap)) {
+    return true;
+  }
   ByteStream* const stream = find_byte_stream(*entry->second);
   return stream != nullptr &&
          (frame_assembler_.has_partial_frame(*entry->second) ||
@@ -84,6 +141,8 @@ Task<> StreamChannels::monitor_channel(Address address, RpcChannelPtr channel) {
   if (large_packet_losses_.emplace(address, false).second) {
     tasks_.spawn(check_large_packets(address));
   }
+  frame_assembler_.remove_channel(*channel);
+  mergers_.erase(channel->get_id());
   on_close_(address, *channel);
 }
 
