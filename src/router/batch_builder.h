@@ -16,7 +16,7 @@ struct RoutedBatch {
 };
 
 // The receiver's event loop decompresses a batch in one step, so a larger one is not compressed.
-constexpr size_t kMaxCompressedBatchBytes = 4 * kMiB;
+constexpr size_t kMaxCompressedBatchBytes = 1536 * kKiB;
 
 // Sets compressed_pieces, with LZ4. Thread-safe.
 void compress_batches(std::vector<RoutedBatch>& batches);

@@ -20,8 +20,9 @@ constexpr size_t kMinLargeEntryBytes = 2 * kMiB;
 constexpr Duration kPollInterval = 1ms;
 // The subscriber of a channel that stays congested for longer has probably stopped.
 constexpr Duration kMaxAwaitedCongestion = 100ms;
-// Parts of one step, which are routed concurrently. One thread alone is slower than a disk.
-constexpr size_t kMaxPartCount = 4;
+// Parts of one step, which are routed concurrently. One thread alone is slower than a disk. The
+// batches of a part stay below kMaxCompressedBatchBytes.
+constexpr size_t kMaxPartCount = 8;
 constexpr size_t kMaxRoutedRangeCount = 16;
 
 // Removes the entries after the first that is large, changes the map, is a finding or has

@@ -20,6 +20,9 @@ constexpr int kMaxProbeTokenCount = 128;
 // pauses or resumes answers both or neither.
 constexpr Duration kSmallProbeTimeout = 1s;
 constexpr Duration kPaddedProbeTimeout = 3 * kSmallProbeTimeout;
+// One read from a socket can hold hundreds of times its size in pieces. So a channel yields to the
+// other events after decompression has added this much.
+constexpr size_t kMaxExpansionBytes = 128 * kKiB;
 constexpr size_t kMinLargeFrameBytes = kMiB;
 constexpr Duration kMaxReceiveGap =
     1s;  // Within a frame; above TCP's usual retransmission timeout.
@@ -48,8 +51,16 @@ StreamChannels::StreamChannels(Runtime& runtime, RpcEndpoint& endpoint, CloseHan
 }
 
 void StreamChannels::receive_frame(StreamFrame frame, const RpcChannelPtr& channel) {
+  const size_t received_bytes = count_piece_bytes(frame);
   const Status status = decompress_batches(frame);
   if (!status) return reject_malformed_frame(status.error(), *channel);
+  expansion_bytes_ += count_piece_bytes(frame) - received_bytes;
+  if (expansion_bytes_ >= kMaxExpansionBytes) {
+    expansion_bytes_ = 0;
+    // No fence can pause the channel meanwhile, and none has paused it now.
+    channel->set_reading_paused(true);
+    runtime_.post_after_poll([channel] { channel->set_reading_paused(false); });
+  }
   on_frame_(std::move(frame), channel);
 }
 
