@@ -57,13 +57,17 @@ TEST_F(LogDelegationTest, BusyLogHasDelegateUntilItHasBeenIdleForThirtySeconds) 
   }
 }
 
-TEST_F(LogDelegationTest, LimitedLinkCausesCompressionUntilItIsFast) {
+TEST_F(LogDelegationTest, LimitedLinkCausesCompressionUntilItIsFastAndLastingDelegation) {
   limit_links();
   EXPECT_LT(append_for(500ms), 1);
+  const LogDelegation delegation = get_delegation();
+  EXPECT_EQ(std::set({delegation.primary_source, delegation.secondary_source}),
+            std::set<std::string>({"log1", "log2"}));
 
   get_network_faults().host_bytes_per_second = 0;
   append_for(1500ms);
   EXPECT_GT(append_for(100ms), 2);
+  EXPECT_EQ(get_delegation().primary_source, delegation.primary_source);
   log_.restart(1);
   log_.expect_complete_log(1);
 }
@@ -73,6 +77,7 @@ TEST_F(LogDelegationTest, LongRoundTripsAndSlowDisksAreNoLinkLimit) {
   for (LogServer& server : log_.servers) server.node.get_disk().get_faults().max_latency = 20ms;
   log_.appoint(1);  // Its links have not seen the short round trips.
   EXPECT_GT(append_for(1s), 2);
+  EXPECT_EQ(get_delegation().primary_source, "");
 }
 
 TEST_F(LogDelegationTest, FollowerArchivesAndLeaderTakesOverWhenItStalls) {

@@ -73,7 +73,7 @@ struct LogEnvironment {
     return options.peer_timeout + kTimePerByte * static_cast<int64_t>(byte_count);
   }
 
-  // While this holds, the worker's leaders compress entries.
+  // While this holds, the worker's leaders compress entries, and busy ones delegate all streams.
   [[nodiscard]] bool is_link_limited() const { return runtime.get_time() < link_relief_end_time; }
   void mark_link_limited() {
     link_relief_end_time = runtime.get_time() + options.link_limit.relief_duration;

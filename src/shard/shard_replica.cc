@@ -567,7 +567,8 @@ void ShardReplica::apply_frame(const StreamFrame& frame, const StreamFrame::Batc
   }
   spool_frame(frame, batch);
   if (frame.is_live || frame.to != frame.from) stream_failure_ = nullptr;
-  sources_.record_delegate(is_primary_ ? "" : frame.delegation.secondary_source);
+  sources_.record_delegate(is_primary_ ? frame.delegation.primary_source
+                                       : frame.delegation.secondary_source);
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {
     sources_.record_live_stream();
     demand_policy_.record_new_stream();

@@ -22,9 +22,9 @@ class EarlyFrameFaultTest : public SmallClusterFixture, public testing::WithPara
 
   EarlyFrameFaultTest() : SmallClusterFixture(GetParam()) {
     if (is_delegated()) {
-      options.log.delegation = {.min_bytes_per_second = 0, .window_duration = 50ms};
-      options.controller.warm_replica_reads_per_second = 5;
-      options.controller.warm_replica_delay = 500ms;
+      options.log.link_limit = {
+          .window_duration = 5ms, .min_busy_fraction = 0, .min_bytes_per_second = 0};
+      options.log.delegation = {.min_bytes_per_second = 0, .window_duration = 5ms};
     }
     network.get_faults().max_latency = 400us;
     start_cluster();
@@ -32,30 +32,6 @@ class EarlyFrameFaultTest : public SmallClusterFixture, public testing::WithPara
     database = simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
     writer = simulator.run_task(database->open_writer()).value();
     CHECK(simulator.run_task(writer->append(ImportEnd{wal_writer.get_cursor()})));
-    while (is_delegated() && database->get_route().shards.front().replicas.size() < 2) {
-      CHECK(rows.size() < 1000, "the shard has no warm replica");
-      append_rows_slowly(50);
-    }
-  }
-
-  void append_rows_slowly(size_t row_count) {
-    for (size_t count = 0; count < row_count; ++count, simulator.run_for(20ms)) append_rows(1);
-  }
-
-  // The secondaries, whose streams come from the delegate, then answer the reads.
-  void block_primary_if_delegated() {
-    if (!is_delegated()) return;
-    network.partition("client", database->get_route().shards.front().replicas.front().node_name);
-    append_rows_slowly(50);
-  }
-
-  uint64_t count_stream_sends_of_followers() {
-    uint64_t send_count = 0;
-    for (SimulatedServer& server : servers) {
-      if (server.get_name() == database->get_route().log.leader_name) continue;
-      send_count += server.get_node().get_side_counts().send_count;
-    }
-    return send_count;
   }
 
   static bool is_delegated() { return GetParam() % 2 == 1; }
@@ -165,15 +141,15 @@ class EarlyFrameFaultTest : public SmallClusterFixture, public testing::WithPara
 
 TEST_P(EarlyFrameFaultTest, ReadsReturnOnlyCommittedRows) {
   constexpr size_t kRoundCount = 3;
+  const Counter& stream_moves = get_counter("shard_stream_moves_total", "");
   const Counter& early_frames = get_counter("shard_early_frames_total", "");
+  const double initial_move_count = stream_moves.Value();
   const double initial_frame_count = early_frames.Value();
   ShardId shard_id{1};
   for (size_t round = 0; round < kRoundCount; ++round) {
-    block_primary_if_delegated();
-    const uint64_t initial_send_count = count_stream_sends_of_followers();
     append_rows(500);
     if (round == 0) {
-      EXPECT_EQ(count_stream_sends_of_followers() > initial_send_count + 200, is_delegated());
+      EXPECT_EQ(stream_moves.Value() > initial_move_count, is_delegated());
     } else {
       const ShardInfo* child = database->get_route().map.find_left_child(shard_id);
       ASSERT_NE(child, nullptr);
@@ -202,7 +178,6 @@ struct EarlyIngestDefect {
 class EarlyFrameFaultDefectTest : private EarlyIngestDefect, public EarlyFrameFaultTest {};
 
 TEST_P(EarlyFrameFaultDefectTest, ReadReturnsReplacedRow) {
-  block_primary_if_delegated();
   append_rows(500);
   replace_leader(is_delegated() ? Fault::kLogPowerLoss : Fault::kPartition);
   EXPECT_GT(count_wrong_pages(), 0);

@@ -212,8 +212,7 @@ TEST_F(FailoverTest, SubscriberLeavesStalledFollower) {
 class DelegationTest : public FailoverTest {
  protected:
   DelegationTest() {
-    options.log.delegation.min_bytes_per_second = options.log.link_limit.min_bytes_per_second =
-        100e3;
+    options.log.delegation.min_bytes_per_second = 100e3;
     options.controller.warm_replica_reads_per_second = 1;
     reads_per_append = 1;  // The pages must not fill a shard server's link.
     start_load();
@@ -255,8 +254,7 @@ class DelegationTest : public FailoverTest {
 
 TEST_F(DelegationTest, SecondariesStreamFromFollowerAndLeaveItWhenItIsCutOff) {
   const auto [leader_bytes, follower_bytes] = measure_streams();
-  fmt::print("leader_bytes={} follower_bytes={}\n", leader_bytes, follower_bytes);
-  EXPECT_LT(leader_bytes, 1.2);
+  EXPECT_LT(leader_bytes, 0.7);
   EXPECT_GT(follower_bytes, leader_bytes * 0.8);
   const CounterIncrease moves("shard_stream_moves_total");
   partition_followers_in_turn();
@@ -265,24 +263,52 @@ TEST_F(DelegationTest, SecondariesStreamFromFollowerAndLeaveItWhenItIsCutOff) {
   EXPECT_LT(max_read_duration, 600ms);
 }
 
-TEST_F(DelegationTest, LimitedLinkMovesNoStreamAndCausesNoElection) {
-  SimulatedNode& leader = get_server(log.leader_name).get_node();
-  const auto count_sent_bytes = [&] {
-    return leader.get_counts().sent_bytes + leader.get_side_counts().sent_bytes;
-  };
-  const uint64_t initial_bytes = count_sent_bytes();
+TEST_F(FailoverTest, LimitedLinkMovesStreamsToFollowerAndBackWhenThatIsCutOff) {
+  options.log.link_limit.min_bytes_per_second = 100e3;
+  options.log.delegation.min_bytes_per_second = 100e3;
+  reads_per_append = 1;  // The pages must not fill a shard server's link.
+  start_load();
+  const CounterIncrease replicated_bytes("log_replicated_bytes_total");
+  const CounterIncrease streamed_bytes("stream_sent_bytes_total");
   simulator.run_for(1s);
-  const CounterIncrease moves("shard_stream_moves_total");
-  // That is less than the leader would need for the secondaries too.
   network.get_faults().host_bytes_per_second =
-      1.1 * static_cast<double>(count_sent_bytes() - initial_bytes);
+      1.2 * (replicated_bytes.get_value() + streamed_bytes.get_value());
   network.get_faults().socket_buffer_bytes = 16 * kKiB;  // In proportion to that rate.
-  simulator.run_for(10s);
-  EXPECT_EQ(moves.get_value(), 0);
-  EXPECT_LT(max_read_duration, 100ms);
-  // The catch-ups of the followers fill the link, which must cause no election.
-  partition_followers_in_turn();
-  EXPECT_EQ(fetch_route().log.epoch, log.epoch);
+  simulator.run_for(3s);
+  const LogPlacement log = fetch_route().log;
+  max_read_duration = {};
+  network.partition(get_primary_name(), log.leader_name);
+  simulator.run_for(1s);
+  EXPECT_LT(max_read_duration, 100ms);  // A stream at the leader would need 200 ms to leave it.
+  network.heal();
+  for (const LogMember& member : log.members) {
+    if (log.is_leader(member.location)) continue;
+    network.partition(member.location.node_name, log.leader_name);
+    simulator.run_for(1s);
+    network.heal();
+    simulator.run_for(3s);
+  }
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, 600ms);
+}
+
+TEST_F(FailoverTest, FullLinksMoveEveryStreamToFollowerAndBack) {
+  options.log.link_limit.min_bytes_per_second = 100e3;
+  options.log.delegation.min_bytes_per_second = 100e3;
+  start_load();
+  const CounterIncrease moves("shard_stream_moves_total");
+  network.get_faults().host_bytes_per_second = 1.6e6;
+  simulator.run_for(3s);
+  EXPECT_EQ(moves.get_value(), kShardCount);
+  const LogPlacement log = fetch_route().log;
+  for (const LogMember& member : log.members) {
+    if (log.is_leader(member.location)) continue;
+    network.partition(member.location.node_name, log.leader_name);
+    simulator.run_for(1s);
+    network.heal();
+    simulator.run_for(3s);
+  }
+  EXPECT_GE(moves.get_value(), 2 * kShardCount);
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, 600ms);
 }

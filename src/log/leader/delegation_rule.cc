@@ -1,16 +1,17 @@
 #include "log/leader/delegation_rule.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace pagestore {
 
-DelegationRule::DelegationRule(const DelegationOptions& options, std::string delegate,
+DelegationRule::DelegationRule(const DelegationOptions& options, const LogDelegation& delegation,
                                TimePoint now)
     : options_(options),
-      delegate_(std::move(delegate)),
+      primary_role_{delegation.primary_source, now},
+      secondary_role_{delegation.secondary_source, now},
       window_start_time_(now),
-      busy_end_time_(delegate_.empty() ? now : now + options.min_duration),
-      next_appointment_time_(now) {}
+      busy_end_time_(delegation.has_delegate() ? now + options.min_duration : now) {}
 
 void DelegationRule::record_append(size_t byte_count, TimePoint now) {
   // A window that ends long after its duration has had a pause, and so no sustained rate.
@@ -26,24 +27,43 @@ void DelegationRule::record_append(size_t byte_count, TimePoint now) {
   window_bytes_ += byte_count;
 }
 
-const std::string& DelegationRule::choose_delegate(
-    std::span<const std::string_view> caught_up_followers, TimePoint now) {
-  if (delegate_.empty() || std::ranges::count(caught_up_followers, delegate_) != 0) {
-    lag_start_time_.reset();
-  } else if (!lag_start_time_) {
-    lag_start_time_ = now;
-  }
-  const bool needs_delegate =
-      delegate_.empty() || (lag_start_time_ && now >= *lag_start_time_ + options_.window_duration);
-  // Until a delegate is replaced, shards avoid it and the leader takes over a stalled archive.
+void DelegationRule::choose_delegates(std::span<const std::string_view> caught_up_followers,
+                                      bool is_link_limited, TimePoint now,
+                                      LogDelegation& delegation) {
   if (now >= busy_end_time_) {
-    delegate_.clear();
-  } else if (needs_delegate && now >= next_appointment_time_ && !caught_up_followers.empty()) {
-    delegate_ = caught_up_followers.back();
-    next_appointment_time_ = now + options_.min_duration;
-    lag_start_time_.reset();
+    primary_role_.delegate.clear();
+    secondary_role_.delegate.clear();
+  } else {
+    update_role(secondary_role_, primary_role_, caught_up_followers, now);
+    if (is_link_limited || !primary_role_.delegate.empty()) {
+      update_role(primary_role_, secondary_role_, caught_up_followers, now);
+    }
   }
-  return delegate_;
+  delegation.primary_source = primary_role_.delegate;
+  delegation.secondary_source = secondary_role_.delegate;
+}
+
+// Until a delegate is replaced, shards avoid it and the leader takes over a stalled archive.
+void DelegationRule::update_role(Role& role, const Role& other_role,
+                                 std::span<const std::string_view> caught_up_followers,
+                                 TimePoint now) const {
+  if (role.delegate.empty() || std::ranges::count(caught_up_followers, role.delegate) != 0) {
+    role.lag_start_time.reset();
+  } else if (!role.lag_start_time) {
+    role.lag_start_time = now;
+  }
+  if (now < role.next_appointment_time || caught_up_followers.empty()) return;
+  const auto candidates = std::views::reverse(caught_up_followers);
+  const auto free_follower = std::ranges::find_if(
+      candidates, [&](std::string_view name) { return name != other_role.delegate; });
+  const bool has_free_follower = free_follower != candidates.end();
+  const bool is_lagging =
+      role.lag_start_time && now >= *role.lag_start_time + options_.window_duration;
+  if (role.delegate.empty() || is_lagging ||
+      (role.delegate == other_role.delegate && has_free_follower)) {
+    role = {std::string(has_free_follower ? *free_follower : candidates.front()),
+            now + options_.min_duration};
+  }
 }
 
 }  // namespace pagestore

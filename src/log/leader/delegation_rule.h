@@ -5,33 +5,42 @@
 #include <string>
 
 #include "log/log_options.h"
+#include "protocol/log_delegation.h"
 
 namespace pagestore {
 
-// Decides which follower of a busy log streams to the secondaries of its shards and uploads its
-// archive. It looks only at the rate of the log and at which followers keep up, and so behaves
-// alike on every network. Performs no I/O. See journal/fixed-delegation.md.
+// Decides which followers relieve the leader of a busy log. One streams to the secondaries and
+// uploads the archive. Once the leader's link has been the limit, the other streams to the
+// primaries, for as long as the log stays busy. So no decision is undone by its own effect.
+// Performs no I/O. See journal/fixed-delegation.md.
 class DelegationRule {
  public:
-  // delegate is that of the previous leader, or empty.
-  DelegationRule(const DelegationOptions& options, std::string delegate, TimePoint now);
+  // delegation is that of the previous leader.
+  DelegationRule(const DelegationOptions& options, const LogDelegation& delegation, TimePoint now);
 
   void record_append(size_t byte_count, TimePoint now);
-  // Returns the node name of the delegate, or an empty one for the leader. caught_up_followers has
-  // the best candidate last.
-  const std::string& choose_delegate(std::span<const std::string_view> caught_up_followers,
-                                     TimePoint now);
+  // Sets both sources of delegation. caught_up_followers has the best candidate last.
+  void choose_delegates(std::span<const std::string_view> caught_up_followers, bool is_link_limited,
+                        TimePoint now, LogDelegation& delegation);
   // Returns when the log ceases to be busy, unless its rate is high again before.
   [[nodiscard]] TimePoint get_busy_end_time() const { return busy_end_time_; }
 
  private:
+  struct Role {
+    std::string delegate;  // Empty for the leader.
+    TimePoint next_appointment_time;
+    std::optional<TimePoint> lag_start_time;  // Of the delegate.
+  };
+
+  void update_role(Role& role, const Role& other_role,
+                   std::span<const std::string_view> caught_up_followers, TimePoint now) const;
+
   const DelegationOptions& options_;
-  std::string delegate_;
+  Role primary_role_;
+  Role secondary_role_;
   TimePoint window_start_time_;
   uint64_t window_bytes_ = 0;
   TimePoint busy_end_time_;
-  TimePoint next_appointment_time_;
-  std::optional<TimePoint> lag_start_time_;  // Of the delegate.
 };
 
 }  // namespace pagestore

@@ -9,21 +9,23 @@ using Names = std::vector<std::string_view>;
 
 class DelegationRuleTest : public testing::Test {
  protected:
-  // Appends every 10 ms, and returns the last delegate.
+  // Appends every 10 ms, and returns the last source of the secondaries.
   std::string run_for(Duration duration, size_t bytes_per_second,
                       const Names& caught_up_followers) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
       rule_->record_append(bytes_per_second / 100, now_);
-      const std::string& delegate = rule_->choose_delegate(caught_up_followers, now_);
-      change_count_ += std::exchange(delegate_, delegate) != delegate;
+      const LogDelegation previous = delegation_;
+      rule_->choose_delegates(caught_up_followers, is_link_limited_, now_, delegation_);
+      change_count_ += delegation_ != previous;
     }
-    return delegate_;
+    return delegation_.secondary_source;
   }
 
   const DelegationOptions options_;
   TimePoint now_;
-  std::optional<DelegationRule> rule_{std::in_place, options_, "", now_};
-  std::string delegate_;
+  std::optional<DelegationRule> rule_{std::in_place, options_, LogDelegation{}, now_};
+  LogDelegation delegation_;
+  bool is_link_limited_ = false;
   size_t change_count_ = 0;
 };
 
@@ -58,8 +60,29 @@ TEST_F(DelegationRuleTest, FollowersThatLagInTurnCauseAtMostOneChangeInThirtySec
   EXPECT_LE(change_count_, 10);
 }
 
+TEST_F(DelegationRuleTest, LimitedLinkMovesPrimariesToOtherFollowerUntilLogIsIdle) {
+  EXPECT_EQ(run_for(5s, 50'000'000, {"a", "b"}), "b");
+  EXPECT_EQ(delegation_.primary_source, "");
+  for (int round = 0; round < 100; ++round) {
+    is_link_limited_ = round % 2 == 0;
+    EXPECT_EQ(run_for(3s, 50'000'000, {"a", "b"}), "b");
+    EXPECT_EQ(delegation_.primary_source, "a");
+  }
+  run_for(32s, 1000, {"a", "b"});
+  EXPECT_FALSE(delegation_.has_delegate());
+  EXPECT_EQ(change_count_, 3);
+}
+
+TEST_F(DelegationRuleTest, OnlyFollowerHasBothRolesUntilOtherOneReturns) {
+  is_link_limited_ = true;
+  EXPECT_EQ(run_for(5s, 50'000'000, {"a"}), "a");
+  EXPECT_EQ(delegation_.primary_source, "a");
+  EXPECT_EQ(run_for(30s, 50'000'000, {"a", "b"}), "b");
+  EXPECT_EQ(delegation_.primary_source, "a");
+}
+
 TEST_F(DelegationRuleTest, NewLeaderKeepsDelegateOfPreviousOne) {
-  rule_.emplace(options_, "a", now_);
+  rule_.emplace(options_, LogDelegation{.secondary_source = "a"}, now_);
   EXPECT_EQ(run_for(500ms, 0, {}), "a");
   EXPECT_EQ(run_for(60s, 50'000'000, {"a", "b"}), "a");
 }

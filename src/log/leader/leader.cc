@@ -47,9 +47,11 @@ void Leader::start() {
                                  admission_.grant_credits();
                                },
                            .on_step_down = [this] { stop(); }});
-  const std::string& delegate = replica_->get_delegation().secondary_source;
-  replica_->set_delegation(
-      {.secondary_source = delegate, .proof_key = environment_.runtime.get_random()});
+  LogDelegation delegation = replica_->get_delegation();
+  // The previous leader's link was the limit, so this one's probably is.
+  if (!delegation.primary_source.empty()) environment_.mark_link_limited();
+  delegation.proof_key = environment_.runtime.get_random();
+  replica_->set_delegation(std::move(delegation));
   election_ = std::make_unique<Election>(replica_, links_, epoch_);
   environment_.tasks.spawn(become_leader(shared_from_this()));
 }
@@ -327,6 +329,7 @@ void Leader::advance_commit_index() {
     update_delegation();
     replica_->advance_commit_index(index);
     schedule_streams();
+    send_commit_index_to_primary_source();
     mark_active();
     start_archiving_backlog(replica_);
     admission_.grant_credits();

@@ -145,6 +145,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // leader_delegation.cc
   [[nodiscard]] std::vector<std::string_view> list_caught_up_followers() const;
   void update_delegation();
+  void send_commit_index_to_primary_source();
   void start_delegation_timer();
   [[nodiscard]] bool should_take_over_archive(TimePoint now);
 
@@ -231,8 +232,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Timer expiry_timer_;
   bool is_expiry_timer_running_ = false;
   TimePoint archive_takeover_end_time_;
-  DelegationRule delegation_rule_{environment_.options.delegation,
-                                  replica_->get_delegation().secondary_source,
+  DelegationRule delegation_rule_{environment_.options.delegation, replica_->get_delegation(),
                                   environment_.runtime.get_time()};
   Timer delegation_timer_{environment_.runtime};
   // Archive objects below this index have been removed by this leader; 0 before the first release.

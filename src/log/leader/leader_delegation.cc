@@ -1,4 +1,4 @@
-// A follower of a busy log streams to secondaries and uploads the archive.
+// The followers of a busy log stream to shards and upload the archive.
 #include "base/log.h"
 #include "log/archive/backlog_archiver.h"
 #include "log/leader/leader.h"
@@ -32,7 +32,8 @@ void Leader::update_delegation() {
   const TimePoint now = environment_.runtime.get_time();
   LogDelegation delegation = replica_->get_delegation();
   if (!delegation.has_delegate() && now >= delegation_rule_.get_busy_end_time()) return;
-  delegation.secondary_source = delegation_rule_.choose_delegate(list_caught_up_followers(), now);
+  delegation_rule_.choose_delegates(list_caught_up_followers(), environment_.is_link_limited(), now,
+                                    delegation);
   // An archive on the journal's disk takes nothing from a link, and its uploads grant credits. The
   // leader's first backlog shows whether it is one.
   delegation.leader_archives =
@@ -40,10 +41,20 @@ void Leader::update_delegation() {
       (should_take_over_archive(now) || environment_.shares_disk_with_archive.value_or(true));
   if (delegation == replica_->get_delegation()) return;
   log_info("log_delegation_changed", {{"database_id", replica_->get_database_id()},
-                                      {"delegate", delegation.secondary_source},
+                                      {"primary_source", delegation.primary_source},
+                                      {"secondary_source", delegation.secondary_source},
                                       {"leader_archives", delegation.leader_archives}});
   replica_->set_delegation(std::move(delegation));
   start_delegation_timer();
+}
+
+// Reads at the acknowledged LSN wait for this message, so it does not wait for the next entry.
+void Leader::send_commit_index_to_primary_source() {
+  for (const auto& stream : streams_) {
+    if (stream->get_member().location.node_name == replica_->get_delegation().primary_source) {
+      return stream->get_link().send_now();
+    }
+  }
 }
 
 // Without commits, nothing else would end the delegation, or notice that the delegate has stopped.

@@ -46,8 +46,11 @@ void apply_leader_state(const ReplicaPtr& replica, const ReplicateRequest::Item&
   replica->set_delegation(item.delegation);
   replica->advance_commit_index(std::min(item.commit_index, last_index));
   replica->advance_archived_index(item.archived_index);
-  if (item.delegation.secondary_source != node_name) return;
-  start_archiving_backlog(replica);
+  if (item.delegation.secondary_source == node_name) {
+    start_archiving_backlog(replica);
+  } else if (item.delegation.primary_source != node_name) {
+    return;
+  }
   for (const StoredEntry& entry : item.entries) {
     if (entry.summary.get_position().index > replica->get_commit_index()) {
       replica->announce_entry(entry.payload);

@@ -6,7 +6,8 @@
 namespace pagestore {
 namespace {
 
-// A leader that does not compress sends up to twice as much; the rest is hysteresis.
+// A leader that neither compresses nor delegates sends up to 3 times as much; the rest is
+// hysteresis.
 constexpr double kReliefFactor = 5;
 // LZ4 on one core would not keep up with a faster link.
 constexpr double kMaxLimitedBytesPerSecond = 400e6;

@@ -10,8 +10,8 @@ namespace pagestore {
 // replica sends only committed entries, so a wrong choice costs only time.
 //
 // The leader is preferred, because it learns of commits first. A follower serves a long catch-up,
-// and replaces a leader that is unreachable or behind. The leader of a busy log names a follower
-// that secondaries prefer instead.
+// and replaces a leader that is unreachable or behind. The leader of a busy log names the
+// followers to prefer instead.
 class SourceSelector {
  public:
   struct StreamState {
