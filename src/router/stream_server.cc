@@ -217,7 +217,7 @@ void StreamServer::on_unretained_append(DatabaseId database_id, const LogEntry& 
 }
 
 void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) {
-  watches_.on_commit(database_id);
+  watches_.check_tails(database_id);
   if (accept_event(database_id)) post_commit(database_id, entries);
 }
 
