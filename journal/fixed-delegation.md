@@ -1,8 +1,5 @@
 # A follower relieves a busy log by a fixed rule
 
-**Built and not adopted.** It was written and timed only on top of the [stream loop](stream-loop.md), whose entry has the figures, and its code and tests are in the same commits.
-There it gained nothing on one machine, and the log servers took 6.1 cores instead of 5.1. The product still delegates by the link meter.
-
 ## Problem
 
 [log-delegation.md](log-delegation.md) let a leader hand all streams and the archive to its followers while a meter found its link to be the limit. On separate machines that oscillated, because delegation removes
@@ -16,7 +13,7 @@ delegated every log of its worker, and a new leader passed the state on to its o
 | More hysteresis in the meter | Not built. It would still behave differently on loopback, and still depend on its own effect |
 | Followers always stream to all replicas | Measured earlier on one machine: the commit p50 fell from 2.85 to 2.21 ms, and the read p99 rose from 1.0 to 1.7 ms. [stream-loop.md](stream-loop.md) unloads the commit loop without that hop |
 | Delegate every log | Not built. The secondaries of idle logs would probe their source every 2 s, which a stream at the leader never does |
-| **From 4 MB/s, one follower feeds the secondaries and the archive** | Built. The rate of a log does not depend on the decision. Primaries, whose reads wait for the stream, stay at the leader |
+| **From 4 MB/s, one follower feeds the secondaries and the archive** | Built. The rate of a log does not depend on the decision. Primaries, whose reads wait for the stream, stay at the leader unless its link is the limit |
 
 The delegate routes entries before their commit, as the leader does, so a secondary that answers reads gets early frames.
 A working delegate is never replaced. Followers that lag in turn every 2 s cause at most one change in 30 s (`delegation_rule_test.cc`).
@@ -27,14 +24,20 @@ A delegation used to end only at a commit. That was harmless while it was rare. 
 The tests of a shared disk found a stall. The leader learns of the delegate's uploads only from the replies to its entries, so a writer that waited for the archive's credit was never woken, and lost 1 s each time.
 That credit exists only for an archive on the journal's disk, where delegation relieves no link, so the leader keeps such an archive.
 
+## The primaries have to leave a limited link
+
+The first version kept the primaries at the leader on every link. Its leader sent 2.25 bytes for each byte of log, and 2.0 with [compressed streams](one-stream-per-server.md), where the link meter's delegation had reached 1.44.
+I had accepted that, and replaced a simulator test whose link of 1.6 MB/s no longer sufficed. Then a run on separate machines measured links of 175 to 280 MB/s, and 120 MB/s of log would have needed 245.
+
+| Option | Result |
+|---|---|
+| A follower streams to the primaries of every busy log | Not built. On a fast link it adds a hop to the reads, and makes them wait for one particular follower although a commit needs only the faster one |
+| The same where a round trip takes over 0.5 ms | Not built. It has that cost between any two zones, and misses a slow link within one |
+| **Once the meter has found the link to be the limit, and for as long as the log stays busy** | Built. The oscillation came from *ending* the delegation by the meter, whose evidence the delegation removes |
+
+The leader then sends 1.44, one follower 0.65 and the other 1.2 (calculated from the measured parts). Both tests of limited links pass again with their former links and limits.
+With a meter that changes its verdict every 3 s for five minutes, the delegation changes three times: start, primaries, end (`delegation_rule_test.cc`).
+
 ## What it costs
 
-By the earlier counts of its traffic, the leader of a log with warm replicas sends 3.1 bytes for each byte of log instead of 4.5. On a limited link it sends about 2.2, where it sent 1.4 when it also delegated the primaries.
-These figures are calculated. The rule has not run on separate machines.
-So a leader whose link carries between 1.4 and 2.2 times its log kept up before, and is now the limit. The simulator shows it: a test in which only the delegation of primaries made the log fit
-a link of 1.6 MB/s now had reads of 3 s instead of under 0.6, and was replaced. Compressed streams would bring the 2.2 down to about 1.9.
-The entries of a busy log with secondaries are routed twice, at the leader and at the delegate.
-
-## What is left
-
-The link meter still decides on compression, and still exempts loopback. Streams are not compressed, and each worker of a shard server has its own.
+The entries of a busy log with secondaries are routed twice. A follower that lacks CPU for 0.3 s looks like a limited link, and then the primaries stay at a follower until the log has been quiet for 30 s.

@@ -1,5 +1,7 @@
 # Only a channel with waiting reads gets each frame at once
 
+[one-stream-per-server.md](one-stream-per-server.md) has since changed the delays, and built the second option.
+
 ## Problem
 
 Partitions raised the default of a local cluster from 2 to 8 workers for each shard server. The main job then became four times slower at the median: reads 1.0 ms and commits 5.4 ms, against 0.19 and 1.4.

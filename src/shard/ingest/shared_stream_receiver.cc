@@ -67,9 +67,8 @@ void SharedStreamReceiver::forward_frame(SharedStreamFrame shared,
   }
   frame_counter.Increment();
   const std::shared_ptr<Sink>& sink = entry->second.sink;
-  if ((sink->backlog_bytes += count_backlog_bytes(shared.frame)) > kMaxBacklogBytes) {
-    set_enabled(shared.token, entry->second, false);
-  }
+  sink->backlog_bytes += count_backlog_bytes(shared.frame);
+  if (sink->backlog_bytes > kMaxBacklogBytes) set_enabled(shared.token, entry->second, false);
   sink->post_to_worker(
       [sink, shared = std::move(shared)]() mutable { sink->on_frame(std::move(shared)); });
 }
