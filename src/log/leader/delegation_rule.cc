@@ -52,15 +52,16 @@ void DelegationRule::update_role(Role& role, const Role& other_role,
   } else if (!role.lag_start_time) {
     role.lag_start_time = now;
   }
-  if (now < role.next_appointment_time || caught_up_followers.empty()) return;
+  if (caught_up_followers.empty()) return;
   const auto candidates = std::views::reverse(caught_up_followers);
   const auto free_follower = std::ranges::find_if(
       candidates, [&](std::string_view name) { return name != other_role.delegate; });
   const bool has_free_follower = free_follower != candidates.end();
   const bool is_lagging =
       role.lag_start_time && now >= *role.lag_start_time + options_.window_duration;
-  if (role.delegate.empty() || is_lagging ||
-      (role.delegate == other_role.delegate && has_free_follower)) {
+  const bool has_both_roles = !role.delegate.empty() && role.delegate == other_role.delegate;
+  if (((role.delegate.empty() || is_lagging) && now >= role.next_appointment_time) ||
+      (has_both_roles && has_free_follower)) {
     role = {std::string(has_free_follower ? *free_follower : candidates.front()),
             now + options_.min_duration};
   }

@@ -77,8 +77,17 @@ TEST_F(DelegationRuleTest, OnlyFollowerHasBothRolesUntilOtherOneReturns) {
   is_link_limited_ = true;
   EXPECT_EQ(run_for(5s, 50'000'000, {"a"}), "a");
   EXPECT_EQ(delegation_.primary_source, "a");
-  EXPECT_EQ(run_for(30s, 50'000'000, {"a", "b"}), "b");
+  EXPECT_EQ(run_for(100ms, 50'000'000, {"a", "b"}), "b");
   EXPECT_EQ(delegation_.primary_source, "a");
+}
+
+TEST_F(DelegationRuleTest, FollowersThatLagInTurnCauseFewChangesOnLimitedLink) {
+  is_link_limited_ = true;
+  for (int round = 0; round < 75; ++round) {
+    run_for(2s, 50'000'000, {"a"});
+    run_for(2s, 50'000'000, {"b"});
+  }
+  EXPECT_LE(change_count_, 30);
 }
 
 TEST_F(DelegationRuleTest, NewLeaderKeepsDelegateOfPreviousOne) {
