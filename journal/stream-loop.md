@@ -31,7 +31,7 @@ The events of one callback are posted together. So a subscription's response alw
 Two things had relied on the single loop:
 
 - **A catch-up went live because no commit could come between its last read and its end.** A read now takes a round trip to the commit loop, which a busy log's commits overtake. So the stream loop keeps the last
-  MiB of committed entries while a log has a catch-up.
+  2 MiB of committed entries while a log has a catch-up.
 - **The commit loop blocked when routing fell behind,** which bounded the memory. It now omits events beyond 64 MiB of backlog, and the subscribers catch up.
 
 `LaggingSubscribersShareOnePass` found a third: subscriptions of one packet can reach the stream loop in separate batches, and the first cursor then read two entries before it saw those behind it. It now looks again before its read.

@@ -218,11 +218,13 @@ void CatchUpCursors::make_exclusive(Cursor& cursor, uint64_t end_index) {
   }
 }
 
-// Large steps amortize the hand-offs between threads; small ones keep frames short near the end.
+// A step has a fixed cost in hand-offs between threads. With a fraction of the lag in each, a
+// cursor would settle at the lag whose step takes as long as the log needs to grow by it. The
+// factor leaves room for the commits during the read.
 size_t CatchUpCursors::choose_step_bytes(const LogPosition& from) const {
   const uint64_t lag_bytes = context_.log.get_commit_position().lsn - from.lsn;
   const size_t min_bytes = context_.options.catch_up_step_bytes;
-  return std::clamp(lag_bytes / 16, min_bytes, 16 * min_bytes);
+  return std::clamp(2 * lag_bytes, min_bytes, 16 * min_bytes);
 }
 
 Task<LogReadEstimate> CatchUpCursors::estimate_step(const LogPosition& from) {
@@ -280,7 +282,7 @@ Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
   // one.
   std::optional<LogReadEstimate> next_estimate;
   if (const LogPosition end = context_.log.get_commit_position();
-      to != end && (to.lsn == Lsn{} || end.lsn - to.lsn > context_.options.catch_up_step_bytes)) {
+      to != end && (to.lsn == Lsn{} || end.lsn - to.lsn > context_.options.get_retained_bytes())) {
     next_estimate = co_await estimate_step(to);
   }
   if (last_entry_bytes > LiveCursor::kMaxEntryBytes) make_exclusive(cursor, to.index);
@@ -293,9 +295,15 @@ Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
   cursor.remove_ended_subscribers();
   if (cursor.subscribers.empty()) co_return {};
 
-  // The last step runs on the event loop, so that no commit can come between it and going live.
-  const bool is_last_step =
-      to == context_.log.get_commit_position() && last_entry_bytes <= LiveCursor::kMaxEntryBytes;
+  // The last step runs on the event loop, so that no commit can come between it and going live. A
+  // long one does so only if commits have already overtaken such a step on the thread pool.
+  const bool reaches_end = to == context_.log.get_commit_position();
+  const bool is_short = entries.size() == 1 ||
+                        context_.log.is_retained(cursor.position.index + 1) ||
+                        to.lsn - cursor.position.lsn <= context_.options.catch_up_step_bytes;
+  const bool is_last_step = reaches_end && (is_short || cursor.has_reached_end) &&
+                            last_entry_bytes <= LiveCursor::kMaxEntryBytes;
+  cursor.has_reached_end = reaches_end;
   if (next_estimate) {
     const auto [read_class, byte_count] = *next_estimate;
     // The cursor keeps this permit while it waits for a congested channel.

@@ -86,6 +86,7 @@ class CatchUpCursors {
     // Below this index the cursor has one subscriber, because an entry is too large for several.
     uint64_t exclusive_end_index = 0;
     bool is_routing = false;
+    bool has_reached_end = false;  // Its last step ended at the commit position of that time.
     std::optional<TimePoint> congestion_time;  // Since when it waits for its only channel.
     std::shared_ptr<Router> router;
     std::vector<HashRange> router_ranges;

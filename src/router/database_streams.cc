@@ -219,7 +219,7 @@ void DatabaseStreams::prepare_uncommitted_entries() {
 void DatabaseStreams::on_commit(LogHead head, const std::vector<LogEntryPtr>& entries) {
   context_.log.set_head(std::move(head));
   context_.log.retain_entries(
-      entries, catch_up_cursors_.is_empty() ? 0 : 2 * context_.options.catch_up_step_bytes);
+      entries, catch_up_cursors_.is_empty() ? 0 : context_.options.get_retained_bytes());
   has_recent_commit_ = true;
   if (entries.empty()) {
     uncommitted_entries_.clear();

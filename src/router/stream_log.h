@@ -29,14 +29,13 @@ class StreamLog {
   // reads do not suspend, so a catch-up reaches the head although commits overtake each read from
   // the commit loop.
   void retain_entries(const std::vector<LogEntryPtr>& entries, size_t max_bytes);
+  [[nodiscard]] bool is_retained(uint64_t index) const;
 
   // As in LogSource, up to the commit position of the head.
   Task<LogReadEstimate> estimate_read(uint64_t first_index, size_t max_bytes);
   Task<Result<std::vector<LogEntryPtr>>> read_entries(uint64_t first_index, size_t max_bytes);
 
  private:
-  [[nodiscard]] bool is_retained(uint64_t index) const;
-
   SideLoop& loop_;
   LogSource& source_;
   const DatabaseId database_id_;

@@ -21,6 +21,9 @@ struct StreamOptions {
   // journal/stream-loop.md.
   size_t min_parallel_entry_bytes = 512 * kKiB;
   TailLimits tail_limits;
+
+  // Of the last committed entries, which the stream loop keeps while their log has a catch-up.
+  [[nodiscard]] size_t get_retained_bytes() const { return 4 * catch_up_step_bytes; }
 };
 
 }  // namespace pagestore

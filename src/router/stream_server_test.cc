@@ -34,11 +34,16 @@ class MemoryLog : public LogSource {
 
   Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId /*database_id*/,
                                                       uint64_t first_index,
-                                                      size_t /*max_bytes*/) override {
+                                                      size_t max_bytes) override {
     ++read_count;
-    const auto suffix = std::span(entries).subspan(first_index - 1);
-    const auto result = suffix.first(std::min(suffix.size(), max_read_entry_count));
-    co_return std::vector(result.begin(), result.end());
+    std::vector<LogEntryPtr> result;
+    size_t byte_count = 0;
+    for (const LogEntryPtr& entry : std::span(entries).subspan(first_index - 1)) {
+      if (result.size() == max_read_entry_count || (delay_read && byte_count >= max_bytes)) break;
+      byte_count += count_entry_bytes(*result.emplace_back(entry));
+    }
+    if (delay_read) co_await delay_read();
+    co_return result;
   }
 
   void apply_progress(uint64_t /*channel_id*/, const StreamProgress& report) override {
@@ -69,6 +74,7 @@ class MemoryLog : public LogSource {
   uint64_t journal_bytes = 0;
   size_t max_read_entry_count = 1;
   size_t read_count = 0;
+  std::function<Task<>()> delay_read;  // With it, a read also stops at max_bytes.
   uint64_t trimmed_index = 0;
 };
 
@@ -537,6 +543,19 @@ TEST_F(StreamServerTest, CatchUpEndsAlthoughCommitsOvertakeEachReadFromCommitLoo
   commit_wal(500, 2us);
   EXPECT_EQ(log.read_count, read_count);
   expect_stream(1, 0, 3520);
+}
+
+// The log grows by about two of the smallest steps during each read.
+TEST_F(StreamServerTest, CatchUpEndsAlthoughSmallStepsAreSlowerThanLog) {
+  log.max_read_entry_count = SIZE_MAX;
+  log.delay_read = [this] { return sleep_for(log_runtime, 5ms); };
+  commit_wal(500);
+  std::ignore = subscribe(1, 0);
+  commit_wal(1000, 500us);
+  const size_t read_count = log.read_count;
+  commit_wal(100, 500us);
+  EXPECT_EQ(log.read_count, read_count);
+  expect_stream(1, 0, 1600);
 }
 
 TEST_F(StreamServerTest, SubscriptionThatCrossesRemovalOfUnusedStreamsStaysLive) {
