@@ -21,24 +21,27 @@ The log worker offers the connection only when a log has two workers at one serv
 | For the bytes | Result |
 |---|---|
 | One compressed block for each server | Not built. It would need a block for each path and each delay, whereas a batch is compressed once, where it is routed |
-| Compress only while the link meter finds a limit | Not built. A follower has no such measurement, and it sees only the leader's link |
-| **LZ4 for each batch, unless the stream loop has a backlog** | Built. LZ4 is 21% of the stream loop's time, so without the exception the peak rate of one log would fall by as much |
+| LZ4 for each batch, and shared connections, on every link (f5172fc9) | On one machine the read p99 rose from 4 to 7 ms to 8 to 10, and the p50 from 0.3 to 0.4 ([stream-loop.md](stream-loop.md)). The two were not timed apart |
+| **Both only for a log with [delegates](fixed-delegation.md)** | Chosen. That is the log whose link has been the limit, and every replica knows it. A limited link of a *shard* server alone is not detected |
 
 ## Counts
 
-Sends and bytes of the stream loop for each append of 90 KB, in the simulator (`append_cost_test.cc`): eight shards on two servers, with reads at each acknowledged LSN.
+Sends and bytes of the stream loop of f5172fc9 for each append of 90 KB, in the simulator (`append_cost_test.cc`): eight shards on two servers, with reads at each acknowledged LSN.
 
 | | Sends | Bytes for each byte of log |
 |---|---|---|
 | Before | 8.0 | 0.99 |
 | Compression and the shared connection | 2.02 | 0.67 |
 
+When a follower streams, its replies to the shards' probes add 0.4 to 0.5 sends for each append, and the leader sends 1.34 bytes for each byte of log.
 Compression alone gives the bytes, and the shared connection alone the sends. The bytes of real processes, in one run each of `main.toml` at `--scale 0.08` with four servers of four workers, including catch-ups:
 
 | Size of an append | Leader to primaries | All streams |
 |---|---|---|
 | 90 KB, as in the main job | 0.92 to 0.65 | 1.52 to 1.13 |
 | 7 KB | 1.02 to 0.87 | 1.82 to 1.50 |
+
+On separate machines the streams of `main.toml` fell from 1.81 to 1.33 bytes for each byte of log, in one run each.
 
 A frame that no read needs used to go out at once after a pause of 12 ms, which at the fleet's 40 frames a second for each channel was nearly always. It now waits up to 40 ms for the channel's next frame, of any log.
 With an append every 45 ms, 20 appends cost 21 sends instead of 40, and the frames of ten idle shards of ten logs cost one instead of ten (`stream_server_test.cc`).
@@ -48,7 +51,7 @@ The price is one round trip for the first read at a new LSN after a second witho
 
 - **Compression defeated the bounds that count bytes on the wire.** `StepBudgetTest.CatchUpOfShard` found a step of 4.8 MB: a shard decompressed and checksummed a whole catch-up frame. Worse, one read from a socket can hold hundreds
   of times its size. A catch-up's step now has eight parts instead of four, only batches up to 1.5 MiB are compressed, and a channel yields after decompression has added 128 KiB.
-- A test of a slow catch-up had rows of one repeated byte, and so became fast. Its rows are now random.
+- I expected the fewer sends to pay for the compression and the receiver's hop on a fast link too.
 
 ## Not built
 

@@ -110,6 +110,8 @@ class ServerCommand final : public Command {
                          "MiB per second that each worker's scrub verifies");
     arguments.require_minimum(1);
     if (kRole == NodeRole::kLogServer) {
+      arguments.add_flag("--stream-threads", options_.has_stream_threads,
+                         "Stream to shards on a second thread for each worker");
       arguments.add_option("--archive-compression", "CODEC", roles.log.archive_compression,
                            "none, lz4 or zstd (default)");
     }

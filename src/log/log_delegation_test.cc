@@ -35,7 +35,8 @@ class LogDelegationTest : public testing::Test {
     append_for(1s);
   }
   LogDelegation start_delegation() {
-    append_for(2100ms);
+    limit_links();
+    append_for(1100ms);
     return get_delegation();
   }
 
@@ -45,7 +46,6 @@ class LogDelegationTest : public testing::Test {
 TEST_F(LogDelegationTest, BusyLogHasDelegateUntilItHasBeenIdleForThirtySeconds) {
   const LogDelegation delegation = start_delegation();
   EXPECT_TRUE(delegation.secondary_source == "log1" || delegation.secondary_source == "log2");
-  EXPECT_EQ(delegation.primary_source, "");
   EXPECT_NE(delegation.proof_key, 0);
   EXPECT_EQ(log_.servers[2].worker->get_delegation(kDatabaseId), delegation);
   log_.simulator.run_for(28s);
@@ -55,6 +55,11 @@ TEST_F(LogDelegationTest, BusyLogHasDelegateUntilItHasBeenIdleForThirtySeconds) 
     EXPECT_EQ(server.worker->get_delegation(kDatabaseId),
               LogDelegation{.proof_key = delegation.proof_key});
   }
+}
+
+TEST_F(LogDelegationTest, BusyLogOnFastLinkHasNoDelegate) {
+  append_for(3s);
+  EXPECT_FALSE(get_delegation().has_delegate());
 }
 
 TEST_F(LogDelegationTest, LimitedLinkCausesCompressionUntilItIsFastAndLastingDelegation) {
@@ -77,7 +82,7 @@ TEST_F(LogDelegationTest, LongRoundTripsAndSlowDisksAreNoLinkLimit) {
   for (LogServer& server : log_.servers) server.node.get_disk().get_faults().max_latency = 20ms;
   log_.appoint(1);  // Its links have not seen the short round trips.
   EXPECT_GT(append_for(1s), 2);
-  EXPECT_EQ(get_delegation().primary_source, "");
+  EXPECT_FALSE(get_delegation().has_delegate());
 }
 
 TEST_F(LogDelegationTest, FollowerArchivesAndLeaderTakesOverWhenItStalls) {
@@ -114,7 +119,7 @@ TEST_F(LogDelegationTest, UnreachableDelegateIsReplacedByOtherFollower) {
   log_.simulator.run_for(27s);
   append_for(3s);
   log_.simulator.get_network().isolate(expected.secondary_source);
-  expected.secondary_source = expected.secondary_source == "log1" ? "log2" : "log1";
+  expected.secondary_source = expected.primary_source;
   append_for(2500ms);
   EXPECT_EQ(get_delegation(), expected);
 }

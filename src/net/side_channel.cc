@@ -159,6 +159,8 @@ SideChannel::SideChannel(ChannelMover& mover, uint64_t id, VersionTracker versio
 
 void SideChannel::attach(std::shared_ptr<Connection> connection) {
   connection_ = std::move(connection);
+  // Only a loop with a thread of its own has the time for large writes.
+  if (&mover_.loop_.get_side_scheduler() == &mover_.owner_) connection_->allow_parallel_writes();
   connection_->start({.on_frame = [this](Frame frame) { forward_frame(std::move(frame)); },
                       .on_close =
                           [this](const Error& cause) {

@@ -28,7 +28,7 @@ class SystemSideLoop final : public SideLoop {
     return status.get();
   }
 
-  Scheduler& get_side_scheduler() override { return *runtime_; }
+  Scheduler& get_side_scheduler() override { return get_side_runtime(); }
 
   void move_connection(std::shared_ptr<Connection> connection,
                        ConnectionHandler on_moved) override {
@@ -39,28 +39,32 @@ class SystemSideLoop final : public SideLoop {
       if (is_alive.expired()) return;
       post_to_side(
           [this, detached = std::move(detached), on_moved = std::move(on_moved)]() mutable {
-            on_moved(dynamic_cast<TcpNetwork&>(runtime_->get_network()).attach(*detached));
+            on_moved(dynamic_cast<TcpNetwork&>(get_side_runtime().get_network()).attach(*detached));
           });
     });
   }
 
  private:
+  SystemRuntime& get_side_runtime() { return runtime_ != nullptr ? *runtime_ : owner_runtime_; }
+
   void send_to_side(Callback callback) override {
+    if (runtime_ == nullptr) return callback();
     runtime_->post_from_any_thread(std::move(callback));
   }
 
   void send_to_owner(Callback callback) override {
+    if (runtime_ == nullptr) return owner_runtime_.post(std::move(callback));
     owner_runtime_.post_from_any_thread(std::move(callback));
   }
 
   void stop_side() override {
     if (runtime_ != nullptr) runtime_->stop();
-    thread_.join();
+    if (thread_.joinable()) thread_.join();
   }
 
   SystemRuntime& owner_runtime_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
-  std::unique_ptr<SystemRuntime> runtime_;
+  std::unique_ptr<SystemRuntime> runtime_;  // Null without a thread.
   std::thread thread_;
 };
 
@@ -71,6 +75,10 @@ Result<std::unique_ptr<SideLoop>> create_side_loop(SystemRuntime& owner,
   auto loop = std::make_unique<SystemSideLoop>(owner);
   RETURN_IF_ERROR(loop->start(thread_name));
   return loop;
+}
+
+std::unique_ptr<SideLoop> create_inline_side_loop(SystemRuntime& owner) {
+  return std::make_unique<SystemSideLoop>(owner);
 }
 
 }  // namespace pagestore

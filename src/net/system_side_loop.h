@@ -10,4 +10,7 @@ namespace pagestore {
 Result<std::unique_ptr<SideLoop>> create_side_loop(SystemRuntime& owner,
                                                    const std::string& thread_name);
 
+// Returns a side loop whose work runs on the thread of owner. Timers on it outlast SideLoop::stop.
+[[nodiscard]] std::unique_ptr<SideLoop> create_inline_side_loop(SystemRuntime& owner);
+
 }  // namespace pagestore

@@ -33,6 +33,11 @@ struct NodeOptions {
   std::optional<uint64_t> memory_mib;  // Default: half of get_memory_bytes.
   std::optional<uint64_t> disk_cache_mib;
   uint32_t busy_poll_us = 2000;
+  // Gives each log worker's stream loop a thread of its own, which more than halves the commit
+  // latency at 120 MB/s. It is off because reads at the acknowledged LSN then have four times the
+  // p99 if shard servers share the machine. Turn it on for a log server on a machine of its own
+  // whose commits matter more than such reads. See journal/stream-loop.md.
+  bool has_stream_threads = false;
   LogFormat log_format = LogFormat::kJson;
   std::optional<LogLevel> log_level;  // Default: $SPDLOG_LEVEL, or info.
   RoleOptions role_options;

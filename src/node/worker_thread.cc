@@ -79,9 +79,11 @@ Status WorkerThread::run(const Address& listen_address) {
     runtime->set_high_load_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
   }
   std::unique_ptr<SideLoop> stream_loop;
-  if (options_.role == NodeRole::kLogServer) {
+  if (options_.has_stream_threads) {
     ASSIGN_OR_RETURN(stream_loop,
                      create_side_loop(*runtime, fmt::format("stream-{}", worker_index_)));
+  } else if (options_.role == NodeRole::kLogServer) {
+    stream_loop = create_inline_side_loop(*runtime);
   }
   // A store uses one member until that fails, so each worker has its own order of the members.
   std::vector<std::string> etcd_endpoints = options_.etcd_endpoints;

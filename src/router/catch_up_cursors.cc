@@ -63,10 +63,11 @@ Lsn find_first_lsn(const std::vector<LogEntryPtr>& entries) {
 }
 
 Result<std::vector<RoutedBatch>> route_entries(Router& router,
-                                               const std::vector<LogEntryPtr>& entries) {
+                                               const std::vector<LogEntryPtr>& entries,
+                                               bool compresses) {
   for (const LogEntryPtr& entry : entries) RETURN_IF_ERROR(router.add_entry(*entry));
   std::vector<RoutedBatch> batches = router.take_batches();
-  compress_batches(batches);
+  if (compresses) compress_batches(batches);
   return batches;
 }
 
@@ -379,8 +380,9 @@ Future<Result<std::vector<RoutedBatch>>> CatchUpCursors::start_routing(
     cursor.router->set_targets(targets);
     cursor.router_ranges = group.get_ranges();
   }
-  auto route = [router = cursor.router, entries = std::move(entries)] {
-    return route_entries(*router, entries);
+  auto route = [router = cursor.router, entries = std::move(entries),
+                compresses = context_.log.is_link_limited()] {
+    return route_entries(*router, entries, compresses);
   };
   return runs_inline ? make_ready_future(route())
                      : run_offloaded(context_.scheduler, std::move(route));

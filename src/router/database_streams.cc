@@ -150,7 +150,7 @@ void DatabaseStreams::update_live_targets() {
     if (subscriber->mode == Mode::kLive) live_subscribers.push_back(subscriber);
   }
   live_group_ = SubscriberGroup(std::move(live_subscribers));
-  live_group_.offer_shared_connections();
+  if (context_.log.is_link_limited()) live_group_.offer_shared_connections();
   // The cursor cannot route the prepared entries again, because it has learned sizes from them.
   if (get_prepared_count() > 0 || live_group_.get_ranges().empty()) discard_live_cursor();
   if (live_cursor_) live_cursor_->set_targets(live_group_.get_ranges());
@@ -164,7 +164,8 @@ void DatabaseStreams::prepare_entry(const LogEntryPtr& entry) {
     live_cursor_->set_targets(live_group_.get_ranges());
   }
   live_cursor_->add_entry(
-      entry, /*should_notify=*/demands_.needs_early_frames(context_.scheduler.get_time()));
+      entry, /*should_notify=*/demands_.needs_early_frames(context_.scheduler.get_time()),
+      /*compresses=*/context_.log.is_link_limited());
 }
 
 bool DatabaseStreams::can_send_early(const LiveCursor::RoutedEntry& routed) const {

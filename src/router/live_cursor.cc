@@ -3,12 +3,6 @@
 #include "log/leader/append_validation.h"
 
 namespace pagestore {
-namespace {
-
-// A loop with a longer backlog lacks CPU time, and compression costs about as much as routing.
-constexpr Duration kMaxCompressionBacklog = 2ms;
-
-}  // namespace
 
 Result<std::vector<RoutedBatch>> LiveCursor::SharedState::route_entry(const LogEntry& entry) {
   if (const size_t byte_count = count_decoded_wal_bytes(entry); byte_count > kMaxEntryBytes) {
@@ -55,12 +49,12 @@ void LiveCursor::set_targets(std::span<const HashRange> ranges) {
   state_->router.set_targets(ranges);
 }
 
-void LiveCursor::add_entry(LogEntryPtr entry, bool should_notify) {
+void LiveCursor::add_entry(LogEntryPtr entry, bool should_notify, bool compresses) {
   const auto* append = std::get_if<AppendEntry>(&entry->body);
   const size_t byte_count = std::max(append != nullptr ? count_content_bytes(append->content) : 0,
                                      count_decoded_wal_bytes(*entry));
   positions_.push_back(entry->position);
-  state_->compresses = scheduler_.get_backlog_duration() < kMaxCompressionBacklog;
+  state_->compresses = compresses;
   std::unique_lock lock(state_->mutex);
   state_->unrouted_entries.push_back(std::move(entry));
   if (state_->is_routing) return;  // The other thread continues with this entry.
@@ -68,7 +62,8 @@ void LiveCursor::add_entry(LogEntryPtr entry, bool should_notify) {
     if (const auto on_routed = reference.lock()) (*on_routed)();
   };
   if (byte_count < min_parallel_bytes_ && state_->unrouted_entries.size() == 1) {
-    if (should_notify) scheduler_.post(notify);
+    // After the poll, so that the journal's write starts first.
+    if (should_notify) scheduler_.post_after_poll(notify);
     return state_->route_next_entry(lock);
   }
   lock.unlock();

@@ -32,7 +32,8 @@ class LiveCursor {
   // Requires get_entry_count() == 0.
   void set_targets(std::span<const HashRange> ranges);
   // With should_notify, the event loop normally calls on_routed once the entry is routed.
-  void add_entry(LogEntryPtr entry, bool should_notify = false);
+  // compresses applies to every entry that is not routed yet.
+  void add_entry(LogEntryPtr entry, bool should_notify = false, bool compresses = false);
 
   // These refer to the entries that have been added and not taken.
   [[nodiscard]] size_t get_entry_count() const { return positions_.size(); }
@@ -53,7 +54,7 @@ class LiveCursor {
 
     Result<std::vector<RoutedBatch>> route_entry(const LogEntry& entry);
 
-    std::atomic<bool> compresses = true;
+    std::atomic<bool> compresses = false;
     std::mutex mutex;
     std::condition_variable entry_routed;
     bool is_routing = false;  // The thread that has set it owns router.

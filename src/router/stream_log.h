@@ -23,6 +23,9 @@ class StreamLog {
 
   [[nodiscard]] const LogPosition& get_commit_position() const { return head_.commit_position; }
   [[nodiscard]] const LogDelegation& get_delegation() const { return head_.delegation; }
+  // Returns true if a link has been the limit of this log. Its streams then save bytes and sends,
+  // which costs reads a few hundred microseconds.
+  [[nodiscard]] bool is_link_limited() const { return head_.delegation.has_delegate(); }
   void set_head(LogHead head) { head_ = std::move(head); }
 
   // Keeps up to max_bytes of the last committed entries, of which entries are the newest. Their

@@ -12,6 +12,13 @@ Counter& stream_overruns = get_counter(
     "router_stream_overruns_total",
     "Times that a log's streams started a catch-up because the stream loop was behind.");
 
+// On the commit loop's own thread, routing would delay the commits.
+StreamOptions adapt_options(StreamOptions options, bool shares_thread) {
+  constexpr size_t kMinParallelEntryBytes = 16 * kKiB;  // A smaller one does not repay the wakeup.
+  if (shares_thread) options.min_parallel_entry_bytes = kMinParallelEntryBytes;
+  return options;
+}
+
 Status check_subscription(const SubscribeRequest& request, const LogStatus* status) {
   const ShardInfo* shard = status != nullptr ? status->map.find_shard(request.shard_id) : nullptr;
   if (shard == nullptr || request.position.index > status->commit_position.index) {
@@ -38,7 +45,7 @@ StreamServer::StreamServer(Scheduler& scheduler, SideLoop& stream_loop, RpcEndpo
       stream_loop_(stream_loop),
       handlers_(endpoint),
       source_(source),
-      options_(options),
+      options_(adapt_options(options, &stream_loop.get_side_scheduler() == &scheduler)),
       table_(stream_loop, source, options_, [this](DatabaseId database_id, uint64_t number) {
         stream_loop_.post_to_owner(
             [this, database_id, number] { forget_database(database_id, number); });

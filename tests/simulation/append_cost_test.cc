@@ -27,7 +27,11 @@ struct LoopCosts {
 
 class AppendCostTest : public SmallClusterFixture {
  protected:
-  AppendCostTest() {
+  explicit AppendCostTest(bool is_link_limited = false) {
+    if (is_link_limited) {
+      simulator.get_network().get_faults().host_bytes_per_second = 250e6;
+      options.log.delegation.window_duration = 100ms;
+    }
     const SimulatedServer& controller = add_server("controller", NodeRole::kController);
     for (const char* name : {"log1", "log2", "log3"}) add_server(name, NodeRole::kLogServer);
     for (uint32_t index = 0; index < kShardServerCount; ++index) {
@@ -44,7 +48,7 @@ class AppendCostTest : public SmallClusterFixture {
             .value();
     writer = simulator.run_task(database->open_writer()).value();
     CHECK(simulator.run_task(writer->append(ImportEnd{wal_writer.get_cursor()})));
-    run_appends(100);
+    run_appends(is_link_limited ? 1500 : 100);
   }
 
   // The rows compress to about two thirds, like the main job's log.
@@ -122,18 +126,49 @@ TEST_F(AppendCostTest, CommitLoopSendsOnlyToFollowersAndWriter) {
   EXPECT_LE(costs.callback_count, 40);
 }
 
-TEST_F(AppendCostTest, StreamLoopSendsOneCompressedWriteToEachServer) {
+TEST_F(AppendCostTest, StreamLoopSendsEachPieceOnce) {
   const LoopCosts costs = measure_costs([&] { return get_leader().get_side_counts(); });
-  EXPECT_LE(costs.send_count, kShardServerCount + 0.1);
-  EXPECT_LE(costs.sent_bytes, 0.75);
+  EXPECT_LE(costs.send_count, kShardServerCount * kWorkerCount + 0.5);
+  EXPECT_LE(costs.sent_bytes, 1.05);
   EXPECT_LE(costs.wakeup_count, 4);
 }
 
-TEST_F(AppendCostTest, StreamsShareConnectionsAgainAfterReset) {
+class LimitedLinkCostTest : public AppendCostTest {
+ protected:
+  // Beside the frames, each of two followers answers two probes of each shard every 50 ms.
+  static constexpr double kMaxSendCount =
+      kShardServerCount + 0.1 + 4 * kShardServerCount * kWorkerCount * (kAppendInterval / 50.0ms);
+
+  LimitedLinkCostTest() : AppendCostTest(/*is_link_limited=*/true) {}
+
+  LoopCosts measure_all_stream_loops() {
+    return measure_costs([this] {
+      LoopCounts total;
+      for (SimulatedServer& server : servers) {
+        const LoopCounts counts = server.get_node().get_side_counts();
+        total.send_count += counts.send_count;
+        total.sent_bytes += counts.sent_bytes;
+      }
+      return total;
+    });
+  }
+};
+
+TEST_F(LimitedLinkCostTest, AppendCostsOneCompressedSendForEachServer) {
+  const LoopCosts costs = measure_all_stream_loops();
+  EXPECT_LE(costs.send_count, kMaxSendCount);
+  EXPECT_LE(costs.sent_bytes, 0.75);
+}
+
+TEST_F(LimitedLinkCostTest, LeaderSendsOnlyCompressedEntries) {
+  EXPECT_LE(measure_costs([&] { return get_leader().get_counts(); }).sent_bytes, 1.45);
+  EXPECT_LE(measure_costs([&] { return get_leader().get_side_counts(); }).sent_bytes, 0.01);
+}
+
+TEST_F(LimitedLinkCostTest, StreamsShareConnectionsAgainAfterReset) {
   simulator.get_network().reset_connections("shard0");
   run_appends(1000);
-  const LoopCosts costs = measure_costs([&] { return get_leader().get_side_counts(); });
-  EXPECT_LE(costs.send_count, kShardServerCount + 0.1);
+  EXPECT_LE(measure_all_stream_loops().send_count, kMaxSendCount);
 }
 
 TEST_F(AppendCostTest, CommitsDoNotWaitForStalledStreamLoop) {

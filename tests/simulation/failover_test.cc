@@ -209,60 +209,6 @@ TEST_F(FailoverTest, SubscriberLeavesStalledFollower) {
   EXPECT_LT(max_read_duration, 600ms);
 }
 
-class DelegationTest : public FailoverTest {
- protected:
-  DelegationTest() {
-    options.log.delegation.min_bytes_per_second = 100e3;
-    options.controller.warm_replica_reads_per_second = 1;
-    reads_per_append = 1;  // The pages must not fill a shard server's link.
-    start_load();
-    simulator.run_for(2s);
-    log = fetch_route().log;
-  }
-
-  // Returns the bytes that the leader and the followers stream for each byte of log.
-  std::pair<double, double> measure_streams() {
-    const auto count_bytes = [&](bool is_leader) {
-      double byte_count = 0;
-      for (const LogMember& member : log.members) {
-        if (log.is_leader(member.location) != is_leader) continue;
-        byte_count += static_cast<double>(
-            get_server(member.location.node_name).get_node().get_side_counts().sent_bytes);
-      }
-      return byte_count;
-    };
-    const CounterIncrease appended_bytes("log_appended_bytes_total");
-    const double leader_bytes = count_bytes(true);
-    const double follower_bytes = count_bytes(false);
-    simulator.run_for(1s);
-    return {(count_bytes(true) - leader_bytes) / appended_bytes.get_value(),
-            (count_bytes(false) - follower_bytes) / appended_bytes.get_value()};
-  }
-
-  void partition_followers_in_turn() {
-    for (const LogMember& member : log.members) {
-      if (log.is_leader(member.location)) continue;
-      network.partition(member.location.node_name, log.leader_name);
-      simulator.run_for(1s);
-      network.heal();
-      simulator.run_for(3s);
-    }
-  }
-
-  LogPlacement log;
-};
-
-TEST_F(DelegationTest, SecondariesStreamFromFollowerAndLeaveItWhenItIsCutOff) {
-  const auto [leader_bytes, follower_bytes] = measure_streams();
-  EXPECT_LT(leader_bytes, 0.7);
-  EXPECT_GT(follower_bytes, leader_bytes * 0.8);
-  const CounterIncrease moves("shard_stream_moves_total");
-  partition_followers_in_turn();
-  EXPECT_GE(moves.get_value(), kShardCount);
-  EXPECT_EQ(failed_read_count, 0);
-  EXPECT_LT(max_read_duration, 600ms);
-}
-
 TEST_F(FailoverTest, LimitedLinkMovesStreamsToFollowerAndBackWhenThatIsCutOff) {
   options.log.link_limit.min_bytes_per_second = 100e3;
   options.log.delegation.min_bytes_per_second = 100e3;

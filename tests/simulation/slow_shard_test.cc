@@ -1,8 +1,6 @@
 // Reads that need a shard which takes longer than kMaxReplayWait to reach their LSN.
 #include <gtest/gtest.h>
 
-#include <random>
-
 #include "base/error_reason.h"
 #include "base/metrics.h"
 #include "postgres/free_space_map.h"
@@ -29,15 +27,10 @@ class SlowShardTest : public SmallClusterFixture {
     fill_page(0);
   }
 
-  // Also updates the page's FSM slot. The row is incompressible, so it has its size in a stream
-  // too.
+  // Also updates the page's FSM slot.
   void fill_page(BlockNumber block) {
     const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
-    std::string row(4000, 0);
-    std::ranges::generate(row, [generator = std::mt19937(block)]() mutable {
-      return static_cast<char>(generator());
-    });
-    append_record(wal_writer, make_insert(block, 1, row));
+    append_record(wal_writer, make_insert(block, 1, std::string(4000, 'x')));
     append_record(wal_writer, make_visible(block, 1));
     lsn = simulator.run_task(writer->append(WalChunk{start_lsn, wal_writer.take_chunk()})).value();
   }

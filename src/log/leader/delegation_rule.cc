@@ -33,11 +33,9 @@ void DelegationRule::choose_delegates(std::span<const std::string_view> caught_u
   if (now >= busy_end_time_) {
     primary_role_.delegate.clear();
     secondary_role_.delegate.clear();
-  } else {
+  } else if (is_link_limited || !secondary_role_.delegate.empty()) {
     update_role(secondary_role_, primary_role_, caught_up_followers, now);
-    if (is_link_limited || !primary_role_.delegate.empty()) {
-      update_role(primary_role_, secondary_role_, caught_up_followers, now);
-    }
+    update_role(primary_role_, secondary_role_, caught_up_followers, now);
   }
   delegation.primary_source = primary_role_.delegate;
   delegation.secondary_source = secondary_role_.delegate;

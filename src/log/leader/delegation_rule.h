@@ -9,9 +9,9 @@
 
 namespace pagestore {
 
-// Decides which followers relieve the leader of a busy log. One streams to the secondaries and
-// uploads the archive. Once the leader's link has been the limit, the other streams to the
-// primaries, for as long as the log stays busy. So no decision is undone by its own effect.
+// Decides which followers relieve the leader of a busy log. Once the leader's link has been the
+// limit, one streams to the primaries, and the other streams to the secondaries and uploads the
+// archive. That lasts while the log is busy, so the relief of the link does not end it.
 // Performs no I/O. See journal/fixed-delegation.md.
 class DelegationRule {
  public:

@@ -25,7 +25,7 @@ class DelegationRuleTest : public testing::Test {
   TimePoint now_;
   std::optional<DelegationRule> rule_{std::in_place, options_, LogDelegation{}, now_};
   LogDelegation delegation_;
-  bool is_link_limited_ = false;
+  bool is_link_limited_ = true;
   size_t change_count_ = 0;
 };
 
@@ -51,18 +51,10 @@ TEST_F(DelegationRuleTest, OnlyLagOfOneSecondReplacesDelegate) {
   EXPECT_EQ(run_for(1100ms, 50'000'000, {"a"}), "a");
 }
 
-TEST_F(DelegationRuleTest, FollowersThatLagInTurnCauseAtMostOneChangeInThirtySeconds) {
-  for (int round = 0; round < 75; ++round) {
-    run_for(2s, 50'000'000, {"a"});
-    run_for(2s, 50'000'000, {"b"});
-  }
-  EXPECT_GE(change_count_, 5);
-  EXPECT_LE(change_count_, 10);
-}
-
-TEST_F(DelegationRuleTest, LimitedLinkMovesPrimariesToOtherFollowerUntilLogIsIdle) {
-  EXPECT_EQ(run_for(5s, 50'000'000, {"a", "b"}), "b");
-  EXPECT_EQ(delegation_.primary_source, "");
+TEST_F(DelegationRuleTest, LimitedLinkStartsDelegationThatLastsUntilLogIsIdle) {
+  is_link_limited_ = false;
+  run_for(5s, 50'000'000, {"a", "b"});
+  EXPECT_FALSE(delegation_.has_delegate());
   for (int round = 0; round < 100; ++round) {
     is_link_limited_ = round % 2 == 0;
     EXPECT_EQ(run_for(3s, 50'000'000, {"a", "b"}), "b");
@@ -70,19 +62,17 @@ TEST_F(DelegationRuleTest, LimitedLinkMovesPrimariesToOtherFollowerUntilLogIsIdl
   }
   run_for(32s, 1000, {"a", "b"});
   EXPECT_FALSE(delegation_.has_delegate());
-  EXPECT_EQ(change_count_, 3);
+  EXPECT_EQ(change_count_, 2);
 }
 
 TEST_F(DelegationRuleTest, OnlyFollowerHasBothRolesUntilOtherOneReturns) {
-  is_link_limited_ = true;
   EXPECT_EQ(run_for(5s, 50'000'000, {"a"}), "a");
   EXPECT_EQ(delegation_.primary_source, "a");
   EXPECT_EQ(run_for(100ms, 50'000'000, {"a", "b"}), "b");
   EXPECT_EQ(delegation_.primary_source, "a");
 }
 
-TEST_F(DelegationRuleTest, FollowersThatLagInTurnCauseFewChangesOnLimitedLink) {
-  is_link_limited_ = true;
+TEST_F(DelegationRuleTest, FollowersThatLagInTurnCauseAtMostThreeChangesInThirtySeconds) {
   for (int round = 0; round < 75; ++round) {
     run_for(2s, 50'000'000, {"a"});
     run_for(2s, 50'000'000, {"b"});

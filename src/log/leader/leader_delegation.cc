@@ -31,7 +31,7 @@ std::vector<std::string_view> Leader::list_caught_up_followers() const {
 void Leader::update_delegation() {
   const TimePoint now = environment_.runtime.get_time();
   LogDelegation delegation = replica_->get_delegation();
-  if (!delegation.has_delegate() && now >= delegation_rule_.get_busy_end_time()) return;
+  if (!delegation.has_delegate() && !environment_.is_link_limited()) return;
   delegation_rule_.choose_delegates(list_caught_up_followers(), environment_.is_link_limited(), now,
                                     delegation);
   // An archive on the journal's disk takes nothing from a link, and its uploads grant credits. The

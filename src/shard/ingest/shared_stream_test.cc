@@ -1,6 +1,7 @@
 // SharedStreamReceiver and StreamMerger, against a scripted log worker.
 #include <gmock/gmock.h>
 
+#include "base/compression.h"
 #include "shard/ingest/stream_channels.h"
 #include "simulation/simulator.h"
 
@@ -54,7 +55,8 @@ class SharedStreamTest : public testing::Test {
   RpcChannelPtr shared_connection;
   std::vector<bool> enabled_states;
 
-  Runtime& runtime = simulator.add_node("shard").get_runtime();
+  SimulatedNode& shard_node = simulator.add_node("shard");
+  Runtime& runtime = shard_node.get_runtime();
   const CallbackPoster post = std::bind_front(&Runtime::post, &runtime);
   const std::unique_ptr<RpcEndpoint> receiver_endpoint = RpcEndpoint::create(runtime);
   SharedStreamReceiver receiver{runtime, *receiver_endpoint, post};
@@ -124,6 +126,16 @@ TEST_F(SharedStreamTest, SharedConnectionClosesWithItsLastChannel) {
   own_channel->close();
   simulator.run_for(5ms);
   EXPECT_TRUE(shared_connection->is_closed());
+}
+
+TEST_F(SharedStreamTest, ChannelYieldsAfterEachLargeDecompression) {
+  Bytes compressed;
+  append_frame(compressed, std::vector<uint8_t>(kMiB), Compression::kLz4);
+  const StreamFrame frame{.batches = {{.pieces = std::move(compressed), .is_compressed = true}}};
+  shard_node.set_max_step_bytes(2 * kMiB);
+  for (int count = 0; count < 10; ++count) own_channel->notify(frame);
+  simulator.run_for(5ms);
+  EXPECT_EQ(indexes.size(), 10);
 }
 
 TEST_F(SharedStreamTest, MalformedCompressedBatchClosesChannel) {
