@@ -50,7 +50,7 @@ The price is one round trip for the first read at a new LSN after a second witho
 ## What went wrong
 
 - **Compression defeated the bounds that count bytes on the wire.** `StepBudgetTest.CatchUpOfShard` found a step of 4.8 MB: a shard decompressed and checksummed a whole catch-up frame. Worse, one read from a socket can hold hundreds
-  of times its size. A catch-up's step now has eight parts instead of four, only batches up to 1.5 MiB are compressed, and a channel yields after decompression has added 128 KiB.
+  of times its size. A catch-up's step now has eight parts instead of four, only batches up to 1.5 MiB are compressed, and a channel yields after 128 KiB from decompression or from a catch-up.
 - I expected the fewer sends to pay for the compression and the receiver's hop on a fast link too.
 
 ## Not built

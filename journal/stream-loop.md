@@ -91,7 +91,11 @@ for at most 8 ms, if the stream loop had not routed its entry. That did not help
 | And [compressed, shared streams](one-stream-per-server.md) (f5172fc9) | 1.8; 1.7; 2.0 | 5.2; 5.6; 7.2 | 7.9; 8.7; 9.9 | 7.4; 13; 33 | 2.5; 2.5; 3.3 | 0.54; 0.54; 0.88 |
 
 The second run of the second row had 2.7 cores of steal, and all others at most 0.22. The generator's delay fell again, but the reads got worse.
-Their p99 now exceeds that of the commits, so the frames themselves are late. A thread without a reserved CPU can wait for a time slice; that is inferred, since no trace of these runs exists.
+Their p99 now exceeds that of the commits, so the frames themselves are late.
+
+**The trace found the cause:** three runs of afa289e0, which is the last row with later changes, and three more with `perf`. The slowest reads waited 5.7, 6.3 and 29 ms for their LSN, and under 2 ms in every other stage.
+The two stream loops that fed shards were 85 to 88% and 67 to 74% busy, with half of that time in steps above 1 ms, and they also waited for a CPU for 25 to 31% of a core. The commit loops, which reserve one, waited for 1%,
+and were 58 to 62% busy. Of the stream loops' 5.4 s of CPU time, routing and decoding took 2.3, LZ4 1.35, sends 0.7 and TLS 0.3. So the saturated loop had only moved, to where its queue delays reads instead of commits.
 
 On separate machines, in one run each, f5172fc9 had commits of 13 / 116 ms (p50 / p99) in `main.toml` against 33 / 500, and held 120 MB/s in `whole_log.toml` without a failed read, against 103 MB/s and 232,819.
 The leaders' loops there had been only 35% busy, so that gain is probably from the compression and the [stable delegation](fixed-delegation.md), not from the thread.
@@ -105,6 +109,6 @@ A step now covers the whole lag, up to 8 MiB. If commits overtake one that has r
 ## What is left
 
 - The default, which is the stream loop without its thread, has not been timed.
-- A trace of the slowest reads with the thread, to separate the wait for a CPU from the loop's own queue.
+- The thread needs both a reserved CPU and less work: routing and compression on other threads, in parallel, with only the sends on the loop.
 - A fast network with a machine for each server, where the thread should cost the reads least.
 - Catch-ups still read and verify their entries on the commit loop.

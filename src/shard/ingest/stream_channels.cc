@@ -21,8 +21,8 @@ constexpr int kMaxProbeTokenCount = 128;
 constexpr Duration kSmallProbeTimeout = 1s;
 constexpr Duration kPaddedProbeTimeout = 3 * kSmallProbeTimeout;
 // One read from a socket can hold hundreds of times its size in pieces. So a channel yields to the
-// other events after decompression has added this much.
-constexpr size_t kMaxExpansionBytes = 128 * kKiB;
+// other events after this much from decompression or from catch-ups, whose frames are large.
+constexpr size_t kYieldIntervalBytes = 128 * kKiB;
 constexpr size_t kMinLargeFrameBytes = kMiB;
 constexpr Duration kMaxReceiveGap =
     1s;  // Within a frame; above TCP's usual retransmission timeout.
@@ -54,9 +54,9 @@ void StreamChannels::receive_frame(StreamFrame frame, const RpcChannelPtr& chann
   const size_t received_bytes = count_piece_bytes(frame);
   const Status status = decompress_batches(frame);
   if (!status) return reject_malformed_frame(status.error(), *channel);
-  expansion_bytes_ += count_piece_bytes(frame) - received_bytes;
-  if (expansion_bytes_ >= kMaxExpansionBytes) {
-    expansion_bytes_ = 0;
+  bytes_since_yield_ += count_piece_bytes(frame) - (frame.is_live ? received_bytes : 0);
+  if (bytes_since_yield_ >= kYieldIntervalBytes) {
+    bytes_since_yield_ = 0;
     // No fence can pause the channel meanwhile, and none has paused it now.
     channel->set_reading_paused(true);
     runtime_.post_after_poll([channel] { channel->set_reading_paused(false); });

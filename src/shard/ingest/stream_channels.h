@@ -55,7 +55,7 @@ class StreamChannels {
   // Has an entry while check_large_packets runs, which is true if they are lost.
   absl::btree_map<Address, bool> large_packet_losses_;
   FrameAssembler frame_assembler_;
-  size_t expansion_bytes_ = 0;  // From decompression, since a channel last yielded.
+  size_t bytes_since_yield_ = 0;
   absl::btree_map<uint64_t, std::shared_ptr<StreamMerger>> mergers_;  // By channel ID.
   PeerMonitor monitor_;
   TimePoint probe_token_time_ = TimePoint::min();  // When the token bucket is full again.
