@@ -32,6 +32,8 @@ struct SubscribeRequest {
   // The recipient is the leader, and the shard could use a follower for a long catch-up.
   bool accepts_referral = false;
   bool is_secondary = false;  // No primary's catch-up waits for this one.
+  // Equal for the workers that can share a connection; see shared_stream_messages.h. 0 for none.
+  Since<9, uint64_t> server_id;
 };
 
 struct Unsubscribe {
@@ -50,8 +52,9 @@ struct StreamFrame {
   struct Batch {
     ShardId shard_id = ShardId::kNone;
     HashRange range;
-    Buffer pieces;     // Written by PieceWriter.
-    uint32_t crc = 0;  // Of pieces, computed by the router.
+    Buffer pieces;                 // Written by PieceWriter.
+    uint32_t crc = 0;              // Of the uncompressed pieces, computed by the router.
+    Since<9, bool> is_compressed;  // pieces is a frame of base/compression.h.
   };
 
   DatabaseId database_id = DatabaseId::kNone;

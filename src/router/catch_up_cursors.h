@@ -4,8 +4,8 @@
 
 #include <list>
 
-#include "log/log_source.h"
 #include "router/router.h"
+#include "router/stream_log.h"
 #include "router/stream_options.h"
 #include "router/subscriber.h"
 #include "runtime/byte_semaphore.h"
@@ -32,7 +32,7 @@ struct CatchUpLimits {
 // What the cursors of one log replica share.
 struct StreamContext {
   Scheduler& scheduler;
-  LogSource& source;
+  StreamLog log;
   const StreamOptions& options;
   CatchUpLimits& limits;
   DatabaseId database_id = DatabaseId::kNone;
@@ -67,10 +67,11 @@ class CatchUpCursors {
   static constexpr Duration kInitialWaitBudget = 1s;
 
   // Both arguments outlive the object.
-  CatchUpCursors(const StreamContext& context, CatchUpObserver& observer);
+  CatchUpCursors(StreamContext& context, CatchUpObserver& observer);
 
   // The catch-up lasts while the mode of subscriber is kCatchingUp.
   void add_subscriber(SubscriberPtr subscriber);
+  [[nodiscard]] bool is_empty() const { return cursors_.empty(); }
 
  private:
   struct Step {
@@ -85,6 +86,7 @@ class CatchUpCursors {
     // Below this index the cursor has one subscriber, because an entry is too large for several.
     uint64_t exclusive_end_index = 0;
     bool is_routing = false;
+    bool has_reached_end = false;  // Its last step ended at the commit position of that time.
     std::optional<TimePoint> congestion_time;  // Since when it waits for its only channel.
     std::shared_ptr<Router> router;
     std::vector<HashRange> router_ranges;
@@ -107,7 +109,7 @@ class CatchUpCursors {
   Task<Status> advance_cursor(Cursor& cursor);
   Task<> wait_until_drained(Cursor& cursor);
   void absorb_equal_cursors(Cursor& cursor);
-  [[nodiscard]] bool has_cursor_to_await(const Cursor& cursor, Lsn commit_lsn) const;
+  [[nodiscard]] bool has_cursor_to_await(const Cursor& cursor) const;
   // Returns the index of the nearest cursor ahead that cursor could absorb, or the maximum.
   [[nodiscard]] uint64_t find_merge_index(const Cursor& cursor) const;
   [[nodiscard]] bool is_congested(const SubscriberPtr& subscriber) const;
@@ -115,7 +117,7 @@ class CatchUpCursors {
   // Gives each subscriber but one a cursor of its own up to end_index.
   void make_exclusive(Cursor& cursor, uint64_t end_index);
   [[nodiscard]] size_t choose_step_bytes(const LogPosition& from) const;
-  [[nodiscard]] LogReadEstimate estimate_step(const LogPosition& from) const;
+  Task<LogReadEstimate> estimate_step(const LogPosition& from);
   void start_read(Cursor& cursor, const LogPosition& from, ByteSemaphore::Permit permit);
   // Sets cursor.next_step, unless the subscribers cannot take a step once there is memory for it.
   Task<> start_read_in_turn(Cursor& cursor);
@@ -132,7 +134,7 @@ class CatchUpCursors {
                    const std::vector<RoutedBatch>& batches);
   void count_routed_range(Lsn from, Lsn to);
 
-  const StreamContext& context_;
+  StreamContext& context_;
   CatchUpObserver& observer_;
   const bool keeps_stale_targets_;
   std::list<Cursor> cursors_;

@@ -18,16 +18,16 @@ Counter& unprepared_commits =
 
 }  // namespace
 
-SubscriberPtr DatabaseStreams::find_subscriber(const RpcChannel& channel, ShardId shard_id) const {
+SubscriberPtr DatabaseStreams::find_subscriber(uint64_t channel_id, ShardId shard_id) const {
   const auto iterator = std::ranges::find_if(subscribers_, [&](const SubscriberPtr& subscriber) {
-    return subscriber->shard_id == shard_id && subscriber->channel.get() == &channel;
+    return subscriber->shard_id == shard_id && subscriber->channel->get_id() == channel_id;
   });
   return iterator != subscribers_.end() ? *iterator : nullptr;
 }
 
 // The caller holds a reference to subscriber.
 void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
-  frame_batcher_.flush_channel(*subscriber.channel);
+  subscriber.sender->order_with_channel();
   if (subscriber.mode == Mode::kLive) subscriber.position = live_position_;
   if (subscriber.mode == Mode::kLive || mode == Mode::kLive) are_live_targets_current_ = false;
   subscriber.mode = mode;
@@ -37,8 +37,10 @@ void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
   }
 }
 
-void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel) {
-  const SubscriberPtr previous = find_subscriber(*channel, request.shard_id);
+void DatabaseStreams::subscribe(const SubscribeRequest& request, const SideChannelPtr& channel,
+                                LiveSenderPtr sender, LogHead head) {
+  context_.log.set_head(std::move(head));
+  const SubscriberPtr previous = find_subscriber(channel->get_id(), request.shard_id);
   if (previous && request.continues_parent &&
       std::exchange(previous->unconfirmed_position, std::nullopt) == request.position) {
     return;
@@ -47,6 +49,7 @@ void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChanne
       std::make_shared<Subscriber>(Subscriber{.shard_id = request.shard_id,
                                               .range = request.range,
                                               .channel = channel,
+                                              .sender = std::move(sender),
                                               .is_secondary = request.is_secondary,
                                               .position = request.position});
   if (previous) set_mode(*previous, Mode::kEnded);
@@ -54,44 +57,47 @@ void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChanne
   catch_up_cursors_.add_subscriber(subscriber);
 }
 
-void DatabaseStreams::unsubscribe(const RpcChannel& channel, ShardId shard_id) {
-  if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
+void DatabaseStreams::unsubscribe(uint64_t channel_id, ShardId shard_id) {
+  if (const SubscriberPtr subscriber = find_subscriber(channel_id, shard_id)) {
     set_mode(*subscriber, Mode::kEnded);
   }
 }
 
-void DatabaseStreams::mark_primary(const RpcChannel& channel, ShardId shard_id) {
-  if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
+void DatabaseStreams::mark_primary(uint64_t channel_id, ShardId shard_id) {
+  if (const SubscriberPtr subscriber = find_subscriber(channel_id, shard_id)) {
     subscriber->is_secondary = false;
   }
 }
 
 // remove_channel is not called for a channel whose subscription was refused, so it gets no state.
-void DatabaseStreams::record_demand(const RpcChannelPtr& channel, const StreamDemand& demand) {
-  if (std::ranges::count(subscribers_, channel, &Subscriber::channel) > 0) {
-    frame_batcher_.record_demand(channel, demand);
+void DatabaseStreams::record_demand(uint64_t channel_id, const StreamDemand& demand) {
+  for (const SubscriberPtr& subscriber : subscribers_) {
+    if (subscriber->channel->get_id() == channel_id) {
+      demands_.record_demand(channel_id, demand, context_.scheduler.get_time());
+      return subscriber->sender->send_delayed_frames();
+    }
   }
 }
 
-void DatabaseStreams::remove_channel(const RpcChannel& channel) {
+void DatabaseStreams::remove_channel(uint64_t channel_id) {
   for (const SubscriberPtr& subscriber : std::vector(subscribers_)) {
-    if (subscriber->channel.get() == &channel) set_mode(*subscriber, Mode::kEnded);
+    if (subscriber->channel->get_id() == channel_id) set_mode(*subscriber, Mode::kEnded);
   }
   update_live_targets();  // Releases the channel.
-  frame_batcher_.remove_channel(channel);
+  demands_.remove_channel(channel_id);
 }
 
 void DatabaseStreams::make_live(Subscriber& subscriber) {
   if (live_position_ != subscriber.position) discard_live_cursor();
   live_position_ = subscriber.position;
+  context_.log.retain_entries({}, 0);
   set_mode(subscriber, Mode::kLive);
-  send_frame(*subscriber.channel,
-             {.database_id = context_.database_id,
-              .from = live_position_,
-              .to = live_position_,
-              .is_live = true,
-              .idle_shard_ids = {subscriber.shard_id},
-              .delegation = context_.source.get_delegation(context_.database_id)});
+  send_frame(*subscriber.channel, {.database_id = context_.database_id,
+                                   .from = live_position_,
+                                   .to = live_position_,
+                                   .is_live = true,
+                                   .idle_shard_ids = {subscriber.shard_id},
+                                   .delegation = context_.log.get_delegation()});
 }
 
 void DatabaseStreams::end_stream(Subscriber& subscriber, const Error& cause) {
@@ -105,11 +111,12 @@ void DatabaseStreams::finish_stream(Subscriber& subscriber, const ShardMap& map)
   const ShardInfo* left = map.find_left_child(subscriber.shard_id);
   if (left == nullptr) return;
   for (const ShardId child_id : {left->id, get_right_child_id(left->id)}) {
-    if (find_subscriber(*subscriber.channel, child_id)) continue;
+    if (find_subscriber(subscriber.channel->get_id(), child_id)) continue;
     const SubscriberPtr child = subscribers_.emplace_back(
         std::make_shared<Subscriber>(Subscriber{.shard_id = child_id,
                                                 .range = map.find_shard(child_id)->range,
                                                 .channel = subscriber.channel,
+                                                .sender = subscriber.sender,
                                                 .is_secondary = subscriber.is_secondary,
                                                 .position = subscriber.position,
                                                 .unconfirmed_position = subscriber.position}));
@@ -143,6 +150,7 @@ void DatabaseStreams::update_live_targets() {
     if (subscriber->mode == Mode::kLive) live_subscribers.push_back(subscriber);
   }
   live_group_ = SubscriberGroup(std::move(live_subscribers));
+  if (context_.log.is_link_limited()) live_group_.offer_shared_connections();
   // The cursor cannot route the prepared entries again, because it has learned sizes from them.
   if (get_prepared_count() > 0 || live_group_.get_ranges().empty()) discard_live_cursor();
   if (live_cursor_) live_cursor_->set_targets(live_group_.get_ranges());
@@ -155,7 +163,9 @@ void DatabaseStreams::prepare_entry(const LogEntryPtr& entry) {
                                                 [this] { send_early_frames(); });
     live_cursor_->set_targets(live_group_.get_ranges());
   }
-  live_cursor_->add_entry(entry, /*should_notify=*/frame_batcher_.needs_early_frames());
+  live_cursor_->add_entry(
+      entry, /*should_notify=*/demands_.needs_early_frames(context_.scheduler.get_time()),
+      /*compresses=*/context_.log.is_link_limited());
 }
 
 bool DatabaseStreams::can_send_early(const LiveCursor::RoutedEntry& routed) const {
@@ -174,24 +184,24 @@ void DatabaseStreams::send_early_frames() {
   StreamFrame frame{.database_id = context_.database_id,
                     .to = live_position_,
                     .is_live = true,
-                    .delegation = context_.source.get_delegation(context_.database_id),
+                    .delegation = context_.log.get_delegation(),
                     .is_early = true};
   const TimePoint now = context_.scheduler.get_time();
   const auto entries = live_cursor_->list_routed_entries(kMaxEarlyEntryCount);
   for (const LiveCursor::RoutedEntry& routed : entries) {
     if (routed.position.epoch != entries.front().position.epoch || !can_send_early(routed)) return;
     frame.from = std::exchange(frame.to, routed.position);
-    live_group_.send_early_frames(frame, *routed.batches, frame_batcher_, live_position_, now);
+    live_group_.send_early_frames(frame, *routed.batches, demands_, live_position_, now);
   }
 }
 
-void DatabaseStreams::on_unretained_append(const LogEntry& entry) {
-  uncommitted_entries_.erase(uncommitted_entries_.lower_bound(entry.position.index),
+void DatabaseStreams::drop_uncommitted_entries(uint64_t first_index) {
+  uncommitted_entries_.erase(uncommitted_entries_.lower_bound(first_index),
                              uncommitted_entries_.end());
 }
 
 void DatabaseStreams::on_append(const LogEntryPtr& entry) {
-  on_unretained_append(*entry);
+  drop_uncommitted_entries(entry->position.index);
   uncommitted_entries_.emplace(entry->position.index, entry);
   prepare_uncommitted_entries();
 }
@@ -207,7 +217,10 @@ void DatabaseStreams::prepare_uncommitted_entries() {
   }
 }
 
-void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
+void DatabaseStreams::on_commit(LogHead head, const std::vector<LogEntryPtr>& entries) {
+  context_.log.set_head(std::move(head));
+  context_.log.retain_entries(
+      entries, catch_up_cursors_.is_empty() ? 0 : context_.options.get_retained_bytes());
   has_recent_commit_ = true;
   if (entries.empty()) {
     uncommitted_entries_.clear();
@@ -252,10 +265,10 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
                     .from = live_position_,
                     .to = entry.position,
                     .is_live = true,
-                    .delegation = context_.source.get_delegation(context_.database_id)};
+                    .delegation = context_.log.get_delegation()};
   add_control_entry(entry, frame);
   live_position_ = entry.position;
-  live_group_.send_frames(frame, batches, &frame_batcher_);
+  live_group_.send_frames(frame, batches, &demands_, context_.scheduler.get_time());
   for (const SubscriberPtr& subscriber : live_group_.get_subscribers()) {
     if (frame.map && subscriber->is_ended_by(*frame.map)) {
       finish_stream(*subscriber, *frame.map);

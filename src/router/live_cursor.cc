@@ -10,7 +10,9 @@ Result<std::vector<RoutedBatch>> LiveCursor::SharedState::route_entry(const LogE
                       byte_count, kMaxEntryBytes);
   }
   RETURN_IF_ERROR(router.add_entry(entry));
-  return router.take_batches();
+  std::vector<RoutedBatch> batches = router.take_batches();
+  if (compresses) compress_batches(batches);
+  return batches;
 }
 
 void LiveCursor::SharedState::route_next_entry(std::unique_lock<std::mutex>& lock) {
@@ -47,11 +49,12 @@ void LiveCursor::set_targets(std::span<const HashRange> ranges) {
   state_->router.set_targets(ranges);
 }
 
-void LiveCursor::add_entry(LogEntryPtr entry, bool should_notify) {
+void LiveCursor::add_entry(LogEntryPtr entry, bool should_notify, bool compresses) {
   const auto* append = std::get_if<AppendEntry>(&entry->body);
   const size_t byte_count = std::max(append != nullptr ? count_content_bytes(append->content) : 0,
                                      count_decoded_wal_bytes(*entry));
   positions_.push_back(entry->position);
+  state_->compresses = compresses;
   std::unique_lock lock(state_->mutex);
   state_->unrouted_entries.push_back(std::move(entry));
   if (state_->is_routing) return;  // The other thread continues with this entry.

@@ -10,7 +10,6 @@
 #include "protocol/controller_messages.h"
 #include "protocol/manifest_copy_messages.h"
 #include "protocol/route_copy_messages.h"
-#include "router/frame_transfer.h"
 #include "shard/activity_meter.h"
 #include "shard/cache_eraser.h"
 #include "shard/dependency_monitor.h"
@@ -49,12 +48,14 @@ std::unique_ptr<StorageEngine> create_engine(const WorkerContext& context, Stora
 
 class DefaultShardWorker : public ShardWorker {
  public:
-  DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options)
+  DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options,
+                     SharedStreamLink link)
       : context_(context),
         peers_(context, options.storage),
         engine_(create_engine(context, options.storage)),
         channels_(context.runtime, context.endpoint,
-                  std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
+                  std::bind_front(&DefaultShardWorker::on_channel_closed, this),
+                  std::bind_front(&DefaultShardWorker::on_frame, this), std::move(link)),
         spool_(context, options.storage.write_buffer_bytes / 8,
                options.storage.disk_cache_bytes / 16,
                std::bind_front(&DefaultShardWorker::get_pointer_index, this)),
@@ -88,8 +89,6 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<ListQuarantineFindingsRequest>(&DefaultShardWorker::list_quarantine_findings);
     handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
     handle_request<ListSkippedDatabasesRequest>(&DefaultShardWorker::list_skipped_databases);
-    handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
-    handle_notification<StreamFramePart>(&DefaultShardWorker::on_frame_part);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     handle_notification<LongTailNotice>(&DefaultShardWorker::on_long_tail);
     tasks_.spawn(load_routes());
@@ -497,17 +496,6 @@ class DefaultShardWorker : public ShardWorker {
       start_audit(frame);
   }
 
-  void on_frame_part(const StreamFramePart& part, const RpcChannelPtr& channel) {
-    const Result<std::optional<StreamFrame>> frame =
-        channels_.get_frame_assembler().add_part(*channel, part);
-    if (!frame) {
-      log_error("stream_frame_malformed", {{"error", frame.error()}});
-      channel->close();
-    } else if (frame->has_value()) {
-      on_frame(**frame, channel);
-    }
-  }
-
   void on_stream_end(const StreamEnd& end, const RpcChannelPtr& channel) {
     if (ShardReplica* replica = replicas_.find_open_replica(end.database_id, end.shard_id)) {
       replica->on_stream_end(*channel, end.cause);
@@ -520,7 +508,6 @@ class DefaultShardWorker : public ShardWorker {
 
   void on_channel_closed(const Address& address, const RpcChannel& channel) {
     idle_shards_.on_channel_closed(address);
-    channels_.get_frame_assembler().remove_channel(channel);
     const Error cause{ErrorCode::kUnavailable, "the channel is closed"};
     for (const auto& [key, replica] : replicas_.get_open_replicas())
       replica->on_stream_end(channel, cause);
@@ -565,11 +552,12 @@ class DefaultShardWorker : public ShardWorker {
 }  // namespace
 
 std::unique_ptr<ShardWorker> ShardWorker::create(const WorkerContext& context,
-                                                 ShardWorkerOptions options) {
+                                                 ShardWorkerOptions options,
+                                                 SharedStreamLink link) {
   if (options.storage.cache_directory.empty()) {
     options.storage.cache_directory = context.data_directory + "/cache";
   }
-  return std::make_unique<DefaultShardWorker>(context, std::move(options));
+  return std::make_unique<DefaultShardWorker>(context, std::move(options), std::move(link));
 }
 
 }  // namespace pagestore

@@ -24,6 +24,7 @@ class EarlyFrameFaultTest : public SmallClusterFixture, public testing::WithPara
     if (is_delegated()) {
       options.log.link_limit = {
           .window_duration = 5ms, .min_busy_fraction = 0, .min_bytes_per_second = 0};
+      options.log.delegation = {.min_bytes_per_second = 0, .window_duration = 5ms};
     }
     network.get_faults().max_latency = 400us;
     start_cluster();
