@@ -44,6 +44,8 @@ Setting the hints in the loop that receives the page would save one copy and one
 **A commit has nothing left to remove here.** With one client it takes 2 FUSE requests, 15 system calls and 2 wake-ups, and only 6 calls are on its path: a poll, a read and a send in each direction.
 `wal_sync_method=open_datasync` would save the second request, which overlaps the network anyway, and would make each write of full WAL buffers wait for the log.
 
+**Writes are still on the first loop.** A load of 190 MB took 2.4 and 3.1 ms of it for each MB, and 4.2 and 5.4 ms with a cache of 32 MiB, mostly in copies and CRCs. The cluster took 26 to 42 ms, so that was left.
+
 **A bug that this exposed.** A clean stop replaces the pages whose last comparison has failed. It missed a page whose first comparison was still running, which takes 11 s if another page of its batch has just been reported.
 The verifier had been too slow to report that early in the test. Such pages now count as suspects.
 
@@ -67,4 +69,4 @@ The limit also bounds the excess over `--local-data-mib`, so it stays.
 ## Base backups
 
 **Wrong guess:** that a backup had become 0.5 s slower by waiting for full-page images. That wait is under 0.1 s. With data checksums, a copy bypasses the kernel's cache, so each of its reads of 32 KB is a request: 39 wake-ups and 1 ms for each MB.
-The other 0.35 s were the uncached files of the template databases, one request at a time. A copy now reads ahead from its first miss.
+The other 0.35 s were the uncached files of the template databases, one request at a time. A copy now reads ahead from its first miss. That was not timed, and the requests of 32 KB remain.
