@@ -53,7 +53,7 @@ class S3Store final : public ObjectStore {
 
   Task<Status> put_unconfirmed(std::string name, UploadSource source) override {
     CO_RETURN_IF_ERROR(validate_object_name(name));
-    if (!source.path.empty()) co_return co_await uploader_.upload_file(name, source.path);
+    if (!source.path.empty()) co_return co_await uploader_.upload_file(name, source);
     if (!source.content.empty() || identity_name_.empty()) {
       co_return co_await uploader_.upload_buffer(name, std::move(source.content));
     }
@@ -357,7 +357,7 @@ class S3Store final : public ObjectStore {
                              "cannot confirm a listing: {}", copy.error().message);
       }
       Result<ListingPage> page = co_await list_once();
-      std::ignore = co_await remove_key(receipt_name, get_header(*copy, kVersionHeader));
+      receipt_removals_.spawn(remove_receipt(receipt_name, get_header(*copy, kVersionHeader)));
       CO_RETURN_IF_ERROR(page);
       if (page->needs_token()) co_return page;
       if (!has_object(page->objects, receipt_name)) continue;

@@ -16,6 +16,8 @@ constexpr uint8_t kFailedUploadsPerVerification = 8;
 // Above the 256 KiB that File::read copies on the event loop. Point reads wait behind it in the
 // queue of the device.
 constexpr size_t kVerificationReadBytes = 512 * kKiB;
+// Reads wait behind one write in the device, and behind its CRCs on the event loop.
+constexpr size_t kMaxAppendStepBytes = 768 * kKiB;
 constexpr Duration kCapacityReductionDuration = 1min;
 constexpr Duration kCapacityStepInterval = 1s;
 // Writes that fail this soon after a reduction may have preceded the removal of its files.
@@ -204,7 +206,11 @@ Duration DiskCache::get_pending_io_duration() const {
 }
 
 Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
-                                                       std::vector<BlockExtent> extents) {
+                                                       std::vector<BlockExtent> extents,
+                                                       IoClass io_class) {
+  // The device has one of the extents at a time.
+  const IoScheduler::Permit permit = co_await device_.acquire_bytes(
+      io_class, std::ranges::max(extents, {}, &BlockExtent::byte_count).byte_count);
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> handle, co_await open_file(file));
   std::vector<FileRange> ranges;
@@ -218,7 +224,15 @@ Task<Result<RangeContents>> DiskCache::read_unverified(LayerFile& file,
   co_return contents;
 }
 
-Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool counts_as_use) {
+Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, IoClass io_class,
+                                           bool counts_as_use) {
+  const size_t byte_count = extent.end - extent.offset;
+  std::optional<IoScheduler::Permit> permit;
+  if (io_class == IoClass::kRead) {
+    permit.emplace(device_.add_admitted_bytes(io_class, byte_count));
+  } else {
+    permit.emplace(co_await device_.acquire_bytes(io_class, byte_count));
+  }
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
   std::shared_ptr<File> handle = file.handle_;
   if (handle) {
@@ -230,13 +244,19 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool 
     local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
     file.is_covered_ = false;
   }
-  co_return co_await handle->read(extent.offset, extent.end - extent.offset);
+  Future<Result<Buffer>> read = handle->read(extent.offset, byte_count);
+  // A large read runs on a thread, also if the kernel's cache has the bytes.
+  const bool measures_device =
+      options_.uses_direct_io || (!read.is_ready() && io_class == IoClass::kRead);
+  Result<Buffer> bytes = co_await read;
+  if (bytes && measures_device) permit->record_completion();
+  co_return bytes;
 }
 
-Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent) {
+Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent, IoClass io_class) {
   Backoff backoff(runtime_, 10ms, 100ms);
   for (int read_count = 1;; ++read_count) {
-    Result<Buffer> bytes = co_await read_local(file, extent);
+    Result<Buffer> bytes = co_await read_local(file, extent, io_class);
     if (bytes) co_return bytes;
     if (read_count == kSoleCopyReadCount) {
       file.is_lost_ |= file.is_pinned_ && !file.is_uploaded_;
@@ -247,13 +267,13 @@ Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent) {
 }
 
 Task<Result<Buffer>> DiskCache::read_block(LayerFile& file, BlockReference block,
-                                           ReadPattern pattern) {
+                                           ReadPattern pattern, IoClass io_class) {
   const IndexEntry entry{.block = block};
-  co_return co_await read_blocks(file, {&entry, 1}, pattern);
+  co_return co_await read_blocks(file, {&entry, 1}, pattern, io_class);
 }
 
 Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
-                                            ReadPattern pattern) {
+                                            ReadPattern pattern, IoClass io_class) {
   while (!is_directory_listed_) co_await directory_listed_.wait();
   bool is_corrupt = false;
   bool is_unreadable = false;
@@ -262,8 +282,9 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
     (pattern == ReadPattern::kScan ? scan_read_bytes : point_read_bytes)
         .Increment(get_block_extent(blocks).byte_count);
     (pattern == ReadPattern::kScan ? scan_reads : point_reads).Increment();
-    Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
-    if (!bytes && !file.is_uploaded_) bytes = co_await read_sole_copy(file, get_extent(blocks));
+    Result<Buffer> bytes = co_await read_local(file, get_extent(blocks), io_class);
+    if (!bytes && !file.is_uploaded_)
+      bytes = co_await read_sole_copy(file, get_extent(blocks), io_class);
     if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
       co_return bytes;
     is_corrupt = bytes.has_value();
@@ -313,7 +334,10 @@ bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
   return true;
 }
 
-Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes) {
+Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes,
+                                    IoClass io_class) {
+  // Its duration does not measure the device, because DeviceBudget spaces writes beside a journal.
+  const IoScheduler::Permit permit = co_await device_.acquire_bytes(io_class, bytes.size());
   const uint64_t eviction_count = file.eviction_count_;
   const Extent extent = align_extent({offset, offset + bytes.size()}, options_.fetch_chunk_bytes);
   const PendingIo pending_io(io_start_times_, runtime_.get_time());
@@ -347,42 +371,53 @@ Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer byt
   co_return status;
 }
 
-Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc) {
+Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc,
+                                       IoClass io_class) {
   make_space(bytes.size());
   const uint64_t offset = std::exchange(file.byte_count_, file.byte_count_ + bytes.size());
   file.crc_ = file_crc;
-  const Status status = co_await write_local(file, offset, std::move(bytes));
+  Status status;
+  for (size_t start = 0; status && start < bytes.size(); start += kMaxAppendStepBytes) {
+    status = co_await write_local(file, offset + start,
+                                  get_available_slice(bytes, start, kMaxAppendStepBytes), io_class);
+  }
   if (!status) ++append_failure_count_;
   co_return status;
 }
 
 Task<Status> DiskCache::upload_file(LayerFile& file, bool is_provisional) {
   if (file.is_uploaded_) co_return {};
-  Status status;
   if (is_provisional) {
-    status = co_await object_store_.put_provisional_file(file.name_, file.path_, reads_in_place_);
+    CO_RETURN_IF_ERROR(co_await check_failed_upload(
+        file,
+        co_await object_store_.put_provisional_file(file.name_, file.path_, reads_in_place_)));
+    // The check follows the upload, so it also covers damage while the upload was waiting.
+    CO_RETURN_IF_ERROR(co_await verify_local_file(file));
   } else {
-    status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
-                                       : object_store_.put_file(file.name_, file.path_));
+    CO_RETURN_IF_ERROR(co_await upload_unconfirmed_file(file));
+    CO_RETURN_IF_ERROR(co_await check_failed_upload(
+        file, (co_await object_store_.confirm_uploads({file.name_})).front()));
   }
-  CO_RETURN_IF_ERROR(co_await check_upload(file, std::move(status)));
   if (!std::exchange(file.is_uploaded_, true)) file.is_provisional_ = is_provisional;
   co_return {};
 }
 
 Task<Status> DiskCache::upload_unconfirmed_file(LayerFile& file) {
-  const UploadSource source{.path = file.path_, .may_link = reads_in_place_};
-  co_return co_await check_upload(file, co_await object_store_.put_unconfirmed(file.name_, source));
+  const UploadSource source{.path = file.path_, .may_link = reads_in_place_, .file_crc = file.crc_};
+  CO_RETURN_IF_ERROR(co_await check_failed_upload(
+      file, co_await object_store_.put_unconfirmed(file.name_, source)));
+  // Nothing has read a linked file. A layer and its duplicate can be damaged together.
+  if (source.may_link && !file.is_summary_) co_return co_await verify_local_file(file);
+  co_return {};
 }
 
-Task<Status> DiskCache::check_upload(LayerFile& file, Status status) {
-  if (!status) record_io_failure();
-  if (!status && is_transient(status.error().code) &&
-      ++file.failed_upload_count_ % kFailedUploadsPerVerification != 0) {
-    co_return status;
+Task<Status> DiskCache::check_failed_upload(LayerFile& file, Status status) {
+  if (status) co_return {};
+  record_io_failure();
+  if (!is_transient(status.error().code) ||
+      ++file.failed_upload_count_ % kFailedUploadsPerVerification == 0) {
+    CO_RETURN_IF_ERROR(co_await verify_local_file(file));
   }
-  // The check follows the upload, so it also covers damage while the upload was waiting.
-  if (!status || !file.is_summary_) CO_RETURN_IF_ERROR(co_await verify_local_file(file));
   co_return status;
 }
 
@@ -400,7 +435,8 @@ Task<Status> DiskCache::verify_local_file(LayerFile& file) {
   uint32_t crc = 0;
   for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
     const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);
-    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_sole_copy(file, {offset, end}));
+    CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                        co_await read_sole_copy(file, {offset, end}, IoClass::kFlush));
     crc = co_await run_offloaded(runtime_, [bytes, crc] { return compute_crc32c(bytes, crc); });
   }
   if (crc == file.crc_) co_return {};
