@@ -137,6 +137,9 @@ class ReadLoops::Loop {
     Database database(*runtime_, *endpoint, context_.database.get_route(),
                       std::bind_front(&Loop::fetch_route, this), ClientOptions().retry_timeout,
                       &peers);
+    // Only a writer announces the zone.
+    database.get_route_cache().set_client_zone(
+        context_.database.get_route_cache().get_client_zone(), nullptr);
     database_ = &database;
     const auto tasks = std::make_shared<TaskGroup>();
     read_tasks_ = tasks;
