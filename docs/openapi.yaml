@@ -451,7 +451,7 @@ components:
       type: object
       additionalProperties: false
       required: [database_count, unavailable_database_count, shard_count, controllers,
-        shard_servers, splits, slowed_writer_count, slowed_writers]
+        shard_servers, capacity, splits, slowed_writer_count, slowed_writers]
       properties:
         database_count: {type: integer}
         unavailable_database_count:
@@ -460,12 +460,32 @@ components:
         shard_count: {type: integer}
         controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
         shard_servers: {type: array, items: {$ref: "#/components/schemas/ServerLoad"}}
+        capacity:
+          description: For log servers and for shard servers. Empty before active version 9
+          type: array
+          items: {$ref: "#/components/schemas/RoleCapacity"}
         splits: {type: array, items: {$ref: "#/components/schemas/SplitState"}}
         slowed_writer_count: {type: integer}
         slowed_writers:
           description: At most 100, those with a rate limit last
           type: array
           items: {$ref: "#/components/schemas/SlowedWriter"}
+    RoleCapacity:
+      type: object
+      additionalProperties: false
+      required: [role, utilization_percent, utilization_after_zone_loss_percent,
+        lacks_capacity_for_zone_loss]
+      properties:
+        role: {type: string, enum: [log-server, shard-server]}
+        utilization_percent:
+          type: integer
+          description: The mean busy time of the event loops of the servers that are up
+        utilization_after_zone_loss_percent:
+          type: integer
+          description: The same if the other zones did the work of the largest one. 0 with one zone
+        lacks_capacity_for_zone_loss:
+          type: boolean
+          description: That figure has been above 70 for a minute
     SlowedWriter:
       type: object
       additionalProperties: false

@@ -31,6 +31,17 @@ and a pass over 30,000 databases costs more than the few that an event affects.
 
 Measured utilization was not added to the choice of a failover's target. By calculation, a difference of 20 points would shift about 5 of the 140 shards that a worker receives, because the count of recent choices outweighs it.
 
+## Room for the loss of a zone
+
+The gauge and its alert existed. The status page and `/v1/cluster` now also report a role whose loops would be over 70% busy without its largest zone, once that has lasted a minute.
+No move can create that room, and refusing warm replicas without it would slow the main job for a fault that has not happened. So it is only reported.
+
+## Slow etcd
+
+`fleet-zone-loss.toml` ran once at 25%, on four cores of a machine with a load average of 75. No call failed. The longest commit took 3.7 s and the longest read 7.5 s, both at the loss, and no read took over 0.2 s after the zone's return.
+The first guess was a long chain of requests to the throttled etcd. `SlowEtcdTest` refutes that: with 120 ms for each, a new leader costs 3.8 of them and a new primary 2.3.
+That etcd needs about 0.4 cores and runs a sixth of the time, so it was probably saturated; this was not traced.
+
 ## What is left
 
 `Rebalancer`, `LoadBalancer`, `LogBalancer`, the policies for partitions, warm replicas and hot stripes, and `shard_failback` still plan by themselves. `Rebalancer` is next: its moves need only a third kind in the account.

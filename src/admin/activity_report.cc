@@ -113,7 +113,15 @@ Task<Result<Json>> describe_cluster(AdminSession session, MetadataStore& store) 
       {"shard_count", cluster.shard_count},
       {"controllers", Json::array()},
       {"shard_servers", Json::array()},
+      {"capacity", Json::array()},
       {"splits", Json::array()}};
+  for (const RoleCapacity& capacity : *cluster.capacities) {
+    document["capacity"].push_back(
+        {{"role", capacity.role},
+         {"utilization_percent", capacity.utilization_percent},
+         {"utilization_after_zone_loss_percent", capacity.utilization_after_zone_loss_percent},
+         {"lacks_capacity_for_zone_loss", capacity.lacks_capacity_for_zone_loss}});
+  }
   for (const ControllerState& controller : controllers) {
     document["controllers"].push_back(describe_controller(controller));
   }

@@ -236,6 +236,28 @@ TEST_F(FleetTest, WarmReplicaIsAddedOnlyWhileItsSourceAndTheOtherServersAreNotBu
               1e-6);
 }
 
+TEST_F(FleetTest, StatusReportsLastingLackOfCapacityForTheLossOfAZone) {
+  start_fleet(3, 6);
+  const auto run_with_utilization = [&](uint32_t shard_percent, Duration duration) {
+    for (MockServer& mock : mocks_) {
+      mock.loop_utilization_percent = mock.get_node().get_name()[0] == 's' ? shard_percent : 40;
+    }
+    simulator_.run_for(duration);
+    const auto capacities = *call_controller(GetClusterActivityRequest{}).value().capacities;
+    EXPECT_EQ(capacities.at(0).role, "log-server");
+    EXPECT_EQ(capacities.at(0).utilization_after_zone_loss_percent, 60);
+    EXPECT_FALSE(capacities.at(0).lacks_capacity_for_zone_loss);
+    EXPECT_EQ(capacities.at(1).utilization_percent, shard_percent);
+    EXPECT_EQ(capacities.at(1).utilization_after_zone_loss_percent, shard_percent * 3 / 2);
+    return capacities.at(1).lacks_capacity_for_zone_loss;
+  };
+  EXPECT_FALSE(run_with_utilization(46, 2min));
+  EXPECT_FALSE(run_with_utilization(48, 55s));
+  EXPECT_TRUE(run_with_utilization(48, 10s));
+  EXPECT_FALSE(run_with_utilization(46, 1s));
+  EXPECT_FALSE(run_with_utilization(90, 55s));
+}
+
 TEST_F(FleetTest, RebalancingWaitsForABusyTargetButRelievesBusySources) {
   start_fleet(3, 3);
   create_databases(30);

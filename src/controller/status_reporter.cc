@@ -103,7 +103,8 @@ void StatusReporter::on_database_change(const DatabaseRecord* previous,
   if (finished_splits_.size() > kMaxListedSplitCount) finished_splits_.pop_back();
 }
 
-void StatusReporter::update_gauges() const {
+void StatusReporter::update_gauges() {
+  capacity_.sample_servers();
   for (const ServerGauges& gauges : kServerGauges) {
     std::array<double, 4> counts{};
     for (const CatalogServer* server : context_.catalog.get_servers(gauges.role)) {
@@ -153,6 +154,7 @@ ClusterActivity StatusReporter::get_cluster_activity() const {
   }
   for (const auto& [id, split] : finished_splits_) add_split(id, split);
   *cluster.unavailable_database_count = select_unavailable(SIZE_MAX).size();
+  *cluster.capacities = capacity_.list_roles();
   return cluster;
 }
 

@@ -2,8 +2,7 @@
 
 #include <deque>
 
-#include "controller/term_context.h"
-#include "protocol/status_messages.h"
+#include "controller/health/zone_capacity.h"
 
 namespace pagestore {
 
@@ -16,7 +15,7 @@ class StatusReporter {
 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
   // Takes time in proportion to the number of servers.
-  void update_gauges() const;
+  void update_gauges();
 
   [[nodiscard]] std::vector<DatabaseSummary> list_databases(
       const ListDatabasesRequest& request) const;
@@ -38,6 +37,7 @@ class StatusReporter {
                                                        const ShardActivities& activities) const;
 
   const TermContext& context_;
+  ZoneCapacity capacity_{context_};
   std::map<DatabaseId, SplitActivity> running_splits_;
   std::deque<std::pair<DatabaseId, SplitActivity>> finished_splits_;  // The latest first.
   int64_t extra_partition_count_ = 0;  // Placed partitions beyond one for each logical shard.

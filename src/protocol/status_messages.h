@@ -23,12 +23,21 @@ struct SplitActivity {
   uint64_t unix_time_ms = 0;       // When this controller saw it start, or finish.
 };
 
+// Of the event loops of one role's servers; see ZoneCapacity.
+struct RoleCapacity {
+  std::string role;
+  uint32_t utilization_percent = 0;
+  uint32_t utilization_after_zone_loss_percent = 0;
+  bool lacks_capacity_for_zone_loss = false;
+};
+
 struct ClusterActivity {
   uint64_t database_count = 0;
   uint64_t shard_count = 0;
   std::vector<ServerActivity> servers;  // The shard servers.
   std::vector<SplitActivity> splits;    // The running ones, then the latest of this term.
   Since<8, std::optional<uint64_t>> unavailable_database_count;  // See lacks_servers.
+  Since<9, std::vector<RoleCapacity>> capacities;
 };
 
 struct GetClusterActivityRequest {

@@ -267,6 +267,22 @@ def test_health_covers_the_object_store_etcd_and_the_standby(cluster, api, brows
     wait_for_health(browser, "Degraded: the check of the object store fails")
 
 
+def test_health_names_a_role_without_capacity_for_the_loss_of_a_zone(api, browser):
+    open_page(browser, api)
+    document = api.call("GET", "/v1/cluster")
+    assert [entry["role"] for entry in document["capacity"]] == ["log-server", "shard-server"]
+    script = """const [cluster, resolve] = arguments;
+        import(new URL("health.js", document.querySelector("script[type=module]").src))
+          .then((health) => resolve(health.listNodeProblems(cluster, [])))"""
+    assert browser.execute_async_script(script, document) == []
+    document["capacity"][1].update(
+        lacks_capacity_for_zone_loss=True, utilization_after_zone_loss_percent=90
+    )
+    assert browser.execute_async_script(script, document) == [
+        "after the loss of a zone, each shard-server would be 90% busy"
+    ]
+
+
 def test_shard_is_unavailable_without_its_server_and_never_falsely_empty(
     start_cluster, browser, tmp_path
 ):

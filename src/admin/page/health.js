@@ -27,6 +27,8 @@ export function listNodeProblems(cluster, servers) {
   return [
     ...describeNames("down:", nodes.filter((node) => !node.is_up).map((node) => node.name)),
     ...(count > 0 ? [`${count} of ${cluster.database_count} databases lack servers`] : []),
+    ...cluster.capacity.filter((entry) => entry.lacks_capacity_for_zone_loss).map((entry) =>
+      `after the loss of a zone, each ${entry.role} would be ${entry.utilization_after_zone_loss_percent}% busy`),
   ];
 }
 

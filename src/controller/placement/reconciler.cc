@@ -28,7 +28,6 @@ Task<> Reconciler::run_ticks() {
   for (int64_t tick_count = 1;; ++tick_count) {
     co_await sleep_for(context_.runtime, kHealthInterval);
     sample_servers();
-    admission_.update_gauges();
     for (const std::string& name : log_balancer_.replace_lagging_leaders()) {
       restart_delay(name, /*is_impaired=*/true);
     }
