@@ -20,11 +20,12 @@ constexpr size_t kMaxReadAheadFetchCount = 32;  // For one reader.
 // The cache must keep what many readers have fetched ahead until they reach it.
 constexpr size_t kReadAheadCapacityDivisor = 16;
 
+// Ignores the fetches from a peer that have more than max_peer_bytes.
 std::shared_ptr<RangeFetch> find_fetch(const std::vector<std::shared_ptr<RangeFetch>>& fetches,
-                                       uint64_t offset, bool accepts_peer = true) {
+                                       uint64_t offset, uint64_t max_peer_bytes = UINT64_MAX) {
   const auto fetch = std::ranges::find_if(fetches, [&](const auto& candidate) {
     return candidate->offset <= offset && offset < candidate->end &&
-           (accepts_peer || !candidate->is_from_peer);
+           (!candidate->is_from_peer || candidate->end - candidate->offset <= max_peer_bytes);
   });
   return fetch != fetches.end() ? *fetch : nullptr;
 }
@@ -150,10 +151,16 @@ Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch
 std::vector<DiskCache::ReadPart> DiskCache::plan_read(LayerFile& file, Extent extent,
                                                       ReadPattern pattern, bool asks_peer,
                                                       bool uses_local_chunks) {
+  uint64_t max_peer_bytes = asks_peer ? UINT64_MAX : 0;
+  // A scan's copy from a peer yields to other traffic, so a point read does not wait for it.
+  if (asks_peer && pattern == ReadPattern::kPoint) {
+    const Extent own_chunks = align_extent(extent, options_.fetch_chunk_bytes);
+    max_peer_bytes = own_chunks.end - own_chunks.offset + options_.fetch_chunk_bytes;
+  }
   std::vector<ReadPart> parts;
   for (uint64_t offset = extent.offset; offset < extent.end; offset = parts.back().extent.end) {
     Extent chunks = align_extent({offset, offset + 1}, options_.fetch_chunk_bytes);
-    std::shared_ptr<RangeFetch> fetch = find_fetch(file.fetches_, offset, asks_peer);
+    std::shared_ptr<RangeFetch> fetch = find_fetch(file.fetches_, offset, max_peer_bytes);
     if (!fetch && uses_local_chunks && has_extent(file, chunks)) {
       if (parts.empty() || parts.back().fetch) parts.push_back({{offset, offset}});
       parts.back().extent.end = std::min(chunks.end, extent.end);
@@ -181,7 +188,7 @@ std::vector<DiskCache::ReadPart> DiskCache::plan_read(LayerFile& file, Extent ex
 // A local part that cannot be read is empty, and so fails the caller's check.
 Task<Result<Buffer>> DiskCache::read_part(LayerFile& file, ReadPart part) {
   const auto& [extent, fetch] = part;
-  if (!fetch) co_return (co_await read_local(file, extent)).value_or(Buffer());
+  if (!fetch) co_return (co_await read_local(file, extent, IoClass::kRead)).value_or(Buffer());
   if (!fetch->chunks && !file.has_completed_fetch_) {
     const TimePoint start_time = runtime_.get_time();
     co_await fetch->finished.wait_until(start_time + kFirstFetchProbeDelay);
@@ -268,7 +275,7 @@ Task<> DiskCache::store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer
   if (pending_store_count_ >= kMaxPendingStoreCount) co_return;
   ++pending_store_count_;
   const std::shared_ptr<void> counter_guard(nullptr, [this](void*) { --pending_store_count_; });
-  (void)co_await write_local(*file, offset, std::move(bytes));
+  (void)co_await write_local(*file, offset, std::move(bytes), IoClass::kRecovery);
 }
 
 }  // namespace pagestore::storage

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/concurrency.h"
 #include "storage/read/layer_visibility.h"
 
 namespace pagestore::storage {
@@ -13,10 +14,6 @@ constexpr size_t kMinMultiBlockPieceCount = 1024;
 // Decoding a cached block costs about this fraction of reading it from the device.
 constexpr size_t kCachedBlockCostDivisor = 4;
 constexpr double kMaxPrefetchedDiskShare = 0.9;
-// On a link below prefetch_bytes_per_second, these pauses leave 3/4 of the time to reads and
-// streams.
-constexpr int kPrefetchPauseFactor = 3;
-constexpr Duration kMaxPrefetchPause = 1s;
 
 bool charge_bytes(const KeyQuery& query, size_t byte_count) {
   return query.account == nullptr || query.account->charge_bytes(byte_count);
@@ -293,11 +290,13 @@ Task<Result<Buffer>> LayerScanner::read_next_blocks() {
 }
 
 Task<Result<Buffer>> LayerScanner::read_stored_blocks() {
-  co_await yield_to_io(context_.runtime);
+  // A read from the kernel's cache does not yield.
+  if (!context_.options.uses_direct_io) co_await yield_to_io(context_.runtime);
   CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
   if (entries.empty()) co_return Buffer();
   start_read_ahead(entries);
-  co_return co_await context_.disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan);
+  co_return co_await context_.disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan,
+                                                     io_class_);
 }
 
 Task<Status> LayerScanner::prefetch_blocks() {
@@ -305,41 +304,48 @@ Task<Status> LayerScanner::prefetch_blocks() {
   const double max_bytes = context_.options.disk_cache_bytes * kMaxPrefetchedDiskShare;
   IndexBlockPtr previous_leaf;
   while (true) {
-    // The read of an index leaf can also fetch the blocks after it.
-    const TimePoint start_time = context_.runtime.get_time();
     CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
     if (entries.empty()) co_return {};
     const bool has_space = disk_cache.get_used_bytes() < max_bytes;
-    uint64_t fetched_bytes = has_space ? start_read_ahead(entries) : 0;
-    if (!disk_cache.has_blocks(get_file(), entries) && has_space) {
+    if (has_space) start_read_ahead(entries);
+    if (has_space && !disk_cache.has_blocks(get_file(), entries)) {
       CO_RETURN_IF_ERROR(co_await disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan));
-      fetched_bytes = std::max<uint64_t>(fetched_bytes, context_.options.scan_fetch_bytes);
-    } else if (std::exchange(previous_leaf, leaf_) == leaf_ && fetched_bytes == 0) {
+    } else if (std::exchange(previous_leaf, leaf_) == leaf_) {
       continue;
     }
-    const Duration duration = context_.runtime.get_time() - start_time;
-    const Duration min_duration =
-        Duration(1s) * fetched_bytes / context_.options.prefetch_bytes_per_second;
-    // The store's duration is latency, and its scheduler gives reads their priority.
-    const Duration pause = reads_from_store_ ? 0s : kPrefetchPauseFactor * duration;
-    co_await sleep_for(context_.runtime,
-                       std::max(min_duration - duration, std::min(pause, kMaxPrefetchPause)));
     co_await yield_to_io(context_.runtime);
   }
 }
 
+namespace {
+
+Task<Status> prefetch_layer(ReadContext& context, LayerPtr layer, HashRange range) {
+  // A secondary prefetches after each publication, and would evict the leaves that reads use.
+  if (context.index_cache.is_nearly_full() && is_layer_local(context.disk_cache, *layer)) {
+    co_return {};
+  }
+  LayerScanner scanner(context, std::move(layer), {range});
+  co_return co_await scanner.prefetch_blocks();
+}
+
+}  // namespace
+
+// Each layer starts with three round trips. Only those to the object store are worth overlapping.
 Task<Status> prefetch_layer_set(ReadContext& context, std::vector<StoredLayerEntry> layers,
                                 HashRange range) {
+  constexpr size_t kMaxConcurrentLayerCount = 8;
   const Semaphore::Permit permit = co_await context.prefetch_permits.acquire();
-  for (auto entry = layers.begin(); entry != layers.end(); ++entry) {
-    // A secondary prefetches after each publication, and would evict the leaves that reads use.
-    if (context.index_cache.is_nearly_full() && is_layer_local(context.disk_cache, *entry->layer)) {
-      continue;
-    }
-    LayerScanner scanner(context, entry->layer, {range});
-    CO_RETURN_IF_ERROR(co_await scanner.prefetch_blocks());
+  std::span<const StoredLayerEntry> remaining = layers;
+  for (bool uses_store = false; !uses_store && !remaining.empty();
+       remaining = remaining.subspan(1)) {
+    const LayerPtr& layer = remaining.front().layer;
+    const bool was_local = is_layer_local(context.disk_cache, *layer);
+    CO_RETURN_IF_ERROR(co_await prefetch_layer(context, layer, range));
+    uses_store = !was_local && std::ranges::any_of(layer->files, &LayerFile::is_fetched_from_store);
   }
-  co_return {};
+  co_return co_await run_concurrently(
+      context.runtime, remaining.size(), kMaxConcurrentLayerCount,
+      [&](size_t index) { return prefetch_layer(context, remaining[index].layer, range); });
 }
 
 }  // namespace pagestore::storage
