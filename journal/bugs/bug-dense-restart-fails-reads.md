@@ -110,9 +110,24 @@ The spool should have made those flushes needless, and did not: 710 to 749 of ab
 
 The first guess was that the spool's writes had exceeded their 5 s. In a run at 10%, they took under 2 s and wrote 6 MB, and 578 of about 620 shards were flushed nevertheless. The new process read only 7 MB of its spool.
 By the code, the spool drops the frames of a tail without a file when its memory is half full and the tail has been inactive for 5 s, which fits the preload of the small databases. Every later frame then follows a gap,
-and is useless until that shard flushes. This was not traced, and is not fixed. Writing such a tail instead of dropping it is the candidate.
+and is useless until that shard flushes. A test has since confirmed that, and [such tails are now written](../tail-spool.md#inactive-tails).
 
 So the probable chain at full size is: gaps in the spool, a stop that cannot flush 3,100 shards for each worker, a replay of the rest that overlaps with the next stop, and the repetitions above.
+
+## Where a restart's second goes
+
+At 10% of the workload, a shard server has about as many databases and active shards as one of the target fleet. Two runs on four cores of an overloaded machine failed no call. Neither filled the spool's memory, so they say nothing about that fix.
+In the first, the restarts of log servers delayed commits by 0.2 to 0.7 s, and those of shard servers delayed reads by 1.2 to 2.6 s. The second restarted one shard server, and its longest read took 0.98 s:
+
+| Step | Time, s |
+|---|---|
+| Spool and 40 flushes, hand-over and its propagation; reads are served | 1.0 |
+| Exit, start and registration | 0.23 |
+| Loading 3,000 routes from the controller; every read is refused | 0.25 |
+| Pointers, spool and the rest of the log for the reads that have waited | About 0.5 |
+
+The last two steps grow with the number of databases and of active shards, so the full workload cannot stay below 1 s.
+Loading the routes of active databases first would save most of the third step, and was not built. A temporary secondary for each active shard would avoid the pause, but costs a flush each: 3,100 on a worker take longer than the stop's 25 s.
 
 ## Open
 

@@ -14,7 +14,6 @@ class MoveAdmission {
 
   MoveAdmission(const TermContext& context, const RepairQueue& repairs)
       : context_(context), repairs_(repairs) {}
-  ~MoveAdmission();
 
   // Returns true if the server may be a target, or the source of a move that does not relieve it.
   [[nodiscard]] bool admits_server(const std::string& node_name) const;
@@ -24,9 +23,6 @@ class MoveAdmission {
   // As admits_server, for the mean of the servers of role, among which Placer chooses a target
   // later.
   [[nodiscard]] bool admits_role(NodeRole role) const;
-
-  // Reports the mean utilization of each role, now and after the loss of its largest zone.
-  void update_gauges() const;
 
  private:
   const TermContext& context_;
