@@ -183,6 +183,8 @@ std::optional<Outcome> GuardedProcess::poll_outcome() {
   if (int wait_status = 0; !outcome_ && ::waitpid(watchdog_id_, &wait_status, WNOHANG) > 0) {
     outcome_ =
         WIFEXITED(wait_status) ? static_cast<Outcome>(WEXITSTATUS(wait_status)) : Outcome::kFailed;
+    // A suspended server would never act on its parent-death signal. It then kills its backends.
+    if (WIFSIGNALED(wait_status)) ::kill(server_id_, SIGCONT);
   }
   return outcome_;
 }

@@ -5,6 +5,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import psycopg2
 import pytest
@@ -233,3 +234,18 @@ def test_standby_of_a_branch_outlasts_a_rename_and_exits_after_a_deletion(
         cluster.run("database", "delete", "renamed", "--force")
         assert third.wait_for_exit() == 1
     assert writer.run_sql("table t") == [(1,)]
+
+
+def test_suspended_server_ends_with_its_watchdog(network, create_database, start_compute):
+    create_database()
+    compute = start_compute("--writer-lease=1", "--store-timeout=30", group_id=FIRST_GROUP_ID)
+    postmaster_pid = compute.get_postmaster_pid()
+    stat_path = Path(f"/proc/{postmaster_pid}/stat")
+    with compute.open_session() as session:
+        backend_path = Path(f"/proc/{session.connection.get_backend_pid()}/status")
+        network.drop_packets(f"meta skgid {FIRST_GROUP_ID}")
+        wait_until(lambda: "State:\tT" in backend_path.read_text(), "the backend is stopped")
+        os.kill(int(stat_path.read_text().rpartition(")")[2].split()[1]), signal.SIGKILL)
+        assert has_stopped_serving(session)
+    network.remove_rules()
+    compute.wait_for_server(2)
