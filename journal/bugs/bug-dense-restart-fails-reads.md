@@ -126,6 +126,8 @@ In the first, the restarts of log servers delayed commits by 0.2 to 0.7 s, and t
 | Loading 3,000 routes from the controller; every read is refused | 0.25 |
 | Pointers, spool and the rest of the log for the reads that have waited | About 0.5 |
 
+A third run, with all seven restarts and the later changes of the release, failed no call either. Commits took at most 0.22 s, and the longest reads at the four shard servers' restarts 0.5, 1.2, 1.2 and 1.6 s.
+
 The last two steps grow with the number of databases and of active shards, so the full workload cannot stay below 1 s.
 Loading the routes of active databases first would save most of the third step, and was not built. A temporary secondary for each active shard would avoid the pause, but costs a flush each: 3,100 on a worker take longer than the stop's 25 s.
 
