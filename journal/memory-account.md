@@ -17,7 +17,7 @@ The in-memory layers, the chains and the replies are charged to one `MemoryAccou
 |---|---|
 | Page cache 7.25 sixteenths | Up to 12.25, and at least an eighth of that |
 | The writer stops at 1.25 times the write buffer; secondaries pause at 1 | At 2, and 1.5 |
-| The limits of these four add up to 19.5 sixteenths of a worker with 192 MiB | The account has 12.25, and is exceeded only if all are at their limits |
+| The limits of these four add up to 19.5 sixteenths of a worker with 192 MiB | The account has 12.25, and is exceeded only once the cache is at its minimum |
 | `ReplyLimiter`, `ListingLimiter`, the cancellation of scans, `max_running_read_count` | `ReadAdmission`, with one limit. Reads wait, and a database takes four times what it leaves free |
 
 Nothing waits in the account itself. A read that waited there for a flush would wait for the disk, and through an outage. Each user therefore keeps a limit on its share, and only the cache yields.

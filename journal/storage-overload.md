@@ -15,20 +15,20 @@ It showed the same picture: after the split the writer was flat for 15 s, and re
 
 ## Causes
 
-The suspects were the admission of appends and of replays, and the confirmation of uploads. **None was involved:** no shard lagged, and the long reads did not wait for their LSN.
+The suspects were the admission of appends and of replays, and the confirmation of uploads. **None was involved in the simulator:** no shard lagged, and the long reads did not wait for their LSN.
 
 1. **The flat rate is the largest pressure of the miss queue.** That is 0.75, which leaves the writer a 16th of 1.5 times its best recent rate. 24 MB/s follows from a burst of 256 MB/s. The timed run kept no logs, so this is inferred for it.
 2. **Misses starved the merges that make them cheap.** Each store kept 192 reads in the device, and a split doubles the stores. Each step of a merge waited behind all of them. One shard stayed at 34 to 43 layers for 12 s, until one merge ended.
    A store now has 48, unless the event loop is saturated, which is when it needs the large batches.
 3. **Slow reads started again without end.** A read holds the in-memory layers of its snapshot, and is cancelled once those have been flushed. It then repeated all its device reads, and lost its turn for a long chain.
    That ends only when the log stops, as the 17 s did. A cancelled read now first caches its page as of the last flush, which needs no in-memory layer. The next attempt has only the newest layers to read.
-4. **The client failed reads that it could have queued.** Once a shard's backlog had grown for 10 s by any amount, reads failed after 2 s. The failing shards answered 60 to 85% of their reads.
+4. **The client failed reads that it could have queued.** Once a shard's backlog had grown for 10 s by any amount, reads failed after 2 s. The hosts of the failing shards answered about 60 to 85% of their reads.
    That now takes twice the capacity. The cost is that a milder overload leaves a backlog, behind the new reads, which takes up to as long to drain as the overload has lasted.
 5. **The writer's control had too little room.** See [the memory account](memory-account.md).
 
 ## Results
 
-Cells are the log in MB/s and the longest read in s, during the overload. The code of all columns also has the device's scheduler.
+Cells are the log in MB/s and the longest read in s, during the overload. All columns have the device's scheduler, and predate the return of the merge pacer.
 
 | Disks, MB/s; offered log; variant | Before | 3 | 3, and 2 with 24 reads | **3, and 2 with 48 reads** |
 |---|---|---|---|---|
