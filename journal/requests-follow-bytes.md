@@ -74,4 +74,8 @@ A counter in the log's state was rejected: three replicas upload, objects overla
 ## What is left
 
 - Tails of different logs do not share an archive object. One costs 4 writes and listings every 5 minutes, or $0.17 a month. A shared object would have to be rewritten whenever one of its databases is deleted.
-- A slow database in an otherwise quiet cluster still costs $2.40 a month, against about $17 before, by the difference of two runs. Most of that are the cluster's markers and backups, which a busier cluster shares.
+- **A slow database misses its target of $0.40 a month.** Twelve of them on 32 servers took 6,496 writes and listings and 13,617 other requests in two hours: $1.14 each, or $0.88 without the writes of the cluster's marker.
+  About 45% of the remaining writes are publications, 30% the archive, and the rest backups and collections. Creating such a database with one shard would remove most of the first part.
+  One database beside a busy log in an otherwise quiet cluster cost $2.40, against about $17 before, by the difference of two runs; the second figure reuses the first's run without the slow database.
+- **The fleet's usual busy database costs more for each GB than the largest.** Eight logs of 3.3 MB/s on 16 shards took 25,456 and 63,363 requests for 24 GB: $0.0064, or $0.0052 without those writes. Each shard flushes by age about once a minute, with 12 MB,
+  and each archive object has its own confirmation. Both measurements were temporary variants of `S3PriceTest`.

@@ -52,7 +52,7 @@ After a takeover, the first round of each idle database has separate permits. Wi
 ## What is left
 
 - A flush, a merge and a restore on an idle machine have not been timed, and Amazon S3 itself has not been tried. [The archive has been timed](first-timed-runs-of-version-9.md#archive-of-one-log).
-- A copy takes its layers one after another, with three round trips for each. A restarted primary with an empty disk copies nothing ahead of its reads.
+- A copy from the store now takes 8 layers at a time after its first: 24 small layers took 5 round trips in the simulator, where each needs at least one. Its rate on real processes was not measured again. A worker still copies one shard at a time. A restarted primary with an empty disk copies nothing ahead of its reads.
 - Branches and creations: see [their round trips](creation-latency.md).
 - Each idle database still costs about 20 requests after a takeover.
 - The request rate has one pacer for a worker, not one for each prefix.
