@@ -14,6 +14,7 @@
 #include "protocol/compute_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/deletion_messages.h"
+#include "protocol/horizon_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/latency_messages.h"
 #include "protocol/link_messages.h"
@@ -32,12 +33,14 @@
 #include "protocol/route_copy_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/shared_stream_messages.h"
 #include "protocol/standby_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/stream_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/version_messages.h"
 #include "protocol/writer_messages.h"
+#include "protocol/zone_messages.h"
 
 namespace pagestore {
 namespace {
@@ -133,14 +136,15 @@ AccessRules create_rules() {
             ReportAuditFindingRequest>(rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest, GetVersionsRequest>(rules, {kMonitor});
-  add_rules<AwaitLogRequest>(rules, {kRead});
+  add_rules<AwaitLogRequest, ReportHorizonRequest>(rules, {kRead});
+  add_rules<GetHorizonRequest>(rules, {kWrite});
   add_rules<ListRecordCursorsRequest>(rules, {kRead, kWrite});
   add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
   add_rules<WatchWriterRequest, TakeOverRequest, ShareCachedPagesRequest, GetCachedPagesRequest>(
       rules, {kWrite});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
-  add_rules<RecordSourceRequest>(rules, {kWrite});
+  add_rules<RecordSourceRequest, SetWriterZoneRequest>(rules, {kWrite});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
       rules, {kClusterAdmin});
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,
@@ -151,6 +155,7 @@ AccessRules create_rules() {
             LongTailNotice>(rules, {kNode});
   add_rules<SetFirstLogIndexRequest, ReadBackArchiveRequest, ReadBackLayersRequest>(rules, {kNode});
   add_rules<CloseIdleLogRequest>(rules, {kNode});
+  add_rules<SharedStreamOffer, SharedStreamState, SharedStreamFrame, StreamFence>(rules, {kNode});
   add_rules<RelayRequest, PaddedProbeRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});

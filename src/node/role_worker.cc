@@ -4,6 +4,7 @@
 #include "log/log_worker.h"
 #include "router/stream_server.h"
 #include "shard/ingest/progress_relay.h"
+#include "shard/ingest/shared_stream_receiver.h"
 #include "shard/peers/request_relay.h"
 
 namespace pagestore {
@@ -20,8 +21,9 @@ class ControllerWorker final : public RoleWorker {
 
 class ShardServerWorker final : public RoleWorker {
  public:
-  ShardServerWorker(WorkerContext& context, const RoleOptions& options)
-      : shards_(ShardWorker::create(context, options.shard)) {}
+  ShardServerWorker(WorkerContext& context, const RoleOptions& options,
+                    const SharedStreamLink& link)
+      : shards_(ShardWorker::create(context, options.shard, link)) {}
 
   Task<> prepare_for_stop(TimePoint deadline) override {
     return shards_->flush_long_tails(deadline);
@@ -37,9 +39,9 @@ class ShardServerWorker final : public RoleWorker {
 
 class LogServerWorker final : public RoleWorker {
  public:
-  LogServerWorker(WorkerContext& context, const RoleOptions& options)
+  LogServerWorker(WorkerContext& context, const RoleOptions& options, SideLoop& stream_loop)
       : log_(LogWorker::create(context, options.log)),
-        streams_(context.runtime, context.endpoint, *log_, options.streams),
+        streams_(context.runtime, stream_loop, context.endpoint, *log_, options.streams),
         relay_(context.runtime, context.endpoint),
         progress_relay_(context.endpoint) {
     log_->set_observer(streams_);
@@ -55,10 +57,13 @@ class LogServerWorker final : public RoleWorker {
 }  // namespace
 
 std::unique_ptr<RoleWorker> create_role_worker(NodeRole role, WorkerContext& context,
-                                               const RoleOptions& options) {
+                                               const RoleOptions& options, SideLoop* stream_loop,
+                                               const SharedStreamLink& link) {
   if (role == NodeRole::kController) return std::make_unique<ControllerWorker>(context, options);
-  if (role == NodeRole::kLogServer) return std::make_unique<LogServerWorker>(context, options);
-  return std::make_unique<ShardServerWorker>(context, options);
+  if (role == NodeRole::kLogServer) {
+    return std::make_unique<LogServerWorker>(context, options, *stream_loop);
+  }
+  return std::make_unique<ShardServerWorker>(context, options, link);
 }
 
 }  // namespace pagestore

@@ -1,6 +1,9 @@
 #include "router/frame_transfer.h"
 
+#include "base/compression.h"
 #include "log/traffic_counters.h"
+#include "net/side_channel.h"
+#include "router/batch_builder.h"
 
 namespace pagestore {
 namespace {
@@ -8,7 +11,15 @@ namespace {
 constexpr size_t kMaxWholeFrameBytes = 16 * kMiB;
 constexpr size_t kPartBytes = kMiB;
 
-void send_parts(RpcChannel& channel, const StreamFrame& frame) {
+template <typename Message>
+void send_counted_message(SideChannel& channel, const Message& message) {
+  const size_t queued_bytes = channel.get_queued_bytes();
+  channel.notify(message);
+  streamed_bytes.Increment(
+      static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
+}
+
+void send_parts(SideChannel& channel, const StreamFrame& frame) {
   const uint32_t version = channel.get_version();
   SplitEncoder output;
   append_version_tag(output, version);
@@ -21,24 +32,34 @@ void send_parts(RpcChannel& channel, const StreamFrame& frame) {
   for (const Buffer& buffer : buffers) {
     for (size_t offset = 0; offset < buffer.size(); offset += kPartBytes) {
       part.bytes = buffer.get_slice(offset, std::min(kPartBytes, buffer.size() - offset));
-      channel.notify(part);
+      send_counted_message(channel, part);
     }
   }
 }
 
 }  // namespace
 
-void send_frame(RpcChannel& channel, const StreamFrame& frame) {
-  const size_t queued_bytes = channel.get_queued_bytes();
-  size_t piece_bytes = 0;
-  for (const StreamFrame::Batch& batch : frame.batches) piece_bytes += batch.pieces.size();
-  if (piece_bytes <= kMaxWholeFrameBytes) {
-    channel.notify(frame);
-  } else {
-    send_parts(channel, frame);
+size_t count_piece_bytes(const StreamFrame& frame) {
+  size_t byte_count = 0;
+  for (const StreamFrame::Batch& batch : frame.batches) byte_count += batch.pieces.size();
+  return byte_count;
+}
+
+void send_frame(SideChannel& channel, const StreamFrame& frame) {
+  if (count_piece_bytes(frame) > kMaxWholeFrameBytes) return send_parts(channel, frame);
+  send_counted_message(channel, frame);
+}
+
+void send_shared_frame(SideChannel& connection, const SharedStreamFrame& frame) {
+  send_counted_message(connection, frame);
+}
+
+Status decompress_batches(StreamFrame& frame) {
+  for (StreamFrame::Batch& batch : frame.batches) {
+    if (!std::exchange(*batch.is_compressed, false)) continue;
+    ASSIGN_OR_RETURN(batch.pieces, decode_frames(batch.pieces, kMaxCompressedBatchBytes));
   }
-  streamed_bytes.Increment(
-      static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
+  return {};
 }
 
 Result<std::optional<StreamFrame>> FrameAssembler::add_part(const RpcChannel& channel,

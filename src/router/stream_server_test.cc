@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "postgres/wal_test_support.h"
+#include "router/frame_transfer.h"
 #include "simulation/simulator.h"
 
 namespace pagestore {
@@ -33,9 +34,16 @@ class MemoryLog : public LogSource {
 
   Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId /*database_id*/,
                                                       uint64_t first_index,
-                                                      size_t /*max_bytes*/) override {
+                                                      size_t max_bytes) override {
     ++read_count;
-    co_return std::vector{entries.at(first_index - 1)};
+    std::vector<LogEntryPtr> result;
+    size_t byte_count = 0;
+    for (const LogEntryPtr& entry : std::span(entries).subspan(first_index - 1)) {
+      if (result.size() == max_read_entry_count || (delay_read && byte_count >= max_bytes)) break;
+      byte_count += count_entry_bytes(*result.emplace_back(entry));
+    }
+    if (delay_read) co_await delay_read();
+    co_return result;
   }
 
   void apply_progress(uint64_t /*channel_id*/, const StreamProgress& report) override {
@@ -64,7 +72,9 @@ class MemoryLog : public LogSource {
   std::vector<LogEntryPtr> entries;
   std::set<ShardId> reporting_shard_ids;
   uint64_t journal_bytes = 0;
+  size_t max_read_entry_count = 1;
   size_t read_count = 0;
+  std::function<Task<>()> delay_read;  // With it, a read also stops at max_bytes.
   uint64_t trimmed_index = 0;
 };
 
@@ -79,8 +89,9 @@ class StreamServerTest : public testing::Test {
   StreamServerTest() {
     CHECK(log_endpoint->listen(kLogAddress));
     shard_endpoint->handle_notification<StreamFrame>(
-        [this](const StreamFrame& frame, const RpcChannelPtr& /*channel*/) {
+        [this](StreamFrame frame, const RpcChannelPtr& /*channel*/) {
           ++frame_count;
+          ASSERT_TRUE(decompress_batches(frame));
           if (frame.is_early) return early_positions.push_back(frame.to);
           if (!frame.confirmed_shard_ids.empty()) confirmed_position = frame.to;
           for (const auto& batch : frame.batches) receive(frame, batch.shard_id, batch.pieces);
@@ -160,13 +171,16 @@ class StreamServerTest : public testing::Test {
   }
 
   Simulator simulator;
-  Runtime& log_runtime = simulator.add_node("log").get_runtime();
+  SimulatedNode& log_node = simulator.add_node("log");
+  Runtime& log_runtime = log_node.get_runtime();
+  std::unique_ptr<SideLoop> stream_loop = log_node.create_side_loop();
   std::unique_ptr<RpcEndpoint> log_endpoint = RpcEndpoint::create(log_runtime);
   std::unique_ptr<RpcEndpoint> shard_endpoint =
       RpcEndpoint::create(simulator.add_node("shard").get_runtime());
   RpcChannelPtr channel = shard_endpoint->get_channel(kLogAddress);
   MemoryLog log;
   StreamServer server{log_runtime,
+                      *stream_loop,
                       *log_endpoint,
                       log,
                       {.max_queued_bytes = 2 * kMiB, .catch_up_step_bytes = 16 * kKiB}};
@@ -223,6 +237,62 @@ TEST_F(EarlyStreamTest, StalledLogSendsAtMost32EarlyFrames) {
   EXPECT_EQ(confirmed_position, LogPosition{});
 }
 
+TEST_F(EarlyStreamTest, ConfirmationSharesSendOfNextEarlyFrame) {
+  const uint64_t initial_send_count = log_node.get_side_counts().send_count;
+  for (int count = 0; count < 20; ++count) {
+    const LogEntryPtr entry = log.make_wal_entry(writer, 2);
+    append(entry);
+    log.entries.push_back(entry);
+    log.status.commit_position = entry->position;
+    server.on_commit(kDatabaseId, {entry});
+    simulator.run_for(25ms);
+  }
+  simulator.run_for(LiveSender::kMaxDelay);
+  EXPECT_EQ(confirmed_position, get_position(20));
+  EXPECT_EQ(log_node.get_side_counts().send_count - initial_send_count, 21);
+}
+
+TEST_F(StreamServerTest, DelayedFramesOfDifferentLogsShareOneSend) {
+  std::set<DatabaseId> database_ids;
+  shard_endpoint->handle_notification<StreamFrame>(
+      [&](const StreamFrame& frame, const RpcChannelPtr& /*channel*/) {
+        if (frame.to.index == 1) database_ids.insert(frame.database_id);
+      });
+  for (uint64_t number = 1; number <= 10; ++number) {
+    const SubscribeRequest request{DatabaseId{number}, ShardId{1},
+                                   log.status.map.find_shard(ShardId{1})->range, kStripeSizePages,
+                                   get_position(0)};
+    ASSERT_TRUE(simulator.run_task(channel->call(request, 1s)));
+  }
+  simulator.run_for(1s);
+  const uint64_t initial_send_count = log_node.get_side_counts().send_count;
+  const LogEntryPtr entry = log.entries.emplace_back(log.make_wal_entry(writer, 2));
+  log.status.commit_position = entry->position;
+  for (uint64_t number = 1; number <= 10; ++number) {
+    server.on_commit(DatabaseId{number}, {entry});
+    simulator.run_for(2ms);
+  }
+  simulator.run_for(1s);
+  EXPECT_EQ(database_ids.size(), 10);
+  EXPECT_EQ(log_node.get_side_counts().send_count - initial_send_count, 1);
+}
+
+TEST_F(StreamServerTest, CatchUpFromLsnZeroCountsOnlyBytesOfLog) {
+  const Counter& routed_bytes = get_counter("stream_catch_up_bytes_total", "");
+  const double initial_bytes = routed_bytes.Value();
+  const postgres::WalCursor first_cursor = writer.get_cursor();
+  commit(std::make_shared<LogEntry>(
+      LogEntry{{2, 1, first_cursor.end_lsn}, {}, AppendEntry{.content = ImportEnd{first_cursor}}}));
+  commit_wal(3);
+  std::ignore = channel->call(
+      SubscribeRequest{kDatabaseId, ShardId{1}, log.status.map.find_shard(ShardId{1})->range,
+                       kStripeSizePages},
+      1s);
+  expect_stream(1, 0, 4);
+  EXPECT_EQ(routed_bytes.Value() - initial_bytes,
+            writer.get_cursor().end_lsn - first_cursor.end_lsn);
+}
+
 TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   std::ignore = subscribe(1, 0);
   simulator.run_for(1s);
@@ -231,8 +301,8 @@ TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
     return streams.at(ShardId{1}).position.index;
   };
   commit_wal(3);
-  EXPECT_EQ(get_index_after(2ms), 1);  // The first frame after a pause is not delayed.
-  EXPECT_EQ(get_index_after(FrameBatcher::kMaxDelay), 3);
+  EXPECT_EQ(get_index_after(2ms), 0);
+  EXPECT_EQ(get_index_after(LiveSender::kMaxDelay), 3);
   simulator.run_for(1s);
   commit_wal(3);
   channel->notify(StreamDemand{kDatabaseId, 5000});
@@ -241,7 +311,7 @@ TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   EXPECT_EQ(get_index_after(2ms), 9);
   simulator.run_for(5s);
   commit_wal(3);
-  EXPECT_EQ(get_index_after(2ms), 10);
+  EXPECT_EQ(get_index_after(2ms), 9);
   expect_stream(1, 0, 12);
 }
 
@@ -446,6 +516,58 @@ TEST_F(StreamServerTest, LiveSubscriberGetsCommitWhoseEntriesAreNotInMemory) {
   log.status.commit_position = log.entries.back()->position;
   server.on_commit(kDatabaseId, {});
   expect_stream(1, 0, 2);
+}
+
+TEST_F(StreamServerTest, StalledStreamLoopHoldsBoundedEntriesAndThenCatchesUp) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  commit_wal(1, 1s);
+  log_node.pause_side_loops();
+  commit_wal(1000);
+  size_t held_bytes = 0;
+  for (const LogEntryPtr& entry : log.entries) {
+    if (entry.use_count() > 1) held_bytes += count_entry_bytes(*entry);
+  }
+  EXPECT_GT(held_bytes, 512 * kKiB);
+  EXPECT_LE(held_bytes, kMiB);
+  log_node.resume();
+  commit_wal(10);
+  expect_stream(1, 0, 1011);
+}
+
+TEST_F(StreamServerTest, CatchUpEndsAlthoughCommitsOvertakeEachReadFromCommitLoop) {
+  log.max_read_entry_count = SIZE_MAX;
+  commit_wal(20);
+  std::ignore = subscribe(1, 0);
+  commit_wal(3000, 2us);
+  const size_t read_count = log.read_count;
+  commit_wal(500, 2us);
+  EXPECT_EQ(log.read_count, read_count);
+  expect_stream(1, 0, 3520);
+}
+
+// The log grows by about two of the smallest steps during each read.
+TEST_F(StreamServerTest, CatchUpEndsAlthoughSmallStepsAreSlowerThanLog) {
+  log.max_read_entry_count = SIZE_MAX;
+  log.delay_read = [this] { return sleep_for(log_runtime, 5ms); };
+  commit_wal(500);
+  std::ignore = subscribe(1, 0);
+  commit_wal(1000, 500us);
+  const size_t read_count = log.read_count;
+  commit_wal(100, 500us);
+  EXPECT_EQ(log.read_count, read_count);
+  expect_stream(1, 0, 1600);
+}
+
+TEST_F(StreamServerTest, SubscriptionThatCrossesRemovalOfUnusedStreamsStaysLive) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{1}});
+  std::ignore = subscribe(2, 0);
+  simulator.run_for(1s);
+  commit_wal(3);
+  expect_stream(2, 0, 3);
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{2}});
+  simulator.run_for(1s);
+  EXPECT_FALSE(server.needs_entries(kDatabaseId));
 }
 
 TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailBecomesLong) {

@@ -17,6 +17,7 @@ PAGE = ["--relation=1663/5/1259", "--block=0"]
 DATABASE_REQUESTS = {
     53: ("controller", {"admin"}),
     54: ("controller", {"read"}),
+    69: ("controller", {"write"}),
     80: ("controller", {"read", "write", "admin"}),
     81: ("controller", {"admin"}),
     82: ("controller", {"admin"}),
@@ -46,7 +47,8 @@ DATABASE_REQUESTS = {
     347: ("shard-server", {"read", "write", "admin"}),
     420: ("log-server", {"read"}),
     421: ("log-server", {"write"}),
-    **{frame_type: ("log-server", {"write"}) for frame_type in (422, *range(425, 429))},
+    **{frame_type: ("log-server", {"write"}) for frame_type in (422, *range(425, 429), 430)},
+    429: ("log-server", {"read"}),
     1054: ("controller", {"read"}),
     1081: ("controller", {"admin"}),
     1082: ("controller", {"admin"}),

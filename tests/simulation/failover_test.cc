@@ -211,6 +211,7 @@ TEST_F(FailoverTest, SubscriberLeavesStalledFollower) {
 
 TEST_F(FailoverTest, LimitedLinkMovesStreamsToFollowerAndBackWhenThatIsCutOff) {
   options.log.link_limit.min_bytes_per_second = 100e3;
+  options.log.delegation.min_bytes_per_second = 100e3;
   reads_per_append = 1;  // The pages must not fill a shard server's link.
   start_load();
   const CounterIncrease replicated_bytes("log_replicated_bytes_total");
@@ -239,6 +240,7 @@ TEST_F(FailoverTest, LimitedLinkMovesStreamsToFollowerAndBackWhenThatIsCutOff) {
 
 TEST_F(FailoverTest, FullLinksMoveEveryStreamToFollowerAndBack) {
   options.log.link_limit.min_bytes_per_second = 100e3;
+  options.log.delegation.min_bytes_per_second = 100e3;
   start_load();
   const CounterIncrease moves("shard_stream_moves_total");
   network.get_faults().host_bytes_per_second = 1.6e6;

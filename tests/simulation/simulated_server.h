@@ -25,7 +25,7 @@ class SimulatedServer {
   // Starts the process. options outlives the server.
   SimulatedServer(Simulator& simulator, const std::string& name, NodeRole role,
                   uint32_t worker_count, const ServerOptions& options);
-  ~SimulatedServer() { crash(CrashKind::kProcessKill); }
+  ~SimulatedServer();
 
   // Has no effect if the process is running or the server is destroyed.
   void start();
@@ -47,8 +47,11 @@ class SimulatedServer {
     std::unique_ptr<RpcEndpoint> endpoint;
     std::optional<HistoryGuard> history_guard;
     std::optional<WorkerContext> context;
+    std::unique_ptr<SideLoop> stream_loop;
     std::unique_ptr<RoleWorker> role_worker;
   };
+
+  struct Receiver;
 
   Task<> run_startup();
   void add_worker(const NodeIdentity& identity, uint32_t worker_index);
@@ -59,6 +62,7 @@ class SimulatedServer {
   bool is_running_ = false;
   bool is_destroyed_ = false;
   std::optional<Error> stop_cause_;
+  std::unique_ptr<Receiver> receiver_;  // Of a running shard server.
   std::list<Worker> workers_;
   TaskGroup startup_task_;
 };

@@ -47,9 +47,9 @@ void Leader::start() {
                                  admission_.grant_credits();
                                },
                            .on_step_down = [this] { stop(); }});
-  // The previous leader's link was the limit, so this one's probably is.
   LogDelegation delegation = replica_->get_delegation();
-  if (delegation.has_delegate()) environment_.mark_link_limited();
+  // The previous leader's link was the limit, so this one's probably is.
+  if (!delegation.primary_source.empty()) environment_.mark_link_limited();
   delegation.proof_key = environment_.runtime.get_random();
   replica_->set_delegation(std::move(delegation));
   election_ = std::make_unique<Election>(replica_, links_, epoch_);
@@ -68,6 +68,7 @@ void Leader::stop() {
   admission_.stop(check_leading().error());
   entry_waiters_.fail_all();
   expiry_timer_.cancel();
+  delegation_timer_.cancel();
   staged_chunk_ = nullptr;
   election_signal_.notify_all();
   mark_active();
@@ -111,6 +112,7 @@ Task<> Leader::become_leader([[maybe_unused]] std::shared_ptr<Leader> self) {
     ready_index_ = propose(state, MapEntry{map});
   }
   update_streams();
+  start_delegation_timer();
   advance_commit_index();
   election_signal_.notify_all();
 }

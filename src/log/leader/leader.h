@@ -7,9 +7,11 @@
 #include "log/leader/append_admission.h"
 #include "log/leader/append_preparation.h"
 #include "log/leader/commit_tracker.h"
+#include "log/leader/delegation_rule.h"
 #include "log/leader/writer_contacts.h"
 #include "log/replication/election.h"
 #include "log/replication/follower_stream.h"
+#include "log/standby_horizons.h"
 #include "protocol/branch_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/latency_messages.h"
@@ -54,6 +56,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] WriterContacts& get_writer_contacts() { return writer_contacts_; }
   Task<Result<WatchWriterRequest::Response>> watch_vacancy();
   [[nodiscard]] bool is_vacant() const;
+  [[nodiscard]] StandbyHorizons& get_standby_horizons() { return standby_horizons_; }
   Result<EmptyResponse> share_cached_pages(CachedPageList list);
   [[nodiscard]] GetCachedPagesRequest::Response get_cached_pages(uint64_t known_id) const;
 
@@ -158,6 +161,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] std::vector<std::string_view> list_caught_up_followers() const;
   void update_delegation();
   void send_commit_index_to_primary_source();
+  void start_delegation_timer();
   [[nodiscard]] bool should_take_over_archive(TimePoint now);
 
   // leader_requests.cc
@@ -243,7 +247,9 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Timer expiry_timer_;
   bool is_expiry_timer_running_ = false;
   TimePoint archive_takeover_end_time_;
-  TimePoint redelegation_time_ = TimePoint::min();  // No follower becomes a delegate before this.
+  DelegationRule delegation_rule_{environment_.options.delegation, replica_->get_delegation(),
+                                  environment_.runtime.get_time()};
+  Timer delegation_timer_{environment_.runtime};
   // Archive objects below this index have been removed by this leader; 0 before the first release.
   uint64_t swept_index_ = 0;
 
@@ -252,6 +258,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   std::optional<std::set<const RpcChannel*>> writer_channels_;
   int presence_task_count_ = 0;
   WriterContacts writer_contacts_;
+  StandbyHorizons standby_horizons_{start_time_};
   std::unique_ptr<CachedPageList> cached_pages_;
   // The open channels of watch_marked_writer, each with its highest writer epoch.
   std::map<const RpcChannel*, uint64_t> marked_epochs_by_channel_;
