@@ -43,14 +43,14 @@ Compression alone gives the bytes, and the shared connection alone the sends. Th
 
 On separate machines the streams of `main.toml` fell from 1.81 to 1.33 bytes for each byte of log, in one run each.
 
-A frame that no read needs used to go out at once after a pause of 12 ms, which at the fleet's 40 frames a second for each channel was nearly always. It now waits up to 40 ms for the channel's next frame, of any log.
-With an append every 45 ms, 20 appends cost 21 sends instead of 40, and the frames of ten idle shards of ten logs cost one instead of ten (`stream_server_test.cc`).
-The price is one round trip for the first read at a new LSN after a second without such reads.
+A confirmation used to go out at once after a pause of 12 ms, which at the fleet's 40 frames a second for each channel was nearly always. It now waits up to 40 ms for the channel's next frame, of any log.
+With an append every 45 ms, 20 appends cost 21 sends instead of 40. The logs of one channel also share their delay of 12 ms, so ten frames of ten logs within it cost two sends instead of ten (`stream_server_test.cc`).
 
 ## What went wrong
 
 - **Compression defeated the bounds that count bytes on the wire.** `StepBudgetTest.CatchUpOfShard` found a step of 4.8 MB: a shard decompressed and checksummed a whole catch-up frame. Worse, one read from a socket can hold hundreds
   of times its size. A catch-up's step now has eight parts instead of four, only batches up to 1.5 MiB are compressed, and a channel yields after 128 KiB from decompression or from a catch-up.
+- At first every frame that no read needs waited up to 40 ms. A flush sends no demand, so a branch's first flush of its parent could miss the last commit: `CreationAndBranchTakeFewRoundTrips` took 41 round trips instead of at most 40.
 - I expected the fewer sends to pay for the compression and the receiver's hop on a fast link too.
 
 ## Not built

@@ -18,16 +18,22 @@ constexpr size_t kMaxSharedQueuedBytes = kMiB;
 }  // namespace
 
 void LiveSender::send_live_frame(const StreamFrame& frame, bool is_needed) {
-  if (is_needed || frame.map || frame.finding) {
+  const TimePoint now = scheduler_.get_time();
+  const bool only_confirms = frame.batches.empty() && frame.idle_shard_ids.empty();
+  const TimePoint deadline = only_confirms ? now + kMaxConfirmationDelay : next_send_time_;
+  if (is_needed || deadline <= now || frame.map || frame.finding) {
     send_delayed_frames();
     return send_on_best_connection(frame);
+  }
+  if (deadline < deadline_) {
+    deadline_ = deadline;
+    timer_.start(deadline - now, [this] { send_delayed_frames_of_server(); });
   }
   delay_frame(frame);
   if (delayed_bytes_ > kMaxDelayedBytes) send_delayed_frames_of_server();
 }
 
 void LiveSender::delay_frame(const StreamFrame& frame) {
-  if (delayed_frames_.empty()) timer_.start(kMaxDelay, [this] { send_delayed_frames_of_server(); });
   if (frame.batches.empty()) {
     const auto frames = std::views::reverse(delayed_frames_);
     const auto last = std::ranges::find(frames, frame.database_id, &StreamFrame::database_id);
@@ -45,6 +51,7 @@ void LiveSender::delay_frame(const StreamFrame& frame) {
 
 void LiveSender::send_delayed_frames() {
   timer_.cancel();
+  deadline_ = kNoDeadline;
   delayed_bytes_ = 0;
   for (StreamFrame& frame : delayed_frames_) send_on_best_connection(std::move(frame));
   delayed_frames_.clear();
@@ -56,6 +63,8 @@ void LiveSender::send_delayed_frames_of_server() {
 }
 
 void LiveSender::send_on_best_connection(StreamFrame frame) {
+  // Different intervals keep the sends of all channels from delaying one commit together.
+  next_send_time_ = scheduler_.get_time() + kMaxDelay - channel_->get_id() % 32 * 125us;
   select_connection(shared_connection_ != nullptr && !frame.map && !frame.finding &&
                     shared_connection_->channel->get_queued_bytes() + count_piece_bytes(frame) <
                         kMaxSharedQueuedBytes);

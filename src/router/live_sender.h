@@ -15,13 +15,18 @@ namespace pagestore {
 // Sends the live frames of all logs on the channel of one shard worker, in order.
 class LiveSender {
  public:
+  // The first frame after a pause of this length is not delayed, so that a flush can include it.
+  static constexpr Duration kMaxDelay = 12ms;
   // Below the interval at which a shard with waiting reads checks its source.
-  static constexpr Duration kMaxDelay = 40ms;
+  static constexpr Duration kMaxConfirmationDelay = 40ms;
 
   LiveSender(Scheduler& scheduler, SideChannelPtr channel)
-      : channel_(std::move(channel)), token_(scheduler.get_random()), timer_(scheduler) {}
+      : scheduler_(scheduler),
+        channel_(std::move(channel)),
+        token_(scheduler.get_random()),
+        timer_(scheduler) {}
 
-  // Delays frame by up to kMaxDelay, unless is_needed.
+  // May delay frame, unless is_needed.
   void send_live_frame(const StreamFrame& frame, bool is_needed);
   void send_delayed_frames();
   // The worker handles all live frames so far before the next message on the channel, and all later
@@ -47,13 +52,16 @@ class LiveSender {
   void select_connection(bool uses_shared_connection);
   void set_shared_connection(SharedConnection* connection);
 
+  Scheduler& scheduler_;
   const SideChannelPtr channel_;
   const uint64_t token_;
   uint64_t server_id_ = 0;
 
   std::vector<StreamFrame> delayed_frames_;
   size_t delayed_bytes_ = 0;
-  Timer timer_;  // Runs while delayed_frames_ is not empty.
+  TimePoint next_send_time_;
+  Timer timer_;                       // Runs while delayed_frames_ is not empty.
+  TimePoint deadline_ = kNoDeadline;  // Of timer_.
 
   bool has_offered_ = false;
   SharedConnection* shared_connection_ = nullptr;

@@ -247,7 +247,7 @@ TEST_F(EarlyStreamTest, ConfirmationSharesSendOfNextEarlyFrame) {
     server.on_commit(kDatabaseId, {entry});
     simulator.run_for(25ms);
   }
-  simulator.run_for(LiveSender::kMaxDelay);
+  simulator.run_for(LiveSender::kMaxConfirmationDelay);
   EXPECT_EQ(confirmed_position, get_position(20));
   EXPECT_EQ(log_node.get_side_counts().send_count - initial_send_count, 21);
 }
@@ -270,11 +270,12 @@ TEST_F(StreamServerTest, DelayedFramesOfDifferentLogsShareOneSend) {
   log.status.commit_position = entry->position;
   for (uint64_t number = 1; number <= 10; ++number) {
     server.on_commit(DatabaseId{number}, {entry});
-    simulator.run_for(2ms);
+    simulator.run_for(1ms);
   }
   simulator.run_for(1s);
   EXPECT_EQ(database_ids.size(), 10);
-  EXPECT_EQ(log_node.get_side_counts().send_count - initial_send_count, 1);
+  // The first frame after a pause is not delayed.
+  EXPECT_EQ(log_node.get_side_counts().send_count - initial_send_count, 2);
 }
 
 TEST_F(StreamServerTest, CatchUpFromLsnZeroCountsOnlyBytesOfLog) {
@@ -301,7 +302,7 @@ TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
     return streams.at(ShardId{1}).position.index;
   };
   commit_wal(3);
-  EXPECT_EQ(get_index_after(2ms), 0);
+  EXPECT_EQ(get_index_after(2ms), 1);  // The first frame after a pause is not delayed.
   EXPECT_EQ(get_index_after(LiveSender::kMaxDelay), 3);
   simulator.run_for(1s);
   commit_wal(3);
@@ -311,7 +312,7 @@ TEST_F(StreamServerTest, LiveFramesAreDelayedUnlessAReadWaits) {
   EXPECT_EQ(get_index_after(2ms), 9);
   simulator.run_for(5s);
   commit_wal(3);
-  EXPECT_EQ(get_index_after(2ms), 9);
+  EXPECT_EQ(get_index_after(2ms), 10);
   expect_stream(1, 0, 12);
 }
 
