@@ -92,13 +92,19 @@ Task<Status> read_all_entries(StorageContext& context, std::span<LayerRead> read
   co_return co_await run_reads(kMaxUnmeteredReadCount, nullptr);
 }
 
+bool has_read_layer(const EntryWindow& window, const LayerPtr& layer) {
+  return std::ranges::any_of(window.read_layers, [&](const std::weak_ptr<const Layer>& other) {
+    return !other.owner_before(layer) && !layer.owner_before(other);
+  });
+}
+
 Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers, KeyQuery query,
                                 EntryWindow& window) {
   std::vector<LayerRead> reads;
   for (const StoredLayerEntry& entry : layers.select_live_layers()) {
     if (!entry.overlaps(window.range.after_lsn, query.lsn)) continue;
-    if (std::ranges::count(window.read_layers, entry.layer.get()) > 0) continue;
-    window.read_layers.push_back(entry.layer.get());
+    if (has_read_layer(window, entry.layer)) continue;
+    window.read_layers.emplace_back(entry.layer);
     context.metrics.layer_probes.Increment();
     if (!find_cached_leaf(context, *entry.layer, query).may_have_key(query)) continue;
     query.after_lsn = std::max(window.range.after_lsn, entry.covered_lsn);
@@ -147,7 +153,7 @@ Task<> finish_window(Runtime& runtime, const LayerSet& layers, EntryWindow& wind
 
 Task<Result<EntryWindow>> collect_window(StoreState& state, const LayerSet& layers,
                                          GroupRange range,
-                                         std::span<const Layer* const> skipped_layers,
+                                         std::span<const std::weak_ptr<const Layer>> skipped_layers,
                                          bool is_background) {
   if (is_background) co_await state.context.background_slicer.wait_for_turn();
   const KeyQuery query{
@@ -169,7 +175,7 @@ Task<Result<EntryWindow>> collect_window(StoreState& state, const LayerSet& laye
 }
 
 Task<Result<EntryWindow>> read_window(StoreState& state, GroupRange range,
-                                      std::span<const Layer* const> skipped_layers,
+                                      std::span<const std::weak_ptr<const Layer>> skipped_layers,
                                       bool is_background) {
   return state.read_layers<EntryWindow>([=, &state](const LayerSet& layers) {
     if (range.lsn > state.get_position().lsn) {

@@ -14,8 +14,9 @@ struct EntryWindow {
   // All those of range, newest first. The entries of a page that has failed a check are unresolved
   // from the failure onwards, so that replay decides whether they may be used.
   std::vector<FsmEntry> entries;
-  // The stored layers that entries reflect. They may have been destroyed.
-  std::vector<const Layer*> read_layers;
+  // The stored layers that entries reflect. They may have been destroyed, and a new layer can then
+  // have the same address, so a raw pointer would not identify them.
+  std::vector<std::weak_ptr<const Layer>> read_layers;
 };
 
 // Returns a window that ends at range.lsn. It starts above range.after_lsn if the range has many
