@@ -268,7 +268,7 @@ class PrimaryRole final : public Role {
     if (history_.is_woken) fencing = Fencing::kNone;
     CO_ASSIGN_OR_RETURN(
         writer_,
-        co_await (writer_epoch_ == 0 ? open_first_writer(database, fencing)
+        co_await (writer_epoch_ == 0 ? open_first_writer(context_.runtime, database, fencing)
                                      : reopen_writer(context_.runtime, database, writer_epoch_)));
     co_return position;
   }

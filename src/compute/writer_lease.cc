@@ -1,17 +1,49 @@
 #include "compute/writer_lease.h"
 
+#include "base/log.h"
 #include "base/test_hook.h"
 #include "client/writer.h"
+#include "compute/server_lock.h"
 
 namespace pagestore::compute {
+namespace {
 
-Task<Result<std::unique_ptr<Writer>>> open_first_writer(Database& database, Fencing fencing) {
-  CO_ASSIGN_OR_RETURN(const auto response, co_await database.announce_compute(0));
-  if (fencing == Fencing::kNone && (response.has_predecessor || response.has_other_writer)) {
-    co_return make_error(ErrorCode::kConflict,
-                         "another writer of database '{}' is running, and a connection fences none",
-                         database.get_route().name);
+// A new leader has heard no writer yet, so the server of the log's record counts as running until
+// it has exited or its lease has expired. A successor would have to wait for that too.
+Task<Status> check_no_writer_is_running(Scheduler& scheduler, Database& database) {
+  const TimePoint start_time = scheduler.get_time();
+  for (bool is_logged = false;; co_await sleep_for(scheduler, 50ms)) {
+    CO_ASSIGN_OR_RETURN(const ComputeFiles files, co_await database.get_compute_files());
+    CO_ASSIGN_OR_RETURN(const auto record, ServerRecord::find_in_files(files));
+    CO_ASSIGN_OR_RETURN(const auto response, co_await database.announce_compute(0));
+    if (response.has_predecessor || response.has_other_writer) {
+      co_return make_error(
+          ErrorCode::kConflict,
+          "another writer of database '{}' is running, and a connection fences none",
+          database.get_route().name);
+    }
+    if (!record || has_exited_locally(*record) || *response.exited_server_id == record->server_id)
+      co_return {};
+    // Before version 9, the leader reports no silence.
+    const Duration silence =
+        std::max<Duration>(static_cast<int64_t>(*response.predecessor_silence_ms) * 1ms,
+                           scheduler.get_time() - start_time);
+    const Duration remaining = record->get_max_stale_duration() - silence;
+    if (remaining <= Duration{}) co_return {};
+    if (!std::exchange(is_logged, true))
+      log_info("waiting_for_predecessor", {{"remaining_ms", remaining / 1ms}});
   }
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Writer>>> open_first_writer(Scheduler& scheduler, Database& database,
+                                                        Fencing fencing) {
+  if (fencing == Fencing::kNone) {
+    CO_RETURN_IF_ERROR(co_await check_no_writer_is_running(scheduler, database));
+    co_return co_await database.open_writer();
+  }
+  CO_ASSIGN_OR_RETURN(const auto response, co_await database.announce_compute(0));
   if (response.has_other_writer && fencing != Fencing::kAnyWriter) {
     co_return make_error(
         ErrorCode::kConflict,

@@ -9,7 +9,8 @@ namespace pagestore::compute {
 enum class Fencing : uint8_t { kNone, kCompute, kAnyWriter };
 
 // Fails with kConflict if another kind of writer is running.
-Task<Result<std::unique_ptr<Writer>>> open_first_writer(Database& database, Fencing fencing);
+Task<Result<std::unique_ptr<Writer>>> open_first_writer(Scheduler& scheduler, Database& database,
+                                                        Fencing fencing);
 // For the compute that had previous_epoch. Fails with kFenced if it has a successor.
 Task<Result<std::unique_ptr<Writer>>> reopen_writer(Scheduler& scheduler, Database& database,
                                                     uint64_t previous_epoch);

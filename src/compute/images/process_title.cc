@@ -30,7 +30,11 @@ ProcessKind parse_process_title(std::string_view title) {
   if (has_type(": autovacuum launcher") || has_type(": logical replication launcher"))
     return ProcessKind::kLauncher;
   if (text.find(": autovacuum worker ") != std::string::npos) return ProcessKind::kAutovacuumWorker;
-  return text.find(": startup ") != std::string::npos ? ProcessKind::kStartup : ProcessKind::kOther;
+  // A session of a user with that name has a HOST, which is "[local]" or ends with "(PORT)".
+  const size_t offset = text.find(": startup ");
+  return offset != std::string::npos && text.find_first_of("[(", offset) == std::string::npos
+             ? ProcessKind::kStartup
+             : ProcessKind::kOther;
 }
 
 ProcessKind read_process_kind(pid_t process_id) {

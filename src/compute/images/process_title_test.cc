@@ -22,5 +22,12 @@ TEST(ProcessTitleTest, UserNameDoesNotMakeACheckpointer) {
   EXPECT_EQ(parse_process_title(""), ProcessKind::kOther);
 }
 
+TEST(ProcessTitleTest, UserNameDoesNotMakeAStartupProcess) {
+  for (const char* title : {"postgres: startup", "postgres: a (b): startup recovering 00000001"})
+    EXPECT_EQ(parse_process_title(title), ProcessKind::kStartup) << title;
+  for (const char* title : {"postgres: startup shop [local]", "postgres: startup shop ::1(5000)"})
+    EXPECT_EQ(parse_process_title(title), ProcessKind::kOther) << title;
+}
+
 }  // namespace
 }  // namespace pagestore::compute

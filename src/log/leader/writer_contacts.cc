@@ -20,6 +20,8 @@ void WriterContacts::record_watch(TimePoint now) {
 }
 
 Duration WriterContacts::get_predecessor_silence(uint64_t writer_epoch, TimePoint now) const {
+  // Every writer precedes a compute that has no epoch yet.
+  if (writer_epoch == 0) return now - std::max(last_epoch_time_, earlier_epoch_time_);
   return writer_epoch == last_epoch_ ? now - earlier_epoch_time_ : Duration{};
 }
 

@@ -64,6 +64,13 @@ TEST_F(TakeoverTest, AnnouncementsAndAppendsRenewTheLease) {
   EXPECT_LT(*announce(log_.writer_epoch).predecessor_silence_ms, 500U);
 }
 
+TEST_F(TakeoverTest, ComputeWithoutAnEpochGetsTheSilenceOfAllWriters) {
+  log_.simulator.run_for(kStaleDuration);
+  EXPECT_GE(*announce(0).predecessor_silence_ms * 1ms, kStaleDuration - 1ms);
+  announce(log_.writer_epoch);
+  EXPECT_LT(*announce(0).predecessor_silence_ms, 500U);
+}
+
 TEST_F(TakeoverTest, WriterThatReturnsBeforeTheTakeoverKeepsTheLog) {
   EXPECT_TRUE(watch_for(2 * kStaleDuration));
   announce(log_.writer_epoch);
