@@ -9,7 +9,7 @@
 | **Select maps by their content** | An index stores only 0 and 255. The check is local, and ends at the first other value. It misses BRIN, and includes a table that has only full and empty pages, which is harmless |
 
 The images are ordinary records, so stock recovery gets the same maps. A map is skipped if the store's relation is shorter than the local one, since it could then name a page beyond the end.
-A map without free pages needs no image: every access method checks a page again before it uses it, as after a crash.
+Every access method checks a page again before it uses it, so an outdated map is safe, as after a crash. **Wrong guess:** that a map without free pages therefore needs no image. [It needs one if the store's version has any](bugs/bug-saved-index-map-stays-outdated.md).
 
 **Left: a start still costs more for a larger schema.** It reads `pg_class` and the first page of every sequence, to find [pages that need a repair](../src/postgres/page-repairs.md#cost).
 Skipping that needs either a stored fact that the previous server has left nothing to repair, or a repair at a relation's first use, when the server already owns the end of the log. Neither is built.

@@ -16,18 +16,30 @@ Task<Result<Buffer>> read_map_page(RelationFile& map, BlockNumber block) {
   co_return make_error(ErrorCode::kIoError, "cannot read key={}", map.get_key(block));
 }
 
-// An index records only whether a page is free. It checks that again before it uses the page, so a
-// map that has become outdated needs no image.
-Task<Result<bool>> has_free_index_pages(RelationFile& map) {
+// A search of the map starts at its first page.
+Task<Result<bool>> has_stored_free_pages(DatabaseStore& store, ForkId fork_id) {
+  CO_ASSIGN_OR_RETURN(const ForkSize size, co_await store.read_current_size(fork_id));
+  if (size.block_count == 0) co_return false;
+  std::vector<PageKey> keys{make_page_key(fork_id, 0)};
+  CO_ASSIGN_OR_RETURN(const std::vector<Buffer> pages,
+                      co_await store.read_pages(std::move(keys), store.get_read_lsn(), {}));
+  co_return ByteSpan(pages.front())[kFirstNodeOffset] == kFreePageCategory;
+}
+
+// An index records only whether a page is free. If it has used the last one, the store's map must
+// follow: after each start, its first allocation would read every page that is listed there.
+Task<Result<bool>> needs_images(RelationFile& map, DatabaseStore& store) {
+  const std::vector<BlockNumber> blocks = map.list_written_blocks();
   bool has_free_page = false;
-  for (const BlockNumber block : map.list_written_blocks()) {
+  for (const BlockNumber block : blocks) {
     CO_ASSIGN_OR_RETURN(const Buffer page, co_await read_map_page(map, block));
     for (const uint8_t category : ByteSpan(page).subspan(kFirstNodeOffset)) {
       if (category != 0 && category != kFreePageCategory) co_return false;
       has_free_page |= category == kFreePageCategory;
     }
   }
-  co_return has_free_page;
+  if (has_free_page || blocks.empty()) co_return has_free_page;
+  co_return co_await has_stored_free_pages(store, map.get_segment().fork_id);
 }
 
 // The WAL does not record every extension, and a map must name no page beyond the end.
@@ -68,8 +80,8 @@ Task<Status> append_index_maps(MountedDirectory& directory, Database& database, 
   }
   std::optional<postgres::WalWriter> wal;
   for (const auto& map : maps) {
-    CO_ASSIGN_OR_RETURN(const bool has_free_pages, co_await has_free_index_pages(*map));
-    if (!has_free_pages) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_needed, co_await needs_images(*map, directory.get_store()));
+    if (!is_needed) continue;
     CO_ASSIGN_OR_RETURN(
         const bool has_stored_size,
         co_await has_stored_main_size(directory, map->get_segment().fork_id.relation));

@@ -7,8 +7,8 @@
 
 namespace pagestore::compute {
 
-// Appends images of the written pages of each logged map that has free pages, and no partly used
-// one. Sends no request if there is none.
+// Appends images of the written pages of each logged map that lists no partly used page, if it or
+// the store's version lists free pages.
 Task<Status> append_index_maps(MountedDirectory& directory, Database& database, Writer& writer);
 
 }  // namespace pagestore::compute

@@ -25,3 +25,26 @@ def test_index_reuses_its_free_pages_after_each_restart(
     query = "select count(*) from post where tags @> array[4]"
     assert compute.run_sql("set enable_seqscan = off", query) == [(12_000,)]
     cluster.verify_database("db")
+
+
+def test_pages_that_an_index_has_reused_are_not_free_after_a_restart(
+    create_database, start_compute
+):
+    """The first page split after each start would read every page that the map lists."""
+    create_database()
+    insert = "insert into post select array[1, 2, 3, g % 5] from generate_series(1, {}) g"
+    free_count_query = "select count(*) from pg_freespace('tags') where avail > 0"
+    compute = start_compute(autovacuum="off")
+    compute.run_sql(
+        "create extension pg_freespacemap",
+        "create table post (tags int[])",
+        "create index tags on post using gin (tags)",
+        insert.format(10_000),
+        "select gin_clean_pending_list('tags')",
+    )
+    compute.stop()
+    compute = start_compute(autovacuum="off")
+    assert compute.run_sql(free_count_query) > [(50,)]
+    assert compute.run_sql(insert.format(20_000), free_count_query) == [(0,)]
+    compute.stop()
+    assert start_compute(autovacuum="off").run_sql(free_count_query) == [(0,)]
