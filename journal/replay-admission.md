@@ -18,7 +18,7 @@ Serving replicas, and split children that inherit from one, need none.
 | A limit that follows the duration of replays | A long or stalled replay says nothing about congestion; an outage of the object store would reduce the limit for healthy logs |
 | **A limit that follows the delay of the subscription's reply** | Kept. That reply waits in the same queues as the frames, whatever the tail's size. The limit doubles in each round of prompt replies, up to 64, and halves after one above 200 ms |
 
-A replay stops counting after 1 s, so that a long or stalled one blocks no other.
+A replay stops counting after 1 s, so that a long or stalled one blocks no other. Interrupted replays do not raise the limit, and replays without reads [yield to those with reads](bugs/bug-read-waits-behind-background-replays.md).
 
 ## Result
 

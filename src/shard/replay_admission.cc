@@ -1,5 +1,7 @@
 #include "shard/replay_admission.h"
 
+#include <algorithm>
+
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -15,6 +17,7 @@ Task<> ReplayAdmission::Replay::wait_for_start() {
 }
 
 void ReplayAdmission::Replay::record_waiting_read() {
+  is_awaited_ = true;
   if (admission_.other_ids_.erase(database_id_)) admission_.awaited_ids_.push_back(database_id_);
 }
 
@@ -41,19 +44,31 @@ void ReplayAdmission::finish_replay(const Replay& replay) {
   start_replays();
 }
 
+bool ReplayAdmission::has_late_reply(const Replay* replay) const {
+  return replay->reply_time_.value_or(scheduler_.get_time()) - *replay->start_time_ >
+         kMaxReplyDelay;
+}
+
 void ReplayAdmission::adjust_limit(const Replay& replay) {
-  const TimePoint now = scheduler_.get_time();
-  if (replay.reply_time_.value_or(now) - *replay.start_time_ > kMaxReplyDelay) {
+  if (has_late_reply(&replay)) {
     // The replays that started before a decrease say nothing about the lower limit.
     if (*replay.start_time_ < decrease_time_) return;
     limit_ = std::max(limit_ / 2, kMinLimit);
-    decrease_time_ = now;
+    decrease_time_ = scheduler_.get_time();
   } else if (awaited_ids_.empty() && other_ids_.empty()) {
     // A higher limit has been tested only as far as it is in use.
     limit_ = std::min(limit_ + 1, std::max(counted_replays_.size() + 1, kInitialLimit));
-  } else if (replay.reply_time_) {
+  } else if (replay.reply_time_ && !replay.is_interrupted_ &&
+             std::ranges::none_of(counted_replays_,
+                                  std::bind_front(&ReplayAdmission::has_late_reply, this))) {
     limit_ = std::min(limit_ + 1, kMaxLimit);
   }
+}
+
+bool ReplayAdmission::can_start_replay(bool is_awaited) const {
+  if (counted_replays_.size() >= limit_) return false;
+  return is_awaited || std::ranges::none_of(counted_replays_, &Replay::is_awaited_) ||
+         std::ranges::all_of(counted_replays_, &Replay::is_awaited_);
 }
 
 void ReplayAdmission::start_replays() {
@@ -65,7 +80,7 @@ void ReplayAdmission::start_replays() {
     adjust_limit(replay);
   }
   for (FifoSet<DatabaseId>* ids : {&awaited_ids_, &other_ids_}) {
-    while (!ids->empty() && counted_replays_.size() < limit_) {
+    while (!ids->empty() && can_start_replay(ids == &awaited_ids_)) {
       const std::shared_ptr<Replay> replay = replays_.at(ids->pop_front()).lock();
       replay->start_time_ = now;
       replay->start_signal_.notify_all();

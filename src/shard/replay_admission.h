@@ -16,6 +16,8 @@ namespace pagestore {
 //
 // The limit follows the delay of the replies to subscriptions, which share the event loops and the
 // links with those frames. It grows by one with each prompt replay, and halves after a late one.
+// While a read waits for a running replay, at most one replay without a read runs beside it, apart
+// from those that had started before.
 class ReplayAdmission {
  public:
   static constexpr size_t kInitialLimit = 4;
@@ -38,12 +40,16 @@ class ReplayAdmission {
     // Moves a waiting replay ahead of those for which no read waits.
     void record_waiting_read();
     void record_subscription_reply();
+    // Tells that a stream has ended before it was live. Its frames may still be queued.
+    void record_interruption() { is_interrupted_ = true; }
 
    private:
     friend class ReplayAdmission;
 
     ReplayAdmission& admission_;
     const DatabaseId database_id_;
+    bool is_awaited_ = false;
+    bool is_interrupted_ = false;
     std::optional<TimePoint> start_time_;
     std::optional<TimePoint> reply_time_;
     Signal start_signal_;
@@ -56,7 +62,9 @@ class ReplayAdmission {
 
  private:
   void finish_replay(const Replay& replay);
+  [[nodiscard]] bool has_late_reply(const Replay* replay) const;
   void adjust_limit(const Replay& replay);
+  [[nodiscard]] bool can_start_replay(bool is_awaited) const;
   void start_replays();
 
   Scheduler& scheduler_;

@@ -60,6 +60,29 @@ TEST_F(ReplayAdmissionTest, ReplayWithWaitingReadStartsFirst) {
   EXPECT_EQ(running_ids_, (std::vector<uint64_t>{100, 5}));
 }
 
+TEST_F(ReplayAdmissionTest, InterruptedReplaysDoNotRaiseTheLimit) {
+  request_replays(100);
+  for (const uint64_t id : running_ids_) replays_.at(id)->record_interruption();
+  EXPECT_EQ(run_round(10ms), 4);
+}
+
+TEST_F(ReplayAdmissionTest, LimitDoesNotGrowWhileAnotherReplyIsLate) {
+  request_replays(100);
+  replays_.at(1)->record_subscription_reply();
+  simulator_.run_for(300ms);
+  replays_.erase(1);
+  simulator_.run_for(1ms);
+  EXPECT_EQ(running_ids_, (std::vector<uint64_t>{1, 2, 3, 4, 5}));
+}
+
+TEST_F(ReplayAdmissionTest, OneOtherReplayStartsBesideReplayWithWaitingRead) {
+  request_replays(100);
+  replays_.at(100)->record_waiting_read();
+  EXPECT_EQ(run_round(10ms), 2);
+  EXPECT_EQ(running_ids_, (std::vector<uint64_t>{100, 5}));
+  EXPECT_EQ(run_round(10ms), 10);
+}
+
 TEST_F(ReplayAdmissionTest, ReplicasOfOneDatabaseShareTheirReplay) {
   request_replays(5);
   EXPECT_EQ(admission_.request_replay(DatabaseId{1}), replays_.at(1));

@@ -416,7 +416,10 @@ bool ShardReplica::skip_to_pointer(ManifestPointer pointer) {
 
 // Returns when the stream has ended.
 Task<> ShardReplica::subscribe() {
-  const absl::Cleanup end_replay = [this] { replay_ = nullptr; };
+  const absl::Cleanup end_replay = [this] {
+    if (replay_) replay_->record_interruption();
+    replay_ = nullptr;
+  };
   if (!phase_.has_been_live()) {
     replay_ = context_.replays.request_replay(database_->get_id());
     if (waiting_read_count_ > 0) replay_->record_waiting_read();
