@@ -157,6 +157,7 @@ TEST_F(LogDelegationTest, LeaderAsksForCompressionWhileBytesKeepItsDiskBusy) {
   EXPECT_FALSE(append_entries(1100, 40'000, 100us));
   EXPECT_FALSE(append_entries(1100, 1000, 2ms));
   EXPECT_TRUE(append_entries(1100, 40'000, 2ms));
+  EXPECT_FALSE(get_delegation().has_delegate());
   log_.simulator.run_for(3s);
   EXPECT_FALSE(append_entries(0, 0, 2ms));
 }

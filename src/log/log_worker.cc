@@ -1,6 +1,7 @@
 // Dispatches the requests of a log worker.
 #include "log/log_worker.h"
 
+#include "base/test_hook.h"
 #include "integrity/scrubber.h"
 #include "log/archive/archive_uploader.h"
 #include "log/archive/journal_cleaner.h"
@@ -40,10 +41,20 @@ constexpr size_t kRoutesPerYield = 32;
 // A peer or the controller waits this long for a starting worker, instead of retrying later.
 constexpr Duration kMaxLoadWait = 200ms;
 
+// The link's meter ignores loopback, so tests of real processes force its result.
+bool is_link_limit_forced() { return is_test_hook_active("force.log.limited_link"); }
+
+// Every log with appends has delegates, whatever its rate.
+LogOptions force_delegation(LogOptions options) {
+  options.link_limit.relief_duration = 24h;
+  options.delegation.min_bytes_per_second = 0;
+  return options;
+}
+
 class LogWorkerImpl final : public LogWorker {
  public:
   LogWorkerImpl(WorkerContext& context, const LogOptions& options)
-      : environment_(context, options),
+      : environment_(context, is_link_limit_forced() ? force_delegation(options) : options),
         table_(environment_),
         cleaner_(environment_, archive_verifier_,
                  [this](DatabaseId id) { return table_.find_stored_replica(id); }),
@@ -77,6 +88,7 @@ class LogWorkerImpl final : public LogWorker {
         archive_verifier_.request_trim(replica, position, has_io_error);
       }
     };
+    if (is_link_limit_forced()) environment_.mark_link_limited();
     environment_.tasks.spawn(run());
   }
 
