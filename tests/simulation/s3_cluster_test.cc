@@ -129,6 +129,7 @@ TEST_F(S3ClusterTest, ConcurrentCreationsShareTheirRequests) {
   create_source({.name = "first", .shard_count = 1});
   const uint64_t first_call_count = store.call_count;
   const TimePoint start_time = simulator.get_time();
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto create = [&](size_t index) -> Task<Status> {
     CO_RETURN_IF_ERROR(
         co_await client->create_database({.name = fmt::format("d{}", index), .shard_count = 1}));

@@ -78,7 +78,9 @@ void Journal::add_to_group(uint64_t key, size_t byte_count) {
     group_bytes_ = 0;
     group_timer_.start(end_time - now, [this] { end_group(); });
   }
-  if (group_bytes_ && (*group_bytes_ += byte_count) >= kMaxGroupBytes) end_group();
+  if (!group_bytes_) return;
+  *group_bytes_ += byte_count;
+  if (*group_bytes_ >= kMaxGroupBytes) end_group();
 }
 
 void Journal::end_group() {
