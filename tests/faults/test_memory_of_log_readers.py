@@ -28,7 +28,7 @@ def receive_frame_size(file):
 def make_subscription(route):
     """Subscribes the only shard from the start of the log, as after a failover."""
     shard = (route.database_id, 1, 0, 2**32 - 1, route.map.stripe_size_pages)
-    return wire.make_frame(SUBSCRIBE, wire.encode(*shard, 0, 0, 0, 0, 0, 0))
+    return wire.make_frame(SUBSCRIBE, wire.encode(*shard, 0, 0, 0, 0, 0, 0, 0))
 
 
 def test_catch_up_of_many_databases_fits_the_budget(start_cluster):
