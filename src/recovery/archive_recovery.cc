@@ -22,6 +22,7 @@
 namespace pagestore::recovery {
 namespace {
 
+constexpr size_t kConcurrentManifestCount = 16;  // For each database.
 constexpr size_t kConcurrentDatabaseCount = 16;
 constexpr size_t kMaxKeptNameBytes = 200;
 
@@ -124,7 +125,8 @@ class SuccessorPlanner {
  public:
   SuccessorPlanner(Scheduler& scheduler, ObjectStore& object_store, const DatabasePlan& former,
                    const PublishedFailures& failures)
-      : object_store_(object_store),
+      : scheduler_(scheduler),
+        object_store_(object_store),
         former_(former),
         failures_(failures),
         copier_(scheduler, object_store, former.record.id) {}
@@ -306,17 +308,19 @@ class SuccessorPlanner {
     DatabaseRecord& record = plan.record;
     const postgres::WalCursor& cursor = state.start.cursor;
     record.retention.lsn = record.retention.target_lsn = state.retention_lsn;
-    for (size_t index = 0; index < state.manifests.size(); ++index) {
-      const storage::BranchShard shard{record.id, record.map.shards[index].id, cursor.end_lsn,
-                                       state.retention_lsn};
-      CO_ASSIGN_OR_RETURN(
-          ManifestPointer pointer,
-          co_await storage::store_branch_manifest(object_store_, shard, state.manifests[index]));
-      plan.pointers.push_back({shard.shard_id, std::move(pointer)});
-    }
-    co_return {};
+    plan.pointers.resize(state.manifests.size());
+    co_return co_await run_concurrently(
+        scheduler_, state.manifests.size(), kConcurrentManifestCount, [&](size_t index) {
+          const storage::BranchShard shard{record.id, record.map.shards[index].id, cursor.end_lsn,
+                                           state.retention_lsn};
+          plan.pointers[index].shard_id = shard.shard_id;
+          return store_result(
+              storage::store_branch_manifest(object_store_, shard, state.manifests[index]),
+              plan.pointers[index].pointer);
+        });
   }
 
+  Scheduler& scheduler_;
   ObjectStore& object_store_;
   const DatabasePlan& former_;
   const PublishedFailures& failures_;
