@@ -62,7 +62,7 @@ Since [the read-back](read-back.md), a journal verifies an archive object before
 
 This deleted the leader's pins, the report of each open primary every minute, the followers' reports of their trims, and the copying of published tails in the journal. A closed shard still flushes once when its tail has left the leader's journal, so that its first read needs no archive object.
 
-**Cost.** [An earlier fix](bugs/bug-archive-is-only-copy-of-tail.md) covered one more fault. A tail is now lost if its object is damaged *after* the read-back, and the shard's server also loses it, in memory and in its spool, before the next flush, at most an hour later. A closed shard depends on the object from the trim until its flush.
+**Cost.** [An earlier fix](bugs/bug-archive-is-only-copy-of-tail.md) covered one more fault. A tail is now [lost](bugs/bug-archive-damage-loses-unflushed-tail.md) if its object is damaged *after* the read-back, and the shard fails over, or its server loses the tail in memory and in its spool, before the next flush, at most an hour later. A closed shard depends on the object from the trim until its flush.
 
 ## Collection and usage
 

@@ -4,8 +4,7 @@
 
 **Symptom.** etcd is lost during `database create`, and `metadata recover` then refuses to recover any database without `--adopt` or `--abandon`.
 If it is lost during `database delete`, the database returns without a log, and must be deleted again.
-If one of its log servers was down during that deletion, only that server's old copy remains. The recovery then takes the log for rolled back, and needs `--abandon` too.
-One of 1,000 simulated runs showed that, so the simulator's operator repeats the recovery with `--abandon`, for that error and an unacknowledged deletion only.
+If one of its log servers was down during that deletion, the recovery can [mistake that server's old copy for the log](bug-unacknowledged-deletion-revives-stale-log.md).
 
 **Cause.** Both commands change the log before the database's backup. A log without a backup looks like an acknowledged database whose backup is lost,
 and a backup without a log like a database whose disks are lost.

@@ -1,12 +1,17 @@
 #include "log/log_scrub.h"
 
+#include "base/log.h"
 #include "log/entry_reader.h"
+#include "protocol/shard_messages.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kCleaningTimeout = 60s;
 constexpr Duration kCleaningPollInterval = 20ms;
+constexpr Duration kFlushTimeout = 10s;
+constexpr size_t kMaxConcurrentFlushCount = 64;
 
 class ArchiveScrub {
  public:
@@ -97,6 +102,28 @@ class ArchiveScrub {
     co_return {};
   }
 
+  // A primary's memory can have the last copy of entries that the archive has lost.
+  Task<> flush_shards() {
+    const DatabaseRoute route = replica_->decode_full_route().value_or(DatabaseRoute{});
+    std::ignore = co_await run_concurrently(
+        environment_.runtime, route.shards.size(), kMaxConcurrentFlushCount,
+        [&](size_t index) { return flush_shard(route.shards[index]); });
+  }
+
+  // Returns no error, so that the other shards still flush.
+  Task<Status> flush_shard(const ShardPlacement& shard) {
+    if (shard.replicas.empty()) co_return {};
+    const Result<ManifestPointer> pointer = co_await environment_.context.endpoint.call(
+        shard.replicas.front().address, FlushShardRequest{database_id_, shard.shard_id},
+        kFlushTimeout);
+    if (!pointer) {
+      log_warning("scrub_flush_failed", {{"database_id", database_id_},
+                                         {"shard_id", shard.shard_id},
+                                         {"error", pointer.error()}});
+    }
+    co_return {};
+  }
+
   // object_name is the damaged object, or empty if none holds the entries.
   Task<> restore_entries(uint64_t first_index, uint64_t last_index, std::string object_name,
                          std::string cause) {
@@ -112,7 +139,10 @@ class ArchiveScrub {
     }
     if (!status) cause += "; " + status.error().message;
     environment_.findings.report_damage(FindingTarget::kArchive, database_id_, name, cause);
-    if (!status) co_return;
+    if (!status) {
+      if (!std::exchange(has_requested_flushes_, true)) co_await flush_shards();
+      co_return;
+    }
     environment_.findings.report_repair(FindingTarget::kArchive, database_id_, name, "journal");
   }
 
@@ -120,6 +150,7 @@ class ArchiveScrub {
   LogEnvironment& environment_;
   const DatabaseId database_id_ = replica_->get_database_id();
   ScrubPacer& pacer_;
+  bool has_requested_flushes_ = false;
 };
 
 // The cleaner moves the entries out of a damaged segment, and takes the unreadable ones from peers.

@@ -275,7 +275,7 @@ class SimulationRun {
     ++result_.statistics.metadata_recovery_count;
     for (const auto& workload : workloads_) workload->record_metadata_recovery(TimePoint::max());
     auto report = recover_metadata(simulator_, operator_host_, servers_);
-    // An open bug: journal/bugs/bug-unacknowledged-changes-need-operator-after-recovery.md.
+    // An open bug: journal/bugs/bug-unacknowledged-deletion-revives-stale-log.md.
     for (const DatabaseId id : std::set(unacknowledged_deletion_ids_)) {
       const std::string refusal =
           fmt::format("cannot recover database_id={}: one of its log disks is lost", id);
