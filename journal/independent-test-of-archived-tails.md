@@ -18,10 +18,12 @@ It used real processes on four cores of an overloaded machine, with journals tha
 |---|---|
 | Slow and idle shards, with windows of 3 s and of a day, beside a log that recycles the journals. Three outages of the store, each with an erased shard server and one with a killed log server. Then empty caches, `metadata recover`, and `--from-archive` | S3 model; MinIO with shorter tails |
 | Uploads of layers or manifests that are acknowledged but discarded during a split and a branch, then the loss of etcd and the caches, or of all disks. Layers that vanish after their upload or after that of the pointer copy | MinIO |
-| Eight clients that create and delete branches of branches, with a window of 0 and a collection every 0.5 s, during three outages, a split and a restart of the controller. Six branches that race the deletion of their root. Then both recoveries | S3 model, MinIO |
+| Eight clients that create and delete branches of branches, with a window of 0 and a collection every 0.5 s, during three outages, a split and a restart of the controller. Six branches that race the deletion of their root. Then both recoveries | S3 model; MinIO without the checks after `--from-archive` |
 | A catch-up over a flipped bit, a truncated object and a missing one. Each read named the entry, and the catch-up continued when the object was restored | Directory |
 | Log servers, shard servers, or one of each, of release 0.4.0 beside this program, with tails that leave the journals; then a rollback and empty caches | S3 model |
 | A planned stop of a log server while another is down, with 12 idle logs. The kill of the target and of the controller while primaries return, in an outage of the store. No call failed | S3 model |
+
+After `--from-archive`, a scrub of the whole cluster exited with status 1, probably for the replaced databases, which have no leader. The scrubs of single successors found nothing.
 
 ## Second reader
 
