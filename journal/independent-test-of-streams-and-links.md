@@ -25,7 +25,8 @@ The meter does not ignore `[::1]`, which allowed one run of the shipped program 
 | The real meter, on a link limited to 100 Mbit/s for 17 s | Delegation started within 3 s, outlasted the limit, and ended during 34 s without appends: two changes in all |
 | From 0.4.0 in a random order of nodes, with paused leaders, a rollback of two nodes, and the activation, during 17 splits | No failed call; the slowest read took 1.3 s. Shared connections started only after the activation. `scrub` found nothing |
 | SIGKILL, SIGSTOP or SIGTERM for the leader 0 to 30 ms after an acknowledgement, then a read at that LSN by another client, 37 times; the oracle is the WAL's generator | At most 0.31 s; 0.4.0 took at most 0.29 s in nine trials |
-| Six logs of small appends, about four for each journal frame; all log servers killed at once, three times; deletions of databases with live streams | No failed call |
+| Six logs of small appends, about four for each journal frame; all log servers killed at once, three times; deletions of databases with live streams | No failed call; likewise with the hook and `stream-threads` |
+| Killed and paused leaders, a killed follower and resets, during 27 splits with delegates | No failed call; the slowest read took 1 s |
 | Writers that changed their zone every 3 to 12 s for 100 s | One election. Invalid zones gave `writer_zone_refused`, and an unknown zone had no effect |
 | A reader with `PAGESTORE_ZONE`, warm replicas, replies limited to 25 Mbit/s, and a paused replica in its zone | 3,757 compressed pages, and no failed call. 349 of them preceded the limit, so a lack of CPU also counts as a full link |
 
