@@ -57,7 +57,7 @@ READ_TOKENS = "SELECT array_agg(token ORDER BY length) FROM entries GROUP BY str
 
 @dataclass(frozen=True)
 class Server:
-    """One run of `pagestore compute`."""
+    """One PostgreSQL server of `pagestore compute`, or all servers of one run of that command."""
 
     database: str
     is_replica: bool
@@ -117,17 +117,21 @@ class Clients:
         for thread in self.threads:
             thread.start()
 
-    def repeat_request(self, send_request: Callable[[Session], None]) -> None:
+    def identify_server(self, session: Session) -> Server:
+        return self.server
+
+    def repeat_request(self, send_request: Callable[[Session, Server], None]) -> None:
         while not self.stop_event.wait(0.05):
             try:
                 with self.compute.open_session() as session:
+                    server = self.identify_server(session)
                     while not self.stop_event.wait(random.uniform(0, 0.03)):
-                        send_request(session)
+                        send_request(session, server)
             except psycopg2.Error as error:
                 if (error.pgcode or "").startswith(FORBIDDEN_SQLSTATES):
                     self.record.failures.append(f"{self.compute.directory}: {error}")
 
-    def append_entry(self, session: Session) -> None:
+    def append_entry(self, session: Session, server: Server) -> None:
         token, stream = random.getrandbits(46) << 1, random.randrange(STREAM_COUNT)
         [(length, lsn)] = session.run_sql("BEGIN", APPEND_ENTRY.format(token=token, stream=stream))
         aborts = random.random() < 0.2
@@ -139,15 +143,15 @@ class Clients:
                 self.success_count += 1
         finally:
             entry = (token, stream, length, postgres.parse_lsn(lsn))
-            write = Write(self.server, *entry, outcome, send_time, time.monotonic())
+            write = Write(server, *entry, outcome, send_time, time.monotonic())
             self.record.writes.append(write)
 
-    def read_streams(self, session: Session) -> None:
+    def read_streams(self, session: Session, server: Server) -> None:
         session.run_sql(f"SET enable_seqscan = {random.choice(['on', 'off'])}")
         send_time = time.monotonic()
         rows = session.run_sql(READ_STREAMS)
-        self.record.reads.append(Read(self.server, rows, send_time, time.monotonic()))
-        self.success_count += self.server.is_replica
+        self.record.reads.append(Read(server, rows, send_time, time.monotonic()))
+        self.success_count += server.is_replica
 
     def wait_for_progress(self) -> None:
         expected_count = self.success_count + 5
@@ -233,10 +237,7 @@ class Recorder:
         self.replace_compute(role, signal.SIGKILL)
         clients = self.clients.pop(role)
         clients.stop()
-        query = (
-            "SELECT array_agg(token ORDER BY length) FROM entries GROUP BY stream ORDER BY stream"
-        )
-        rows = clients.compute.run_sql(query)
+        rows = clients.compute.run_sql(READ_TOKENS)
         self.record.final_tokens[clients.server.database] = [tokens for (tokens,) in rows]
         clients.compute.check_relations("postgres")
         clients.compute.stop()
@@ -273,14 +274,13 @@ class Recorder:
             faults[f"{kind} {name}"] = partial(self.inject_node_fault, name, kind)
         return faults
 
-    def run_faults(self, duration_seconds: float) -> None:
+    def create_cluster(self) -> None:
         self.stack.callback(self.cluster.stop)
         self.cluster.start()
         options = ["--shards=3", "--stripe-size=8", f"--bin-directory={postgres.BIN_DIRECTORY}"]
         self.cluster.run("database", "create", ROOT_DATABASE, *options, "--initdb", "--", "-k")
-        self.start_compute("primary")
-        self.start_compute("replica")
-        self.replace_branch()
+
+    def inject_faults(self, duration_seconds: float) -> None:
         deadline = time.monotonic() + duration_seconds
         while time.monotonic() < deadline:
             self.wait_for_progress()
@@ -289,16 +289,25 @@ class Recorder:
             inject_fault()
             time.sleep(self.generator.uniform(0, 2))
         self.wait_for_progress()
+
+    def run_faults(self, duration_seconds: float) -> None:
+        self.create_cluster()
+        self.start_compute("primary")
+        self.start_compute("replica")
+        self.replace_branch()
+        self.inject_faults(duration_seconds)
         self.finish_database("branch")
         self.clients.pop("replica").stop()
         self.finish_database("primary")
 
 
-def record_run(directory: Path, seed: int, duration_seconds: float) -> Record:
+def record_run(
+    recorder_class: type[Recorder], directory: Path, seed: int, duration_seconds: float
+) -> Record:
     directory.mkdir()
     # A Compute prints the end of its log, which stays in the directory anyway.
     with contextlib.redirect_stdout(io.StringIO()), contextlib.ExitStack() as stack:
-        recorder = Recorder(directory, seed, stack)
+        recorder = recorder_class(directory, seed, stack)
         try:
             recorder.run_faults(duration_seconds)
         except (OSError, RuntimeError, psycopg2.Error, subprocess.TimeoutExpired) as error:
@@ -447,8 +456,8 @@ def plant_violations(record: Record) -> Iterator[tuple[str, Record]]:
     yield "replica_starts_stale", add_read(replace(replica_read, server=late_replica), empty_rows)
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+def main(recorder_class: type[Recorder], description: str) -> int:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("directory", type=Path, help="a new directory, or that of an earlier run")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults")
     parser.add_argument("--seconds", type=float, default=300, help="the duration of the faults")
@@ -465,7 +474,7 @@ def main() -> int:
         missed_rules = [rule for rule, is_reported in results if not is_reported]
         print(f"reported {len(results) - len(missed_rules)} of {len(results)}; {missed_rules=}")
         return 1 if missed_rules else 0
-    record = record_run(record_path.parent, arguments.seed, arguments.seconds)
+    record = record_run(recorder_class, record_path.parent, arguments.seed, arguments.seconds)
     record_path.write_bytes(pickle.dumps(record))
     violations = check_record(record)
     for rule, event in violations[:50]:
@@ -483,4 +492,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(Recorder, __doc__))

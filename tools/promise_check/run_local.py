@@ -461,14 +461,20 @@ def run_schedule(cluster: LocalCluster, workload_directory: Path, duration_secon
         if host.startswith(("log", "shard")):
             run_command(*cluster.build_cli_command("node", "wait", host), stdout=subprocess.DEVNULL)
     record_directory.mkdir()
+    real_environment, divergent_environment = (
+        {**os.environ, "PAGESTORE_ZONE": zone}
+        for zone in cluster.config.get("client_zones", ["", ""])
+    )
     with (
         subprocess.Popen(
             build_module_command(
                 "recorder", cluster.config_file, workload_directory, record_directory
-            )
+            ),
+            env=real_environment,
         ) as recorder,
         subprocess.Popen(
-            build_module_command("divergent_recorder", cluster.config_file, record_directory)
+            build_module_command("divergent_recorder", cluster.config_file, record_directory),
+            env=divergent_environment,
         ),
     ):
         try:

@@ -1474,6 +1474,25 @@ PROFILES["busy_upgrade"] = PROFILES["upgrade"] | {
         make_database(name, log_mb_per_s=8, read_interval_factor=0.2) for name in ("alpha", "beta")
     ],
 }
+# client_zones has the PAGESTORE_ZONE of recorder.py and of divergent_recorder.py.
+PROFILES["zones"] = PROFILES["overlap"] | {
+    "has_zones": True,
+    "client_zones": ["zone-2", "zone-3"],
+    "checks_planted_events": True,
+    "controller_options": FAST_OPTIONS,
+    "shard_options": ["--memory-mib=1024"],
+    "families": LIGHT_FAMILIES,
+    "databases": [
+        make_database(
+            name,
+            retention_seconds=5,
+            log_mb_per_s=10,
+            reads_per_s=2500,
+            chunks_per_append=[1, 3, 6],
+        )
+        for name in ("alpha", "beta")
+    ],
+}
 PROFILES["etcd_tls"] = PROFILES["etcd_authentication"] | {
     "has_etcd_tls": True,
     "fault_seconds": [0, 1, 3, 6],
