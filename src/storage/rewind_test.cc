@@ -1,4 +1,7 @@
 // A store returns to an earlier position, and must not answer from the versions that remain.
+#include <gtest/gtest-spi.h>
+
+#include "runtime/concurrency.h"
 #include "storage/layered_store.h"
 #include "storage/testing/store_fixture.h"
 
@@ -84,6 +87,35 @@ TEST_F(RewindImageTest, ImageRequestBelowAnEarlierOneStoresNoLaterVersion) {
   run_for(100ms);
   EXPECT_GT(image_count.get_value(), 0);
   for (const Lsn lsn : lsns) read(replica, key, lsn);
+}
+
+StorageOptions make_rarely_flushing_options() {
+  StorageOptions options = make_tiny_options();
+  options.flush_threshold_bytes = options.write_buffer_bytes = 64 * kMiB;
+  options.max_flush_age = 1h;
+  return options;
+}
+
+class RewindFlushTest : public StoreFixture {
+ protected:
+  RewindFlushTest() : StoreFixture(make_rarely_flushing_options()) {}
+};
+
+// An open bug: journal/bugs/bug-rewind-forgets-flush-request.md.
+TEST_F(RewindFlushTest, PendingFlushCompletesAfterTheLogIsIngestedAgain) {
+  TestReplica& replica = cluster.add_primary();
+  write_pages(kPageCount, 2);
+  TaskGroup tasks;
+  const auto pending_flush = start_task(replica.node.get_runtime(), tasks, replica.store->flush());
+  static_cast<LayeredStore&>(*replica.store).get_state().rewind_to_pointer();
+  ASSERT_TRUE(replica.ingest_log());
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pending_flush.is_ready()), "pending_flush");
+
+  // A second request completes both.
+  EXPECT_EQ(flush(replica).position, cluster.log.get_position());
+  run_for(1s);
+  EXPECT_TRUE(pending_flush.is_ready());
 }
 
 StorageOptions make_uncached_options() {
