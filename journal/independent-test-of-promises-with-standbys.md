@@ -26,9 +26,10 @@ All runs used MinIO, and all but `network` have its outages or errors among thei
 |---|---|---|---|---|---|
 | `busy_upgrade 2802`: from 0.4.0, with a rollback of three nodes | 36 | 8.9; 233 | 564,688 | 6 of retention | 32 of 32 |
 | `zones 2803` | 23 | 13.3; 1,359 | 627,519 | 2 of retention | 32 of 32 |
-| `network 2804` | 33 | Synthetic WAL | 256,617 | 0. Five reads timed out during faults | Not run |
+| `network 2804` | 33 | Synthetic WAL | 256,617 | 0. Five reads timed out, which the rules permit near faults | Not run |
 | `small 2805` | 17 | 5.2; 76 | 306,170 | 5 of retention | Not run |
 | `long_outages 2806` | 16 | Synthetic WAL | 152,576 | [1 slow list of forks](bugs/bug-slow-fork-list-after-outages.md) | Not run |
+| `ambiguous 2807` | 35 | Synthetic WAL | 364,266 | 0 | Not run |
 
 `archive_recovery` with seed 2805 had 3 recoveries and 31 successors, found no violation, and reported its 14 planted events.
 
@@ -44,11 +45,12 @@ In `busy_upgrade`, one cached block failed its CRC after a restart, and was repa
 | `check_standbys 1` | 5 | 2 | 8 | 2,018 | 0 | 14 of 14 |
 | `check_standbys 2802` | 55 | 26 | 92 | 18,932 | 9, of the tool | 14 of 14 |
 | `check_standbys 2803` | 53 | 20 | 87 | 19,024 | 0 | 14 of 14 |
+| `check_standbys 2808` | 26 | 19 | 42 | 6,488 | 0 | 14 of 14 |
 | `check_computes 2804` | 14 | | | 13,485 | 0 | 14 of 14 |
 
 - The nine were snapshots that a relation lock cancelled, which the manual permits for a truncating `VACUUM`. The tool now sets `vacuum_truncate = off`, and no snapshot was cancelled after that.
 - With `hot_standby_feedback=off` as a planted defect, a run of 30 s reported four cancelled snapshots.
-- In seed 2802, the longest gap between commits was 3.4 to 6.8 s after a kill of the writer, 3.7 to 5.7 s after its partition, and 0.6 to 1.5 s in four of five switchovers.
+- In seed 2802, the longest gap between commits was 3.4 to 6.8 s after a kill of the writer, 3.7 to 5.7 s after its partition, and 0.6 to 1.5 s in five of six switchovers, and 3.6 s in the other.
 - The logs showed [a misleading warning](bugs/bug-feedback-warning-after-server-exit.md).
 
 ## Not tried
