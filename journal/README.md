@@ -33,6 +33,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Figures of earlier code](earlier-figures.md)
 - [Benchmarks that show the cost of S3, of links and of each stage of a commit](benchmark-tools.md)
 - [The main job and the fleet at full size, on separate machines: the starting point](separate-machines.md)
+- [The main job of version 9 on separate machines](separate-machines-version-9.md)
 
 ## The log
 
@@ -53,8 +54,12 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [A source is deleted only after its replacement has been read back](read-back.md)
 - [The read-back of the archive slowed commits on a shared disk](read-back-on-one-disk.md)
 - [One owner for the admission of appends](append-admission.md)
-- [A follower relieves a busy log by a fixed rule](fixed-delegation.md)
+- [A delegation that lasts while its log is busy](fixed-delegation.md)
 - [A second event loop for routing and streams](stream-loop.md)
+- [Reads first on a shard server's link](link-priority.md)
+- [One compressed stream for each shard server](one-stream-per-server.md)
+- [The cost of a small append](small-appends.md)
+- [The leader in its writer's zone](writer-zone.md)
 
 ## Shards, splits and merges
 
@@ -89,11 +94,16 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [The pace of the cache's builds](build-pacing.md)
 - [Index leaves in memory](packed-index-leaves.md)
 - [Summary layers in place of the newest-version cache](summary-layers.md)
+- [Merges on a busy event loop](merge-pipeline.md)
+- [Secondaries flush their tails](secondary-flushes.md)
 
 ## The object store
 
 - [Confirming uploads together](confirming-uploads-together.md)
 - [Transfers to and from an object store with latency](transfers.md)
+- [Reading the archive ahead](archive-read-ahead.md)
+- [The round trips of a creation and of a branch](creation-latency.md)
+- [Requests that follow bytes](requests-follow-bytes.md)
 
 ## Overload
 
@@ -103,6 +113,8 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Slow databases](slow-databases.md)
 - [Deadlines, probes and a retry budget in the clients](client-deadlines.md)
 - [One scheduler for a device, an object store or a link](io-scheduler.md)
+- [One account for a shard worker's memory](memory-account.md)
+- [Overload of a shard server's disk](storage-overload.md)
 
 ## Failover and placement
 
@@ -117,6 +129,7 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Restarts of shard servers under load](rolling-restarts.md)
 - [Repairing the databases that are in use first](repair-order.md)
 - [Bounding the replays of a shard worker](replay-admission.md)
+- [One planner for the moves that restore capacity](placement-planner.md)
 
 ## Integrity and recovery
 
@@ -167,6 +180,12 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Temporary files in the kernel's cache, and VACUUM's ring](compute-temporary-files.md)
 - [Readers of older WAL share a cache](compute-wal-readers.md)
 - [Unlogged relations across a clean stop](unlogged-relations.md)
+- [Commits overlap by appends from the WAL buffers](compute-early-appends.md)
+- [Automatic failover of a compute](compute-failover.md)
+- [A clean stop keeps the free pages of indexes](compute-index-maps.md)
+- [Pages leave the event loop of commits](compute-read-loops.md)
+- [Computes that stop while idle](idle-computes.md)
+- [hot_standby_feedback through the log](standby-feedback.md)
 
 ## Operation, clients and upgrades
 
@@ -219,3 +238,9 @@ The files describe the code of their time. The [manual](../README.md#documentati
 - [Independent test of unlogged relations, move-ins and the new defaults](independent-test-of-safe-defaults.md)
 - [Independent test of summary layers and read-ahead](independent-test-of-summary-layers.md)
 - [Independent test of batched confirmations and S3 transfers](independent-test-of-the-object-store.md)
+- [Independent test of archived tails, shared confirmations and the planner](independent-test-of-archived-tails.md)
+- [Independent test of standbys, idle computes and feedback](independent-test-of-compute-failover.md)
+- [Independent test of early appends, read loops and saved index maps](independent-test-of-early-appends.md)
+- [The promise check with standbys, idle stops, feedback and zones](independent-test-of-promises-with-standbys.md)
+- [Independent test of delegated streams, shared connections, zones and small appends](independent-test-of-streams-and-links.md)
+- [Independent test of uploads, local tails and memory](independent-test-of-uploads-and-tails.md)

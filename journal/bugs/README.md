@@ -102,6 +102,11 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A primary disabled full-page images that a replica's stock client needed](bug-primary-misses-clients-of-replicas.md)
 - [A recovery before version 9 is active forgets a database's source](bug-recovery-before-activation-forgets-source.md)
 - [A stock standby fails at its promotion after a compute's clean stop](bug-saved-stop-fails-stock-promotion.md)
+- [`feedback_not_applied` names the wrong cause after PostgreSQL's exit](bug-feedback-warning-after-server-exit.md)
+- [An idle stop ended the sessions of a role named `startup`](bug-idle-stop-ends-session-of-role-startup.md)
+- [A page that a compute has just reported delays its other comparisons](bug-reported-page-delays-comparisons.md)
+- [A saved index map listed reused pages after every restart](bug-saved-index-map-stays-outdated.md)
+- [A wake fenced a running compute after a failover of the log](bug-wake-fences-compute-after-leader-change.md)
 
 ## Recovery of metadata
 
@@ -588,6 +593,8 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [Uploads that reached a foreign S3 server counted as stored](bug-upload-to-foreign-s3-server.md)
 - [A shard server with an uppercase letter in its name stays degraded](bug-uppercase-name-fails-upload-probe.md)
 - [Reads fail after the loss of a zone if the object store cannot carry them](bug-zone-loss-saturates-object-store.md)
+- [Damage to an archive object after its read-back loses a shard's unflushed log](bug-archive-damage-loses-unflushed-tail.md)
+- [A copy that has turned to the object store does not return to its peer in an outage](bug-diverted-copy-waits-for-store.md)
 
 ## The log
 
@@ -634,6 +641,7 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A journal dropped an unflushed tail after 10 minutes of an outage](bug-tail-pin-expires.md)
 - [A controller's stop ends a log server's wait for its peer](bug-takeover-ends-wait-for-log-peer.md)
 - [One unreadable journal entry drops all earlier ones without a read-back](bug-unreadable-entry-trims-journal.md)
+- [An unacknowledged deletion can revive a stale copy of the log](bug-unacknowledged-deletion-revives-stale-log.md)
 
 ## Shards, placement and failover
 
@@ -691,6 +699,8 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A warm replica ignored its primary's hot pages for a second](bug-warm-replica-pauses-after-empty-round.md)
 - [A shard server that was down delayed the repair of idle databases' logs](bug-deferred-repair-leaves-log-degraded.md)
 - [The restart of a second log server stops the idle logs whose failover is deferred](bug-restart-stops-deferred-logs.md)
+- [A failover of many shards reads the archive many times](bug-cold-failover-repeats-archive-reads.md)
+- [After a restart, a read waits behind replays that no read needs](bug-read-waits-behind-background-replays.md)
 
 ## Reads and layers
 
@@ -708,6 +718,11 @@ The [known issues](../../docs/known-issues.md) list the open ones.
 - [A log server with an empty disk was ready before it had joined a log](bug-ready-with-empty-disk.md)
 - [One reader whose replies arrive hides the stalled replies of the others](bug-unaffected-reader-hides-stalled-replies.md)
 - [A page stays quarantined although only a summary had its wrong image](bug-quarantine-outlasts-wrong-summary.md)
+- [FSM reads time out after failovers on a small server](bug-fsm-reads-time-out-after-failover.md)
+- [An FSM search takes a new layer for a destroyed one at the same address](bug-fsm-window-identifies-layers-by-address.md)
+- [A rewind forgets a pending flush request](bug-rewind-forgets-flush-request.md)
+- [A list of forks is slow after long outages](bug-slow-fork-list-after-outages.md)
+- [A link with spare capacity sometimes counts as congested](bug-spare-link-counts-as-congested.md)
 
 ## Commands, configuration and others
 
