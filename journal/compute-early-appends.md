@@ -43,5 +43,17 @@ The variants alternated in runs of 2 s in one server, so single figures are nois
 
 With a latency, the gain is 1.4 to 1.8 times in all pairs of the committed version but one. An open loop of 300 commits a second with 5 ms had mean latencies of 16.3 and 12.5 ms against 13.2 and 16.1, which shows nothing.
 
-**Left.** It has not run on separate machines or on an idle one, and the last row does not exclude a loss without latency. The log gets up to about twice as many appends.
+**On an idle machine,** without a network's latency, in [three alternating runs](compute-read-loops.md#on-an-idle-machine). Each cell has the compute's rates, and then their ratios to those of stock PostgreSQL with a standby.
+
+| | a232e011 | 5b567c86 |
+|---|---|---|
+| `select-only`, 8 clients, 1/s | 49,521; 48,729; 53,189 (0.89; 0.87; 0.90) | 53,338; 51,719; 49,566 (1.07; 0.96; 0.94) |
+| `tpcb-like`, 1 client, 1/s | 614; 629; 704 (0.65; 0.71; 0.77) | 655; 629; 637 (0.73; 0.66; 0.72) |
+| `tpcb-like`, 32 clients, 1/s | 5,615; 5,321; 6,021 (0.63; 0.66; 0.74) | 5,814; 5,784; 5,543 (0.73; 0.73; 0.72) |
+| Random updates, 32 clients, 1/s | 11,801; 10,668; 11,505 (0.70; 0.69; 0.77) | 13,734; 13,136; 12,376 (0.94; 0.86; 0.84) |
+| Bulk load, MB/s of WAL | 153; 142; 135 (0.74; 0.80; 0.75) | 184; 175; 163 (1.00; 0.99; 1.01) |
+
+`tpcb-like` is unchanged, while random updates gain 8 to 23% and the bulk load 20 to 23%. 5b567c86 has every other change too, so these gains cannot be attributed to early appends.
+
+**Left.** It has not run on separate machines, nor by itself on an idle one (323d45bd against 066b5b83), so other gains could hide a loss without latency. The log gets up to about twice as many appends.
 A load whose insertions never pause, such as a bulk load beside the commits, still has one flush at a time. Only a change of PostgreSQL can remove that.

@@ -73,6 +73,21 @@ which it does during the lease before a takeover. A standby that lags does not d
 
 The loads differ, so only the counts compare. The remaining five seconds are the misses of the kernel's cache, each of which is a FUSE request. They grow with the data that the writer had in memory.
 
+## On an idle machine
+
+Three runs of `bench.compute_takeover --scale 30 --runs 1` at 5b567c86, with PostgreSQL 15, on a VM with 32 EPYC vCPUs. Steal was 0.15, 0.27 and 0.35 s in runs of 45 s. Earlier code has no standby to compare with.
+
+| | Until the first commit, s | Rate before, 1/s | Rates in the first five seconds after it | Pages fetched |
+|---|---|---|---|---|
+| SIGKILL, `select-only` | 3.03 | 40,346 | 16,988; 25,381; 37,420; 41,559; 42,956 | 4 |
+| | 3.06 | 40,284 | 18,110; 24,740; 36,429; 40,132; 39,480 | 4 |
+| | 3.05 | 40,755 | 17,047; 23,614; 35,381; 39,098; 40,828 | 4 |
+| SIGTERM, `tpcb-like` | 0.56 | 2,263 | 1,984; 2,092; 2,222; 2,410; 2,370 | 2,945 |
+| | 0.59 | 2,059 | 1,901; 2,003; 1,999; 2,322; 2,352 | 2,846 |
+| | 0.59 | 2,002 | 1,971; 2,230; 2,191; 2,464; 2,461 | 2,731 |
+
+The targets were a takeover in 5 s, 80% of the former rate within 5 s more, and a switchover in 1 s. All are met: the rate passes 80% in the third second. The database has only 450 MiB, and the object store is a directory.
+
 ## What remains
 
 - The kernel's cache and the shared buffers start empty.

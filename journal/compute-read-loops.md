@@ -49,6 +49,25 @@ Setting the hints in the loop that receives the page would save one copy and one
 **A bug that this exposed.** A clean stop replaces the pages whose last comparison has failed. It missed a page whose first comparison was still running, which takes 11 s if another page of its batch has just been reported.
 The verifier had been too slow to report that early in the test. Such pages now count as suspects.
 
+## On an idle machine
+
+Three alternating runs on a VM with 32 EPYC vCPUs and PostgreSQL 18, with [the manual's commands](../docs/performance.md#compute). The peer is stock PostgreSQL with a synchronous standby, and ran just before each compute.
+Steal was 0.61, 1.8 and 0.44 s in the runs of a232e011, and 0.30, 0.51 and 1.5 s in those of 5b567c86; each took 93 to 105 s. The latter has every other change too.
+
+| | a232e011 | Its peer | 5b567c86 | Its peer |
+|---|---|---|---|---|
+| Cold scan, MB/s | 369; 360; 372 | 3,002; 2,784; 2,977 | 740; 723; 659 | 2,638; 2,985; 2,937 |
+| Repeated scan after a restart, s | 0.38; 0.40; 0.42 | 0.05; 0.05; 0.04 | 0.27; 0.29; 0.36 | 0.04; 0.06; 0.05 |
+| Base backup, s | 1.40; 1.45; 1.45 | 0.12; 0.15; 0.15 | 1.17; 1.25; 1.41 | 0.13; 0.14; 0.14 |
+| Cache miss, p50, us | 311; 304; 296 | | 246; 250; 325 | |
+| First query after a kill, s | 0.24; 0.25; 0.25 | | 0.27; 0.24; 0.30 | |
+| Sort that spills, s | 0.45; 0.40; 0.45 | 0.34; 0.40; 0.38 | 0.35; 0.54; 0.41 | 0.31; 0.32; 0.45 |
+| Fill and scan a temporary table, s | 0.62; 0.64; 0.68 | 0.42; 0.53; 0.56 | 0.61; 0.80; 0.76 | 0.38; 0.50; 0.62 |
+| `VACUUM` after a restart, s | 0.49; 0.42; 0.45 | 0.31; 0.43; 0.39 | 0.37; 0.44; 0.52 | 0.35; 0.44; 0.47 |
+
+**The cold scan is 1.8 to 2.0 times as fast,** but has only a quarter of the peer's rate, and half of what the first loop allows. Its present limit was not traced.
+The repeated scan and the base backup are faster in each pair. The other ranges overlap; the temporary table is slower in two pairs.
+
 ## Lookups
 
 The kernel serializes the lookups of a directory, and the first one of a relation read its size from a shard. So one slow shard blocked every new name of a database.
@@ -69,4 +88,4 @@ The limit also bounds the excess over `--local-data-mib`, so it stays.
 ## Base backups
 
 **Wrong guess:** that a backup had become 0.5 s slower by waiting for full-page images. That wait is under 0.1 s. With data checksums, a copy bypasses the kernel's cache, so each of its reads of 32 KB is a request: 39 wake-ups and 1 ms for each MB.
-The other 0.35 s were the uncached files of the template databases, one request at a time. A copy now reads ahead from its first miss. That was not timed, and the requests of 32 KB remain.
+The other 0.35 s were the uncached files of the template databases, one request at a time. A copy now reads ahead from its first miss. With all other changes, a backup takes [0.04 to 0.23 s less](#on-an-idle-machine). The requests of 32 KB remain.

@@ -28,3 +28,10 @@ Replay of 186 MB of inserts after a pause, with PostgreSQL 18 and the cluster on
 | Rate, MB/s | 61 | 139 |
 
 The segment that is being received is still read by pages, so a replica that cannot follow at that rate lags by one or two segments, and then keeps up.
+
+On an idle machine, in [three alternating runs](compute-read-loops.md#on-an-idle-machine), a replica's lag under `tpcb-like` with 32 clients was as follows. It keeps up with that load, so this does not measure the faster replay.
+
+| Lag, ms | a232e011 | Its peer | 5b567c86 | Its peer |
+|---|---|---|---|---|
+| p50 | 0.6; 0.7; 0.6 | 0.2; 0.2; 0.3 | 0.5; 0.6; 0.6 | 0.3; 0.2; 0.3 |
+| p99 | 3.2; 2.1; 3.8 | 1.2; 1.3; 1.0 | 1.9; 1.8; 2.4 | 0.9; 1.3; 1.6 |

@@ -49,6 +49,8 @@ An empty database on a directory store; all processes on 4 cores of a machine wi
 
 `select-only` with 8 clients ran at 21,500; 21,800; 15,100 a second through the relay, and at 31,300; 27,700; 29,500 directly.
 
+On an idle VM, in [the three runs of the takeover](compute-failover.md#on-an-idle-machine), a wake took 0.16, 0.18 and 0.20 s with `--listen`, and 0.23, 0.26 and 0.27 s with `--listen-descriptor`. The target was 0.5 s.
+
 ## What remains
 
 - The wake with S3's latency, and 1,000 socket units under a real systemd, are not measured.

@@ -50,6 +50,25 @@ The reads no longer fail, but **the writer was slower**, and throttled for 87% o
 The copies rose in sum, because nothing paces them any more. The store's read-ahead may have filled the link *into* the warm replica and delayed its streams (inferred, not traced).
 The parts were not timed separately there.
 
+## Results on one machine
+
+No link is the limit there, so the change should cost nothing. `whole_log_journal_disk.toml --seed 52711 --duration 16` ran three times for each commit, alternately, on an idle VM with 32 EPYC vCPUs.
+35b755df has every other change since a232e011 too; this one was not timed by itself. No read failed or was wrong, and latencies are in ms.
+
+| | a232e011 | 35b755df |
+|---|---|---|
+| Steal, cores | **1.8**; 0.02; 0.25 | 0.01; **7.8**; 0.01 |
+| Log, MB/s; above 120 after a backlog | 126; 120; 120 | 120; 131; 120 |
+| Splitting shard: read p99 | 3.3; 9.0; 1.1 | 1.5; 84; 3.7 |
+| All reads: p99 | 29; 1.0; 1.2 | 1.3; 67; 1.3 |
+| Commit p50 | 5.4; 3.7; 4.1 | 4.0; 54; 3.6 |
+| Commit p99 | 381; 9.0; 8.8 | 12; 1,008; 9.5 |
+| Cores of the shard servers | 8.9; 9.3; 9.3 | 8.7; 9.2; 9.4 |
+| Network bytes for each byte of log | 3.1; 3.7; 3.4 | 4.0; 3.2; 3.8 |
+
+Each commit has two runs without much steal. In those, the splitting shard's p99, the commit p50 and the cores show no cost, while the p99s of all reads and of commits, and the network bytes, are slightly higher.
+The counters of compressed replies and shared reads were not recorded, so a false detection of congestion is not excluded. [The main job](stream-loop.md#the-default-without-the-thread) shows no cost either.
+
 ## What is left
 
 - Uploads and downloads of the object store, and catch-ups, have no priority on a link. The store's scheduler tolerates tens of milliseconds of queue.

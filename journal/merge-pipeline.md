@@ -81,4 +81,32 @@ Commit 63e0f938 has the new steps, always as large as the memory allows, and the
 does not prevent them. It orders one worker's device I/O, while eight workers share the disk, each with a window of at least 2 MiB; and it governs neither the loop nor memory. The runs do not separate these causes.
 They also show a232e011 at 58 MB/s, where an earlier VM gave its predecessor 31 to 52.
 
-The pacer is therefore back, and steps grow only while a merge is behind its pace. That combination has not been timed.
+The pacer is therefore back, and steps grow only while a merge is behind its pace.
+
+### With the pacer
+
+Two series with the same command, on two such VMs, each with three alternating runs. No read failed or was wrong. Both candidates include every other change since a232e011, and 35b755df also has the last [changes for overload](storage-overload.md).
+
+| First VM | a232e011 | 71425ba7 |
+|---|---|---|
+| Steal, cores, where it was high | **1.5** in the first run | **6.0** in the first run |
+| Log, MB/s of the 60 offered | 36.2; 59.4; 47.0 | 31.9; 43.8; 55.2 |
+| Read p99, ms | 6,291, with reads of 9.8 s; 68; 92 | 199; 98; 63 |
+| Splitting shard: read p99, ms | 7,143; 15; 176 | 102; 246; 197 |
+| Blocks a miss | 6.6; 6.1; 6.5 | 5.8; 6.4; 6.6 |
+| Dropped tails in each 7 s | 3 to 27 | 0 |
+
+| Second VM | a232e011 | 35b755df |
+|---|---|---|
+| Steal, cores | **5.0; 4.8**; 0.04 | 0.01; 0.01; **3.5** |
+| Log, MB/s of the 60 offered | 29.3; 29.4; 36.1 | 56.6; 60.1; 31.5 |
+| Read p50, ms | 2.7; 2.7; 1.3 | 0.53; 0.71; 4.9 |
+| Read p99, ms | 95; 496; 83 | 39; 34; 238 |
+| Longest read, ms | 283; 5,234; 295 | 347; 582; 3,159 |
+| Splitting shard: read p99, ms | 128; 430; 89 | 7.2; 78; **2,425** |
+| Commit p99, s | 22; 19; 15 | 2.4; 0.65; 20 |
+| Blocks a miss | 5.9; 6.2; 6.6 | 6.1; 6.0; 5.4 |
+| W | 2.8; 2.6; 2.8 | 2.4; 2.5; 3.1 |
+
+**No gain in the rate is shown.** Without much steal, a232e011 had 36 to 59 MB/s on three VMs, 71425ba7 had 44 and 55, and 35b755df 57 and 60. No pair of the second series had little steal in both runs.
+A miss still reads about 6 blocks. The read p99 of 35b755df, 34 and 39 ms in two runs, is below all five such runs of a232e011, which had 51 to 92 ms.

@@ -42,6 +42,8 @@ No move can create that room, and refusing warm replicas without it would slow t
 The first guess was a long chain of requests to the throttled etcd. `SlowEtcdTest` refutes that: with 120 ms for each, a new leader costs 3.8 of them and a new primary 2.3.
 That etcd needs about 0.4 cores and runs a sixth of the time, so it was probably saturated; this was not traced.
 
+At its full size on an idle machine, the workload [fails reads in each of three runs](repair-order.md#real-processes-still-fail-reads).
+
 ## What is left
 
 `Rebalancer`, `LoadBalancer`, `LogBalancer`, the policies for partitions, warm replicas and hot stripes, and `shard_failback` still plan by themselves. `Rebalancer` is next: its moves need only a third kind in the account.

@@ -81,3 +81,22 @@ The simulator reports a utilization of 0, so only `FleetTest` covers this, with 
 
 A burst of 2 s can span three samples of 1 s, and then split its shard after it had ended: `PartitionTest.ShortBurstsSplitNothing` failed in 1 of 12 traces of the simulator, and in 4 of 12 with other changes.
 A split for load now measures the shard for 0.1 s more, and waits for 3 s if less than a quarter of the load remains. The test then passed in 36 of 36 traces.
+
+## Real processes still fail reads
+
+`fleet-zone-loss.toml --duration 55` ran three times at 5b567c86, at its full size, on an idle VM with 32 EPYC vCPUs. The zone is paused from second 3.4 until after the end, so its return was not measured. Release 0.4.0 was not run.
+The targets were no failed call, and none above 5 s. **Both are missed in every run.** No read was wrong, and the log had 12.8 MB/s.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Failed reads | 72 | 156 | 63 |
+| Read p99; longest, s | 17.8; 22.9 | 14.9; 22.7 | 19.1; 22.7 |
+| Commit p99; longest, s | 5.5; 7.7 | 6.0; 7.9 | 5.6; 7.7 |
+| Longest read from second 30 on, ms | 79 | 65 | 86 |
+| Longest commit from second 15 on, ms | 45 | 46 | 54 |
+| Steal, cores | 0.01 | 0.06 | 0.02 |
+
+The longest latency falls by 5 s in each 5 s of the schedule. So the last delayed commits all ended at about second 11, and the last delayed reads at about second 26, within 0.2 s of the same time in all three runs.
+The first two errors of each run were kept. All name one of the databases with 16 shards: `timeout: shard_id=12 has replayed up to lsn=0/23E6210, and did not reach lsn=0/23E76B8 in time`. The shard lacked only 5 to 12 KB of log.
+
+The cause was not traced. So regular an end suggests a timeout, such as that of a stream from the paused log server, or a queue of repairs at the throttled etcd's fixed rate.

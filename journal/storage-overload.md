@@ -50,6 +50,9 @@ Change 3 alone removed the waits after the overload in the sixth row, and is wit
 | Its slowest second | 3.7 | 4.9 | 3.6 | 3.6 | 2.4 | 2.7 |
 | Longest read, s | 0.5 | 0.4 | 0.4 | 0.8 | 1.2 | 1.0 |
 
+**On a real device,** only `larger_than_memory_half.toml` [has run](merge-pipeline.md#with-the-pacer), with all other changes. No read failed, and the four shard servers together used at most 896 MiB of their 1,024.
+The longest read took 0.35 and 0.58 s, and 3.2 s with 3.5 cores of steal. `larger_than_memory.toml`, which offers twice the load, has not run, nor has a comparison of 48 reads with 192.
+
 ## Wrong guesses
 
 - The first runs collapsed to 0.6 MB/s. The controller was splitting every second, because a `worker_reads_per_second` of 0 counts as 1, and the verifier's samples were not scaled.

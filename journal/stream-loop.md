@@ -100,6 +100,20 @@ and were 58 to 62% busy. Of the stream loops' 5.4 s of CPU time, routing and dec
 On separate machines, in one run each, f5172fc9 had commits of 13 / 116 ms (p50 / p99) in `main.toml` against 33 / 500, and held 120 MB/s in `whole_log.toml` without a failed read, against 103 MB/s and 232,819.
 The leaders' loops there had been only 35% busy, so that gain is probably from the compression and the [stable delegation](fixed-delegation.md), not from the thread.
 
+### The default, without the thread
+
+Two more series with the same command, on two such VMs, each with three alternating runs. All held 120 MB/s, and no read failed or was wrong. The candidates include every other change since a232e011.
+
+| | Commit p50 | Commit p99 | Read p99 | Splitting shard's p99 | `append_to_read` p50; p99 | Log servers' cores | Steal, cores |
+|---|---|---|---|---|---|---|---|
+| First VM: a232e011 | 4.2; 4.2; 5.1 | 15; 11; 13 | 2.5; 1.1; 2.5 | 2.8; 1.3; 2.5 | 4.7, 4.6, 5.7; 16, 12, 14 | 4.3; 3.8; 3.7 | 0.53; 0.06; 0.33 |
+| 35b755df | 12; 46; 4.0 | 70; 166; 11 | 28; 1,130; 1.4 | **56; 1,008**; 3.2 | 14, 68, 4.5; 82, 186, 12 | 3.5; 3.6; 3.5 | **4.8; 8.5**; 0.05 |
+| Second VM: a232e011 | 3.7; 4.0; 4.4 | 15; 15; 9.0 | 2.3; 2.1; 1.4 | 5.7; 2.9; 2.0 | 4.2, 4.5, 4.9; 16, 16, 9.7 | 4.7; 4.1; 3.6 | 0.13; 0.26; 0.06 |
+| 5b567c86 | 3.7; 4.5; 4.4 | 9.3; 11; 11 | 1.4; 2.1; 2.2 | 2.0; 1.6; 2.4 | 4.2, 5.1, 4.8; 10, 12, 12 | 3.7; 3.6; 3.5 | 0.15; 0.85; 0.43 |
+
+**With less than one core of steal, the default is neither slower nor faster than the one loop:** the ranges of every latency overlap. The second series was run because steal had left the first with one usable run of the candidate.
+In the two others the generator's own send delay had a p99 of 14 and 1,114 ms. a232e011 had no such steal in this workload, so the runs do not show which of the two tolerates it better.
+
 ## A catch-up that never ended
 
 On separate machines `stream_catch_up_bytes_total` grew by exactly the rate of the log for seconds, while shards were 130 ms behind. A cursor's step was a sixteenth of its lag. Each step has a fixed cost of several ms in hand-offs,
@@ -108,7 +122,6 @@ A step now covers the whole lag, up to 8 MiB. If commits overtake one that has r
 
 ## What is left
 
-- The default, which is the stream loop without its thread, has not been timed.
 - The thread needs both a reserved CPU and less work: routing and compression on other threads, in parallel, with only the sends on the loop.
 - A fast network with a machine for each server, where the thread should cost the reads least.
 - Catch-ups still read and verify their entries on the commit loop.
