@@ -98,8 +98,8 @@ No host has a long tail, because the writer waits for the slowest shard, and so 
 
 1. **`main` loses its p99s in its first ten seconds.** All three runs stalled once between seconds 3 and 9, and most later seconds had p99s of 15 to 70 ms. Each run divided three shards into partitions, and started its delegation.
    Those probably cause the stall, which was not traced. Partitions that exist before the load, and a first move that takes its memory layers along, are not built.
-2. **Layers cross the network twice more than the log does:** once as an upload, and once to the warm replica, which has already ingested the same pieces. That is over half of all bytes in `main`, and three quarters in `full_size`, with the archive's share.
-3. **Some reads at a split take 0.8 to 6 s,** in every run of the final code with the data in memory. Release 0.4.0 had such reads in two of its three runs of `main`. The cause is not known.
+2. **Each layer crosses the network at least twice:** once as an upload, and once to the warm replica, which has already ingested the same pieces. With the archive, that is over half of all bytes in `main`, and three quarters in `full_size`.
+3. **Some reads at a split take 0.8 to 6 s,** in every run of the final code with the data in memory. Release 0.4.0 had such a read in one of its three runs of `main`. The cause is not known.
 4. **`full_size` is limited by flushes and merges,** although no disk, loop or link is full. The start reached 120 MB/s on the first set and 50 on the fourth, so the hosts matter more than the changes.
 
 ## Wrong guesses
