@@ -81,9 +81,6 @@ std::vector<Address> ReplicaPeers::list_holders(const std::string& object_name) 
 
 Task<Result<Buffer>> ReplicaPeers::read_range(ReadCachedRangeRequest request, bool is_urgent) {
   for (const Address& address : list_holders(request.name)) {
-    // The object store has the same bytes, and does not take them from the link of a busy server.
-    const auto link = copy_links_.find(address);
-    if (!is_urgent && link != copy_links_.end() && link->second.is_congested()) continue;
     if (MissSeries& series = miss_series_[address]; series.count >= kMaxMissCount) {
       if (context_.runtime.get_time() < series.next_trial_time) continue;
       series.next_trial_time = context_.runtime.get_time() + kTrialInterval;
