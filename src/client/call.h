@@ -8,6 +8,8 @@
 
 namespace pagestore {
 
+struct ReadTiming;
+
 // A derived class decides where and when the request is sent, without waiting, and `run` does it.
 class Call {
  public:
@@ -54,6 +56,7 @@ class Call {
   // Returns false to discard the response.
   virtual bool accept_response(size_t attempt_index) = 0;
   virtual void handle_failure(size_t attempt_index, Error error) = 0;
+  virtual void record_timing(size_t /*attempt_index*/, const ReadTiming& /*timing*/) {}
 
   void wake() {
     is_woken_ = true;
@@ -72,6 +75,9 @@ class Call {
   Task<> receive_response(Future<Result<Response>> future, size_t attempt_index, Convert& convert,
                           std::optional<Output>& output) {
     Result<Response> response = co_await future;
+    if constexpr (requires { response->timing; }) {
+      if (response && *response->timing) record_timing(attempt_index, **response->timing);
+    }
     if (output) co_return;
     if (!response) {
       handle_failure(attempt_index, std::move(response.error()));

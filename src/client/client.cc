@@ -1,11 +1,14 @@
 #include "client/client.h"
 
+#include "base/log.h"
 #include "net/cluster_binding.h"
+#include "protocol/zone_messages.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kLookupTimeout = 5s;
+constexpr Duration kZoneRetryInterval = 10s;
 
 }  // namespace
 
@@ -13,6 +16,7 @@ Client::Client(Runtime& runtime, RpcEndpoint& endpoint, ClientOptions options)
     : runtime_(runtime),
       endpoint_(endpoint),
       timeout_(options.retry_timeout),
+      zone_(std::move(options.zone)),
       seeds_{std::move(options.seed_addresses)},
       peers_(runtime, endpoint) {
   bind_to_cluster(endpoint);
@@ -77,8 +81,24 @@ std::unique_ptr<Database> Client::make_database(DatabaseRoute route) {
                                     DatabaseRoute::Version known_version) {
     return route_fetcher_.fetch_route(request, known_version);
   };
-  return std::make_unique<Database>(runtime_, endpoint_, std::move(route), std::move(fetcher),
-                                    timeout_, &peers_);
+  const DatabaseId database_id = route.database_id;
+  auto database = std::make_unique<Database>(runtime_, endpoint_, std::move(route),
+                                             std::move(fetcher), timeout_, &peers_);
+  database->get_route_cache().set_client_zone(
+      zone_, std::bind_front(&Client::announce_writer_zone, this, database_id));
+  return database;
+}
+
+// Appends do not wait for it, because they need no controller.
+Task<> Client::announce_writer_zone(DatabaseId database_id) {
+  for (;; co_await sleep_for(runtime_, kZoneRetryInterval)) {
+    if (get_cluster_version() < 9) continue;
+    const auto result = co_await call_controller(SetWriterZoneRequest{database_id, zone_});
+    if (result) co_return;
+    if (is_transient(result.error().code)) continue;
+    co_return log_warning("writer_zone_refused",
+                          {{"database_id", database_id}, {"error", result.error()}});
+  }
 }
 
 }  // namespace pagestore

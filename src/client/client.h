@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/environment.h"
 #include "client/controller_call.h"
 #include "client/database.h"
 #include "client/route_fetcher.h"
@@ -19,6 +20,9 @@ struct ClientOptions {
   std::vector<Address> seed_addresses;
   // Every call ends within this time. It retries transient failures, and then returns their cause.
   Duration retry_timeout = 30s;
+  // As the servers' --zone; empty if it is unknown. The leader of a log moves to its writer's zone,
+  // and reads prefer a replica in the client's.
+  std::string zone = get_environment_variable("PAGESTORE_ZONE");
 };
 
 class Client {
@@ -76,10 +80,12 @@ class Client {
   }
 
   std::unique_ptr<Database> make_database(DatabaseRoute route);
+  Task<> announce_writer_zone(DatabaseId database_id);
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;
   const Duration timeout_;
+  const std::string zone_;
   ControllerCall::Seeds seeds_;
   PeerMonitor peers_;
   RouteFetcher route_fetcher_{runtime_, endpoint_, seeds_.addresses};

@@ -33,6 +33,12 @@ class ReadSharing {
     return compute_stripe_hash(key, 1) % 2;
   }
 
+  // Returns true for the keys that a client reads at the primary although the secondary is nearer.
+  // They are the primary's sample for the cut of a split.
+  [[nodiscard]] static bool is_sampled(const PageKey& key) {
+    return compute_stripe_hash(key, 1) % 16 == 0;
+  }
+
  private:
   // Sharing starts at 12,000 reads a second, and stops below 6,000.
   static constexpr uint32_t kWindowReadCount = 6000;

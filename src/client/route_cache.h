@@ -18,6 +18,8 @@ class RouteCache {
   // Returns a route, if possible one with a revision above the argument. kNotLeader means that no
   // controller answers.
   using Fetcher = absl::AnyInvocable<Task<Result<DatabaseRoute>>(DatabaseRoute::Version)>;
+  // Returns a task that tells the controller the client's zone, as that of the database's writer.
+  using ZoneAnnouncer = absl::AnyInvocable<Task<>()>;
   using AddressList = absl::InlinedVector<const Address*, 3>;
 
   RouteCache(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route, Fetcher fetch_route)
@@ -56,6 +58,14 @@ class RouteCache {
   [[nodiscard]] AddressList get_replica_addresses(ShardId shard_id) const;
   Result<Address> get_leader_address() const;
 
+  void set_client_zone(std::string zone, ZoneAnnouncer announce_zone) {
+    client_zone_ = std::move(zone);
+    announce_zone_ = std::move(announce_zone);
+  }
+  [[nodiscard]] const std::string& get_client_zone() const { return client_zone_; }
+  // Requires a client zone.
+  Task<> announce_writer_zone() { return announce_zone_(); }
+
  private:
   Task<> refresh();
   void request_server_route(const Address& address);
@@ -69,6 +79,8 @@ class RouteCache {
   DatabaseRoute route_;
   CommitProof commit_proof_;  // Like the map, acknowledgements carry it and reads use it.
   Fetcher fetch_route_;
+  std::string client_zone_;
+  ZoneAnnouncer announce_zone_;
   bool is_deleted_ = false;
   DatabaseRoute::Version reply_version_;
   TimePoint next_server_fetch_time_ = TimePoint::min();

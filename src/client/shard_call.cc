@@ -89,14 +89,9 @@ const Address* ShardCall::find_sharing_secondary(TimePoint now) {
     return nullptr;
   }
   const RouteCache::AddressList addresses = context_.routes.get_replica_addresses(target_.shard_id);
-  if (addresses.size() < 2 ||
-      !caller_.get_sharing().count_read(route.map.get_shard(target_.shard_id), now)) {
-    return nullptr;
-  }
-  // A key stays at its server if the two replicas exchange their roles.
+  if (addresses.size() < 2 || !belongs_to_secondary(placement, addresses, now)) return nullptr;
   const Address& address = *addresses[1];
-  if (ReadSharing::get_partition(*key_) != (address < *addresses[0] ? 0 : 1) ||
-      context_.peers.find_outage(address) != nullptr ||
+  if (context_.peers.find_outage(address) != nullptr ||
       context_.peers.is_catching_up(address, now)) {
     return nullptr;
   }
@@ -104,6 +99,40 @@ const Address* ShardCall::find_sharing_secondary(TimePoint now) {
   const bool is_ready =
       replica == nullptr || (!replica->is_lagging(now) && !replica->declines_hedge(Lsn{}, now));
   return is_ready ? &address : nullptr;
+}
+
+bool ShardCall::belongs_to_secondary(const ShardPlacement* placement,
+                                     const RouteCache::AddressList& addresses, TimePoint now) {
+  const auto is_congested = [&](size_t replica_index) {
+    return placement != nullptr &&
+           caller_.get_congestion(placement->replicas[replica_index].node_name).is_congested(now);
+  };
+  const std::string& zone = context_.routes.get_client_zone();
+  const bool is_secondary_nearer = placement != nullptr && !zone.empty() &&
+                                   placement->zones->size() > 1 && (*placement->zones)[0] != zone &&
+                                   (*placement->zones)[1] == zone;
+  const ShardInfo& shard = context_.routes.get_route().map.get_shard(target_.shard_id);
+  if (caller_.get_sharing().count_read(shard, now) || is_congested(is_secondary_nearer ? 1 : 0)) {
+    // A key stays at its server if the two replicas exchange their roles.
+    return ReadSharing::get_partition(*key_) == (*addresses[1] < *addresses[0] ? 0 : 1);
+  }
+  return is_secondary_nearer && !ReadSharing::is_sampled(*key_);
+}
+
+CongestionMeter* ShardCall::find_congestion(const Address& address) {
+  const ShardPlacement* placement = context_.routes.get_route().find_placement(target_.shard_id);
+  if (placement == nullptr) return nullptr;
+  const auto replica = std::ranges::find(placement->replicas, address, &WorkerLocation::address);
+  return replica != placement->replicas.end() ? &caller_.get_congestion(replica->node_name)
+                                              : nullptr;
+}
+
+void ShardCall::record_timing(size_t attempt_index, const ReadTiming& timing) {
+  const Attempt& attempt = attempts_[attempt_index];
+  if (attempt.congestion == nullptr) return;
+  const TimePoint now = scheduler_.get_time();
+  attempt.congestion->record_reply(timing, now - attempt.send_time,
+                                   scheduler_.get_backlog_duration(), now);
 }
 
 ShardCall::Purpose ShardCall::choose_purpose(TimePoint now) const {
@@ -163,6 +192,9 @@ Call::Step ShardCall::start_attempt(const Address& address, Purpose purpose, Tim
   attempt->send_time = now;
   attempt->purpose = purpose;
   attempt->outcome = Outcome::kPending;
+  attempt->congestion = find_congestion(address);
+  target_.prefers_compression =
+      attempt->congestion != nullptr && attempt->congestion->is_link_congested(now);
 
   const Duration timeout = deadlines_.call - now;
   const Duration replay_wait =
@@ -232,6 +264,9 @@ void ShardCall::handle_failure(size_t attempt_index, Error error) {
       attempt.purpose == Purpose::kHedge || attempt.purpose == Purpose::kEarlyFailover;
   if (may_decline && (is_unserved || error.code == ErrorCode::kOverloaded)) {
     return replica.record_declined_hedge(Lsn{}, now);
+  }
+  if (error.code == ErrorCode::kOverloaded && attempt.congestion != nullptr) {
+    attempt.congestion->record_overload(now);
   }
   if (attempt.purpose == Purpose::kHedge && error.code == ErrorCode::kTimeout) {
     return replica.record_declined_hedge(target_.lsn, now);

@@ -48,11 +48,13 @@ class ShardCall final : public Call {
     Purpose purpose = Purpose::kRead;
     Outcome outcome = Outcome::kPending;
     bool has_missed_lsn = false;
+    CongestionMeter* congestion = nullptr;  // Null until the route places the shard there.
   };
 
   Result<Step> plan_step(TimePoint now) override;
   bool accept_response(size_t attempt_index) override;
   void handle_failure(size_t attempt_index, Error error) override;
+  void record_timing(size_t attempt_index, const ReadTiming& timing) override;
 
   Status check_shard() const;
   // Returns a pending attempt at a reachable server, or nullptr.
@@ -60,6 +62,10 @@ class ShardCall final : public Call {
   [[nodiscard]] Step wait_for_attempt(TimePoint send_time, TimePoint now);
   // Returns the secondary at which the read starts, or nullptr.
   [[nodiscard]] const Address* find_sharing_secondary(TimePoint now);
+  // placement is null for a child that the route does not place yet.
+  [[nodiscard]] bool belongs_to_secondary(const ShardPlacement* placement,
+                                          const RouteCache::AddressList& addresses, TimePoint now);
+  [[nodiscard]] CongestionMeter* find_congestion(const Address& address);
   [[nodiscard]] Purpose choose_purpose(TimePoint now) const;
   [[nodiscard]] const Address* select_replica(Purpose purpose, TimePoint now);
   [[nodiscard]] Step start_attempt(const Address& address, Purpose purpose, TimePoint now);

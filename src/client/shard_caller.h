@@ -5,6 +5,7 @@
 #include <map>
 
 #include "client/call_context.h"
+#include "client/congestion_meter.h"
 #include "client/read_sharing.h"
 #include "protocol/shard_messages.h"
 
@@ -53,6 +54,10 @@ class ShardCaller {
 
   [[nodiscard]] CallContext& get_context() const { return context_; }
   [[nodiscard]] ReadSharing& get_sharing() { return sharing_; }
+  // The result lives as long as this object.
+  [[nodiscard]] CongestionMeter& get_congestion(const std::string& node_name) {
+    return congestion_meters_[node_name];
+  }
   // Returns nullptr if nothing is recorded. Both results are valid until the next get_replica.
   [[nodiscard]] Replica* find_replica(ShardId shard_id, const Address& address);
   [[nodiscard]] Replica& get_replica(ShardId shard_id, const Address& address);
@@ -74,6 +79,7 @@ class ShardCaller {
   CallContext& context_;
   absl::node_hash_map<ShardId, Shard> shards_;
   ReadSharing sharing_;
+  absl::node_hash_map<std::string, CongestionMeter> congestion_meters_;
   uint64_t resumed_call_count_ = 0;
   TimePoint last_refresh_time_ = TimePoint::min();
 };

@@ -65,6 +65,7 @@ Writer::Writer(Runtime& runtime, RpcEndpoint& endpoint, RouteCache& routes, uint
       initial_cursor_(initial_cursor),
       retry_timeout_(retry_timeout),
       capacity_signal_(runtime) {
+  if (!routes.get_client_zone().empty()) zone_task_.spawn(routes.announce_writer_zone());
   resend_all();
 }
 

@@ -93,6 +93,7 @@ class Writer {
   Error last_error_;
   TaskGroup compression_tasks_;
   TaskGroup monitor_task_;
+  TaskGroup zone_task_;
   TaskGroup response_tasks_;
 };
 

@@ -52,6 +52,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<EmptyResponse>> handle_request(RecordSourceRequest request) {
     return validator_.record_source(request);
   }
+  Task<Result<EmptyResponse>> handle_request(SetWriterZoneRequest request) {
+    return log_balancer_.set_writer_zone(std::move(request));
+  }
   Task<Result<DatabaseRoute>> handle_request(CreateBranchRequest request) {
     return branches_.create_branch(std::move(request));
   }
@@ -170,7 +173,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   PartitionPolicy partitions_{context_, loads_, splits_, merges_};
   LoadBalancer load_balancer_{context_, admission_, loads_,     hot_stripes_,
                               splits_,  migrator_,  partitions_};
-  LogBalancer log_balancer_{context_};
+  LogBalancer log_balancer_{context_, admission_};
   Reconciler reconciler_{context_,  admission_, placer_,      loads_,
                          activity_, migrator_,  log_balancer_};
   RetentionManager retention_{context_, backups_, families_, shared_objects_};

@@ -32,7 +32,7 @@ class ElectedController final : public Controller {
                      DeleteDatabaseRequest, LeaseLsnRequest, GetWorkerRoutesRequest,
                      ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
                      MigrateShardRequest>();
-    forward_requests<AcceptDatabaseRequest, RecordSourceRequest>();
+    forward_requests<AcceptDatabaseRequest, RecordSourceRequest, SetWriterZoneRequest>();
     forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
     forward_requests<GetRetentionRequest, SetRetentionRequest, ReleaseLeaseRequest>();
     forward_requests<OrderedRequest<CreateDatabaseRequest>, OrderedRequest<ChangeServerRequest>,

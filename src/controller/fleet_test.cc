@@ -236,6 +236,39 @@ TEST_F(FleetTest, WarmReplicaIsAddedOnlyWhileItsSourceAndTheOtherServersAreNotBu
               1e-6);
 }
 
+TEST_F(FleetTest, FullLinkAdmitsOnlyTheWarmReplicaThatRelievesIt) {
+  start_fleet(3, 3);
+  create_databases(6);
+  const auto load_shard = [&](uint64_t id) {
+    return read_record<DatabaseRecord>(make_database_key(DatabaseId{id})).record.shards.front();
+  };
+  const std::string source_name = load_shard(1).replicas.front().node_name;
+  uint64_t light_id = 2;
+  while (load_shard(light_id).replicas.front().node_name != source_name) ++light_id;
+  NetworkFabric& network = simulator_.get_network();
+  network.get_faults().host_bytes_per_second = 100e6;
+  const auto run_with_full_link = [&](Duration duration) {
+    for (const TimePoint end_time = simulator_.get_time() + duration;
+         simulator_.get_time() < end_time;) {
+      simulator_.run_for(network.reserve_bandwidth(source_name, 1'000'000) - 8ms);
+    }
+  };
+  run_with_full_link(2s);
+  for (MockServer& mock : mocks_) {
+    if (mock.get_node().get_name() != source_name) continue;
+    mock.list_shards = [&] {
+      return std::vector<ShardActivity>{
+          {DatabaseId{1}, load_shard(1).shard_id, 9000},
+          {DatabaseId{light_id}, load_shard(light_id).shard_id, 1000}};
+    };
+  }
+  run_with_full_link(10s);
+  EXPECT_EQ(load_shard(1).replicas.size(), 2);
+  EXPECT_EQ(load_shard(light_id).replicas.size(), 1);
+  simulator_.run_for(3s);
+  EXPECT_EQ(load_shard(light_id).replicas.size(), 2);
+}
+
 TEST_F(FleetTest, RebalancingWaitsForABusyTargetButRelievesBusySources) {
   start_fleet(3, 3);
   create_databases(30);

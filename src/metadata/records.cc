@@ -168,6 +168,11 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
     for (const WorkerId& replica : shard.list_workers()) {
       placement.replicas.push_back(locate_worker(replica));
     }
+    if (placement.replicas.size() == 1) continue;
+    for (const WorkerLocation& replica : placement.replicas) {
+      const Stored<ServerRecord>* server = find_server(replica.node_name);
+      placement.zones->push_back(server != nullptr ? server->record.node.zone : "");
+    }
   }
   return route;
 }

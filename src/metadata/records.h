@@ -87,6 +87,7 @@ struct LogRecord {
   std::vector<LogMemberRecord> members;
   std::vector<LogMemberRecord> leaving_members;
   bool is_created = false;
+  Since<9, std::string> writer_zone;  // Of the last writer that has stated one.
 
   [[nodiscard]] bool is_leader(const WorkerId& worker) const {
     return worker.node_name == leader_name && worker.worker_index == leader_worker_index;

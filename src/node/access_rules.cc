@@ -37,6 +37,7 @@
 #include "protocol/traffic_messages.h"
 #include "protocol/version_messages.h"
 #include "protocol/writer_messages.h"
+#include "protocol/zone_messages.h"
 
 namespace pagestore {
 namespace {
@@ -135,7 +136,7 @@ AccessRules create_rules() {
   add_rules<GetComputeFilesRequest, SaveComputeFilesRequest>(rules, {kWrite});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
-  add_rules<RecordSourceRequest>(rules, {kWrite});
+  add_rules<RecordSourceRequest, SetWriterZoneRequest>(rules, {kWrite});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
       rules, {kClusterAdmin});
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,

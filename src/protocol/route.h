@@ -66,6 +66,7 @@ struct ShardPlacement {
   // Set if the shard is hot on one stripe, which no split divides. Clients then spread their reads
   // over all replicas.
   std::optional<StripeHash> hot_stripe_hash;
+  Since<9, std::vector<std::string>> zones;  // Of each replica. Empty if there is only one.
 };
 
 struct DatabaseRoute {

@@ -34,12 +34,20 @@ struct ReadTarget {
   bool skips_range_check = false;
   // Of the client's latest acknowledged append, if any. It saves the wait for the leader's notice.
   CommitProof commit_proof;
+  // Replies queue on the link to this client, so a server whose loop is not busy compresses pages.
+  Since<9, bool> prefers_compression;
 };
 
 // The shard does not own a key at the LSN.
 struct Refusal {
   std::string message;
   std::optional<ShardMap> map;  // Present if it is newer than the request's.
+};
+
+// Lets a client tell the queue of a link from that of an event loop.
+struct ReadTiming {
+  uint64_t handling_us = 0;  // From the dispatch of the request to the reply.
+  uint64_t backlog_us = 0;   // Scheduler::get_backlog_duration at the dispatch.
 };
 
 template <typename T>
@@ -49,6 +57,7 @@ struct ReadResponse {
   // refusal.
   uint64_t route_epoch = 0;
   uint64_t route_revision = 0;
+  Since<9, std::optional<ReadTiming>> timing;  // Present in a reply with pages.
 };
 
 // One key's failure does not affect the others of its request.
@@ -56,8 +65,10 @@ template <typename T>
 using KeyResult = std::variant<T, Error>;
 
 struct PageReply {
-  Buffer page;       // Empty if the page is absent.
-  uint32_t crc = 0;  // compute_reply_crc.
+  // Empty if the page is absent. With prefers_compression, any other size below kPageSize is that
+  // of a frame (base/compression.h).
+  Buffer page;
+  uint32_t crc = 0;  // compute_reply_crc, of the uncompressed page.
 };
 
 // Binds the CRC-32C of a page to the request that it answers.

@@ -51,6 +51,7 @@ class DefaultShardWorker : public ShardWorker {
  public:
   DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options)
       : context_(context),
+        peers_(context, options.storage),
         engine_(create_engine(context, options.storage)),
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
@@ -528,7 +529,7 @@ class DefaultShardWorker : public ShardWorker {
   const WorkerContext& context_;
   PeerEndpoint peer_endpoint_{context_};
   const WorkerContext peer_context_ = replace_endpoint(context_, peer_endpoint_);
-  ReplicaPeers peers_{context_};  // Copies of layers must not load the log servers.
+  ReplicaPeers peers_;  // Copies of layers must not load the log servers.
   const std::unique_ptr<StorageEngine> engine_;
   StreamChannels channels_;
   IngestMeter ingest_meter_;

@@ -49,7 +49,6 @@ struct StorageOptions {
   // is a multiple of the first.
   size_t fetch_chunk_bytes = 128 * kKiB;
   size_t scan_fetch_bytes = 2 * kMiB;
-  size_t prefetch_bytes_per_second = 200 * kMiB;
   size_t max_fetch_count = 1024;  // In progress. Point reads that need more fail with kOverloaded.
   size_t scan_read_bytes = 128 * kKiB;  // Of one local read of a scan.
 

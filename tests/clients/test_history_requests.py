@@ -12,7 +12,7 @@ from tests.support.wal_generator import RELATION, WalGenerator, make_key
 from tests.support.wire.connection import ConnectionPool
 from tests.support.wire.encoder import encode_payload
 from tests.support.wire.frames import Frame, encode_frame
-from tests.support.wire.messages import Error, ReadTarget, Refusal, Request
+from tests.support.wire.messages import Error, ReadTarget, ReadTiming, Refusal, Request
 
 
 @dataclass(frozen=True)
@@ -27,6 +27,7 @@ class FsmUpdatesResponse:
     result: list[list[FsmSlotUpdate] | Error] | Refusal
     route_epoch: int
     route_revision: int
+    timing: ReadTiming | None
 
 
 @dataclass(frozen=True)
@@ -55,6 +56,7 @@ class ExplainResponse:
     result: list[list[VersionDescription] | Error] | Refusal
     route_epoch: int
     route_revision: int
+    timing: ReadTiming | None
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import io
+from collections.abc import Container
 from types import NoneType, UnionType
 from typing import Any, get_args, get_origin
 
@@ -30,11 +31,16 @@ def _read_integer(stream: io.BytesIO) -> int:
     raise ValueError("an integer has more than 10 bytes")
 
 
-def _read_value(stream: io.BytesIO, value_type: Any) -> Any:
+def _read_value(stream: io.BytesIO, value_type: Any, omitted_names: Container[str]) -> Any:
     if isinstance(value_type, UnionType):
-        return _read_value(stream, list_alternatives(value_type)[_read_integer(stream)])
+        return _read_value(
+            stream, list_alternatives(value_type)[_read_integer(stream)], omitted_names
+        )
     if get_origin(value_type) is list:
-        return [_read_value(stream, get_args(value_type)[0]) for _ in range(_read_integer(stream))]
+        return [
+            _read_value(stream, get_args(value_type)[0], omitted_names)
+            for _ in range(_read_integer(stream))
+        ]
     if value_type in (bytes, str):
         content = _read_bytes(stream, _read_integer(stream))
         return content.decode(errors="surrogateescape") if value_type is str else content
@@ -42,15 +48,18 @@ def _read_value(stream: io.BytesIO, value_type: Any) -> Any:
         return value_type(_read_integer(stream))
     if value_type is NoneType:
         return None
-    fields = dataclasses.fields(value_type)
-    return value_type(*[_read_value(stream, field.type) for field in fields])
+    values = [
+        None if field.name in omitted_names else _read_value(stream, field.type, omitted_names)
+        for field in dataclasses.fields(value_type)
+    ]
+    return value_type(*values)
 
 
-def decode_payload(value_type: Any, payload: bytes) -> Any:
-    """Decodes exactly one value, or raises CORRUPTION."""
+def decode_payload(value_type: Any, payload: bytes, omitted_names: Container[str] = ()) -> Any:
+    """Decodes exactly one value, or raises CORRUPTION. The fields in omitted_names are None."""
     stream = io.BytesIO(payload)
     try:
-        value = _read_value(stream, value_type)
+        value = _read_value(stream, value_type, omitted_names)
         if stream.tell() != len(payload):
             raise ValueError(f"{len(payload) - stream.tell()} bytes follow the value")
     except (IndexError, OverflowError, ValueError) as error:

@@ -89,6 +89,7 @@ class ShardPlacement:
     shard_id: int
     replicas: list[WorkerLocation]
     hot_stripe_hash: int | None
+    zones: list[str]
 
 
 class ValidationState(IntEnum):

@@ -27,6 +27,8 @@ constexpr int kRestartDelayFactor = 2;
 // A dense server loads its routes for seconds. A failover would compete with it for the controller
 // and etcd, and would move its active shards to the servers that a rolling restart stops next.
 constexpr int kPlannedRestartDelayFactor = 5;
+// Above the jitter of a network, and above the queue that a copy of layers maintains.
+constexpr Duration kMinPingQueueingDelay = 5ms;
 // If most of a zone with this many servers is down, they are unlikely to be restarting or only
 // slow, so their failover delay is halved.
 constexpr size_t kMinZoneServerCount = 4;
@@ -182,6 +184,10 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
     worker.outcome = PingOutcome::kRefused;
   } else {
     worker.round_trip_time = runtime_.get_time() - start_time;
+    const Duration queueing_delay =
+        server.ping_baseline.measure_queueing_delay(worker.round_trip_time, runtime_.get_time());
+    (server.delayed_pings <<= 1)[0] =
+        queueing_delay - runtime_.get_backlog_duration() >= kMinPingQueueingDelay;
     record_report(server, worker_index, std::move(*response));
   }
 }
@@ -486,6 +492,12 @@ double ServerMonitor::get_utilization(const std::string& node_name) const {
   double total = 0;
   for (const WorkerState& worker : workers) total += worker.utilization;
   return total / static_cast<double>(workers.size());
+}
+
+double ServerMonitor::get_link_utilization(const std::string& node_name) const {
+  if (!is_up(node_name)) return 0;
+  const auto& delayed_pings = servers_.at(node_name).delayed_pings;
+  return static_cast<double>(delayed_pings.count()) / static_cast<double>(delayed_pings.size());
 }
 
 double ServerMonitor::get_load(const WorkerId& worker) const {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
 #include <span>
 
 #include "controller/controller_options.h"
 #include "metadata/records.h"
+#include "net/round_trip_baseline.h"
 #include "protocol/node_messages.h"
 #include "runtime/synchronization.h"
 
@@ -80,6 +82,9 @@ class ServerMonitor {
   [[nodiscard]] double get_load(const WorkerId& worker) const;
   // Returns the measured busy fraction of the event loops of a server, or 0 if it is down.
   [[nodiscard]] double get_utilization(const std::string& node_name) const;
+  // Returns the fraction of the server's last pings that have waited in a queue, or 0 if it is
+  // down. For a link, in either direction, that is the fraction of the time in which it is full.
+  [[nodiscard]] double get_link_utilization(const std::string& node_name) const;
   // Returns true if every server has been silent for seconds, so the fault is probably local.
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
   // Returns true if role has servers, and the first worker of none of them is reachable.
@@ -122,6 +127,8 @@ class ServerMonitor {
     bool is_restart_planned = false;  // The previous incarnation ended after expect_stop.
     std::array<Duration, 2> peak_round_trips{};  // Of the previous and the present window.
     TimePoint stop_deadline = TimePoint::min();  // See expect_stop.
+    RoundTripBaseline ping_baseline;
+    std::bitset<10> delayed_pings;  // The last ones.
     std::vector<WorkerState> workers;
     TaskGroup pings;
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "controller/placement/placement_repair.h"
+#include "metadata/node_registration.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -16,8 +17,22 @@ constexpr Duration kReplacementCooldown = 1s;
 
 }  // namespace
 
-LogBalancer::LogBalancer(const TermContext& context) : context_(context) {
+LogBalancer::LogBalancer(const TermContext& context, const MoveAdmission& admission)
+    : context_(context), admission_(admission) {
   tasks_.spawn(run_rounds());
+}
+
+Task<Result<EmptyResponse>> LogBalancer::set_writer_zone(SetWriterZoneRequest request) {
+  if (get_active_version() < 9) {
+    co_return make_error(ErrorCode::kUnavailable, "a writer's zone needs active_version=9");
+  }
+  CO_RETURN_IF_ERROR(validate_identifier("zone", request.zone));
+  CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
+      request.database_id, [zone = request.zone](auto& edit) -> Status {
+        edit.record.log.writer_zone = zone;
+        return {};
+      }));
+  co_return EmptyResponse{};
 }
 
 void LogBalancer::record_commit_lsn(DatabaseId database_id, Lsn commit_lsn) {
@@ -40,16 +55,22 @@ Task<> LogBalancer::run_rounds() {
     std::vector<Task<Status>> moves;
     for (WorkerRate* source : sources) {
       if (moves.size() == options.max_load_operation_count) break;
-      const std::optional<Move> move = find_move(*source, workers);
-      if (!move) continue;
-      const uint64_t moved_rate = rates_.at(move->database_id).bytes_per_second;
-      source->bytes_per_second -= moved_rate;
-      workers[move->target].bytes_per_second += moved_rate;
-      rates_.at(move->database_id).next_move_time = context_.runtime.get_time() + kMoveCooldown;
-      moves.push_back(run_move(*move));
+      if (const auto move = find_move(*source, workers)) moves.push_back(plan_move(*move, workers));
+    }
+    for (const auto& [id, rate] : rates_) {
+      if (moves.size() >= options.max_rebalance_move_count) break;
+      if (const auto move = find_zone_move(id, workers)) moves.push_back(plan_move(*move, workers));
     }
     std::ignore = co_await wait_for_all(context_.runtime, std::move(moves));
   }
+}
+
+Task<Status> LogBalancer::plan_move(const Move& move, WorkerRates& workers) {
+  LogRate& rate = rates_.at(move.database_id);
+  workers.at(*context_.find_log_leader(move.database_id)).bytes_per_second -= rate.bytes_per_second;
+  workers[move.target].bytes_per_second += rate.bytes_per_second;
+  rate.next_move_time = context_.runtime.get_time() + kMoveCooldown;
+  return run_move(move);
 }
 
 LogBalancer::WorkerRates LogBalancer::sample_rates() {
@@ -99,6 +120,31 @@ std::optional<LogBalancer::Move> LogBalancer::find_move(const WorkerRate& source
     }
   }
   return best_move;
+}
+
+std::optional<LogBalancer::Move> LogBalancer::find_zone_move(DatabaseId database_id,
+                                                             const WorkerRates& workers) const {
+  const LogRate& rate = rates_.at(database_id);
+  const LogRecord& log = context_.catalog.find_database(database_id)->log;
+  // The rate is 0 until two consecutive samples have had appends.
+  if (log.writer_zone->empty() || rate.bytes_per_second == 0 ||
+      context_.runtime.get_time() < rate.next_move_time) {
+    return std::nullopt;
+  }
+  const Result<WorkerId> leader = context_.find_log_leader(database_id);
+  if (!leader || context_.placer.is_in_writer_zone(log, leader->node_name)) return std::nullopt;
+  const uint64_t max_target_rate = std::max(workers.at(*leader).bytes_per_second,
+                                            context_.options.min_balanced_log_bytes_per_second - 1);
+  for (const LogMemberRecord& member : log.members) {
+    const auto target = workers.find(member.worker);
+    const uint64_t target_rate = target != workers.end() ? target->second.bytes_per_second : 0;
+    const std::string& name = member.worker.node_name;
+    if (context_.placer.is_in_writer_zone(log, name) && can_lead(log, member) &&
+        admission_.admits_server(name) && target_rate + rate.bytes_per_second <= max_target_rate) {
+      return Move{database_id, log.epoch, member.worker, "writer_zone"};
+    }
+  }
+  return std::nullopt;
 }
 
 // The members write the same bytes, so they all lag if the log exceeds what a healthy disk writes.

@@ -33,6 +33,10 @@ class Placer {
   [[nodiscard]] size_t count_replicas_in_zone(const std::vector<WorkerId>& replicas,
                                               const std::string& node_name,
                                               const std::string& excluded_name = {}) const;
+  [[nodiscard]] bool is_in_writer_zone(const LogRecord& log, const std::string& node_name) const {
+    return !log.writer_zone->empty() &&
+           catalog_.find_server(node_name)->record.node.zone == *log.writer_zone;
+  }
   // Returns true unless moving a replica from source_name to target_name adds to a shared zone.
   [[nodiscard]] bool keeps_zone_spread(const std::vector<WorkerId>& replicas,
                                        const std::string& source_name,

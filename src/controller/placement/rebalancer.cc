@@ -248,8 +248,10 @@ std::optional<ShardId> Rebalancer::find_movable_shard(const DatabaseRecord& data
 bool Rebalancer::can_move_log(MoveKind kind, const LogRecord& log, const Move& move) const {
   const bool is_target_member = find_member_index(log, move.target_name) < log.members.size();
   const bool is_source_leader = log.leader_name == move.source_name;
-  if (kind == MoveKind::kLogLeader)
-    return is_source_leader && is_target_member && is_log_stable(log);
+  if (kind == MoveKind::kLogLeader) {
+    return is_source_leader && is_target_member && is_log_stable(log) &&
+           !context_.placer.is_in_writer_zone(log, move.source_name);
+  }
   return !is_source_leader && !is_target_member &&
          find_member_index(log, move.source_name) < log.members.size() && is_log_stable(log) &&
          context_.placer.keeps_zone_spread(list_member_workers(log), move.source_name,

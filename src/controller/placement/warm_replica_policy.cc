@@ -1,5 +1,7 @@
 #include "controller/placement/warm_replica_policy.h"
 
+#include "controller/resharding/partitions.h"
+
 namespace pagestore {
 namespace {
 
@@ -11,6 +13,15 @@ constexpr Duration kSampleLifetime = 900ms;
 // A compute stalls if any of its shards does, so the threshold is lower by this factor for the
 // siblings of a busy shard.
 constexpr uint64_t kSiblingFactor = 32;
+
+double measure_shard_load(const TermContext& context, const DatabaseRecord& database,
+                          ShardId partition_id) {
+  double load = 0;
+  for (const ShardId id : list_sibling_ids(database.map, partition_id)) {
+    load += measure_partition_load(context, database.id, *database.find_shard(id)).get_total();
+  }
+  return load;
+}
 
 }  // namespace
 
@@ -74,7 +85,9 @@ Task<> WarmReplicaPolicy::run_policy() {
       if (shard->needs_warm_replica
               ? is_idle
               : is_busy && !is_splitting && has_targets &&
-                    admission_.admits_server(shard->replicas.front().node_name)) {
+                    admission_.admits_replica_source(
+                        shard->replicas.front().node_name,
+                        measure_shard_load(context_, *database, key.second))) {
         edits.push_back(set_warm_replica(key, !shard->needs_warm_replica));
       }
       ++entry;

@@ -126,9 +126,7 @@ TEST_F(PartitionTest, RejoinDoesNotPostponeThatOfAnotherShard) {
 TEST_F(PartitionTest, ColdReplicaThatHasCaughtUpTakesOverBeforeTheCatchUpTimeout) {
   options_.controller.catch_up_timeout = 2s;
   options_.controller.warm_up_timeout = 20s;
-  options_.shard.storage.fetch_chunk_bytes = 4 * kKiB;
-  options_.shard.storage.scan_fetch_bytes = 4 * kKiB;
-  options_.shard.storage.prefetch_bytes_per_second = kKiB;
+  const ScopedTestHook hold("hold.shard.warm_up");
   start_cluster();
   create_database(1);
   simulator_.run_for(5s);  // For a flush.

@@ -43,7 +43,7 @@ void CacheWarmer::stop() {
 }
 
 Task<> CacheWarmer::run() {
-  while (!is_warm_ && !get_state_().is_caught_up) {
+  while (!is_warm_ && (!get_state_().is_caught_up || is_test_hook_active("hold.shard.warm_up"))) {
     co_await sleep_for(context_.runtime, kPollInterval);
   }
   if (!is_warm_) {

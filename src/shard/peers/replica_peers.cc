@@ -12,7 +12,7 @@ constexpr Duration kRemovalInterval = 1min;
 constexpr size_t kMaxAskedPeerCount = 3;
 constexpr Duration kPeerTimeout = 2s;
 constexpr Duration kSilenceCheckInterval = 5ms;
-// A prefetch or a merge can wait for a busy peer, and so saves the object store a request.
+// A prefetch or a merge can wait for a silent peer, and so saves the object store a request.
 constexpr Duration kMaxBackgroundOutage = 200ms;
 // A peer whose cache has none of the ranges is asked rarely, since each request costs it CPU time.
 constexpr size_t kMaxMissCount = 32;
@@ -81,12 +81,14 @@ std::vector<Address> ReplicaPeers::list_holders(const std::string& object_name) 
 
 Task<Result<Buffer>> ReplicaPeers::read_range(ReadCachedRangeRequest request, bool is_urgent) {
   for (const Address& address : list_holders(request.name)) {
+    // The object store has the same bytes, and does not take them from the link of a busy server.
+    const auto link = copy_links_.find(address);
+    if (!is_urgent && link != copy_links_.end() && link->second.is_congested()) continue;
     if (MissSeries& series = miss_series_[address]; series.count >= kMaxMissCount) {
       if (context_.runtime.get_time() < series.next_trial_time) continue;
       series.next_trial_time = context_.runtime.get_time() + kTrialInterval;
     }
-    Result<Buffer> bytes =
-        co_await call_peer(address, request, is_urgent ? 0s : kMaxBackgroundOutage);
+    Result<Buffer> bytes = co_await call_peer(address, request, is_urgent);
     if (bytes && bytes->size() >= request.min_bytes && bytes->size() <= request.max_bytes) {
       miss_series_.erase(address);
       co_return bytes;
@@ -98,13 +100,18 @@ Task<Result<Buffer>> ReplicaPeers::read_range(ReadCachedRangeRequest request, bo
 }
 
 Task<Result<Buffer>> ReplicaPeers::call_peer(Address address, const ReadCachedRangeRequest& request,
-                                             Duration max_outage_duration) {
+                                             bool is_urgent) {
   const Promise<Result<Buffer>> promise(context_.runtime);
   TaskGroup tasks;
-  tasks.spawn(fail_on_outage(address, max_outage_duration, promise));
-  if (!promise.has_value()) {
-    tasks.spawn(forward_result(await_reply(context_.endpoint.call(address, request, kPeerTimeout)),
-                               promise));
+  tasks.spawn(fail_on_outage(address, is_urgent ? 0s : kMaxBackgroundOutage, promise));
+  if (promise.has_value()) co_return co_await promise.get_future();
+  const RpcChannelPtr channel = context_.endpoint.get_channel(address);
+  if (is_urgent) {
+    tasks.spawn(forward_result(await_reply(channel->call(request, kPeerTimeout)), promise));
+  } else {
+    CopyLink& link =
+        copy_links_.try_emplace(address, context_.runtime, chunk_bytes_, scan_bytes_).first->second;
+    tasks.spawn(forward_result(link.copy_range(channel, request, kPeerTimeout), promise));
   }
   co_return co_await promise.get_future();
 }

@@ -11,6 +11,7 @@
 #include "protocol/read_access.h"
 #include "runtime/concurrency.h"
 #include "shard/serving/fsm_replay.h"
+#include "shard/serving/page_reply_finisher.h"
 #include "shard/validation_wait.h"
 #include "storage/verification/evidence.h"
 
@@ -391,7 +392,8 @@ ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replic
     handlers_.handle_request<Request>(tasks_,
                                       std::bind_front(&ReadService::read_keys<Request>, this));
   };
-  handle_keys(std::type_identity<GetPagesRequest>());
+  handlers_.handle_request<GetPagesRequest>(tasks_,
+                                            std::bind_front(&ReadService::read_pages, this));
   handle_keys(std::type_identity<GetSizesRequest>());
   handle_keys(std::type_identity<GetFsmUpdatesRequest>());
   handle_keys(std::type_identity<ExplainRequest>());
@@ -606,6 +608,15 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   CO_RETURN_IF_ERROR(finish_results(source, request, results));
   trace_read(TraceEvent::kReadFinished, request);
   co_return make_response(replica, std::move(results));
+}
+
+Task<Result<GetPagesRequest::Response>> ReadService::read_pages(GetPagesRequest request,
+                                                                RpcChannelPtr channel,
+                                                                TimePoint deadline) {
+  const PageReplyFinisher finisher(context_.runtime, request.target);
+  auto response = co_await read_keys(std::move(request), std::move(channel), deadline);
+  if (response) finisher.finish_response(*response);
+  co_return response;
 }
 
 Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksRequest request,

@@ -40,6 +40,8 @@ class ReadService {
   template <typename Request>
   Task<Result<typename Request::Response>> read_keys(Request request, RpcChannelPtr channel,
                                                      TimePoint deadline);
+  Task<Result<GetPagesRequest::Response>> read_pages(GetPagesRequest request, RpcChannelPtr channel,
+                                                     TimePoint deadline);
   // Cancels read when the shard leaves this worker. A read can wait for the manifest for a whole
   // outage, during which the shard can fail back.
   template <typename T>

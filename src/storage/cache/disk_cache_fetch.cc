@@ -20,11 +20,12 @@ constexpr size_t kMaxReadAheadFetchCount = 32;  // For one reader.
 // The cache must keep what many readers have fetched ahead until they reach it.
 constexpr size_t kReadAheadCapacityDivisor = 16;
 
+// Ignores the fetches from a peer that have more than max_peer_bytes.
 std::shared_ptr<RangeFetch> find_fetch(const std::vector<std::shared_ptr<RangeFetch>>& fetches,
-                                       uint64_t offset, bool accepts_peer = true) {
+                                       uint64_t offset, uint64_t max_peer_bytes = UINT64_MAX) {
   const auto fetch = std::ranges::find_if(fetches, [&](const auto& candidate) {
     return candidate->offset <= offset && offset < candidate->end &&
-           (accepts_peer || !candidate->is_from_peer);
+           (!candidate->is_from_peer || candidate->end - candidate->offset <= max_peer_bytes);
   });
   return fetch != fetches.end() ? *fetch : nullptr;
 }
@@ -150,10 +151,16 @@ Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch
 std::vector<DiskCache::ReadPart> DiskCache::plan_read(LayerFile& file, Extent extent,
                                                       ReadPattern pattern, bool asks_peer,
                                                       bool uses_local_chunks) {
+  uint64_t max_peer_bytes = asks_peer ? UINT64_MAX : 0;
+  // A scan's copy from a peer yields to other traffic, so a point read does not wait for it.
+  if (asks_peer && pattern == ReadPattern::kPoint) {
+    const Extent own_chunks = align_extent(extent, options_.fetch_chunk_bytes);
+    max_peer_bytes = own_chunks.end - own_chunks.offset + options_.fetch_chunk_bytes;
+  }
   std::vector<ReadPart> parts;
   for (uint64_t offset = extent.offset; offset < extent.end; offset = parts.back().extent.end) {
     Extent chunks = align_extent({offset, offset + 1}, options_.fetch_chunk_bytes);
-    std::shared_ptr<RangeFetch> fetch = find_fetch(file.fetches_, offset, asks_peer);
+    std::shared_ptr<RangeFetch> fetch = find_fetch(file.fetches_, offset, max_peer_bytes);
     if (!fetch && uses_local_chunks && has_extent(file, chunks)) {
       if (parts.empty() || parts.back().fetch) parts.push_back({{offset, offset}});
       parts.back().extent.end = std::min(chunks.end, extent.end);

@@ -13,10 +13,6 @@ constexpr size_t kMinMultiBlockPieceCount = 1024;
 // Decoding a cached block costs about this fraction of reading it from the device.
 constexpr size_t kCachedBlockCostDivisor = 4;
 constexpr double kMaxPrefetchedDiskShare = 0.9;
-// On a link below prefetch_bytes_per_second, these pauses leave 3/4 of the time to reads and
-// streams.
-constexpr int kPrefetchPauseFactor = 3;
-constexpr Duration kMaxPrefetchPause = 1s;
 
 bool charge_bytes(const KeyQuery& query, size_t byte_count) {
   return query.account == nullptr || query.account->charge_bytes(byte_count);
@@ -305,25 +301,15 @@ Task<Status> LayerScanner::prefetch_blocks() {
   const double max_bytes = context_.options.disk_cache_bytes * kMaxPrefetchedDiskShare;
   IndexBlockPtr previous_leaf;
   while (true) {
-    // The read of an index leaf can also fetch the blocks after it.
-    const TimePoint start_time = context_.runtime.get_time();
     CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
     if (entries.empty()) co_return {};
     const bool has_space = disk_cache.get_used_bytes() < max_bytes;
-    uint64_t fetched_bytes = has_space ? start_read_ahead(entries) : 0;
-    if (!disk_cache.has_blocks(get_file(), entries) && has_space) {
+    if (has_space) start_read_ahead(entries);
+    if (has_space && !disk_cache.has_blocks(get_file(), entries)) {
       CO_RETURN_IF_ERROR(co_await disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan));
-      fetched_bytes = std::max<uint64_t>(fetched_bytes, context_.options.scan_fetch_bytes);
-    } else if (std::exchange(previous_leaf, leaf_) == leaf_ && fetched_bytes == 0) {
+    } else if (std::exchange(previous_leaf, leaf_) == leaf_) {
       continue;
     }
-    const Duration duration = context_.runtime.get_time() - start_time;
-    const Duration min_duration =
-        Duration(1s) * fetched_bytes / context_.options.prefetch_bytes_per_second;
-    // The store's duration is latency, and its scheduler gives reads their priority.
-    const Duration pause = reads_from_store_ ? 0s : kPrefetchPauseFactor * duration;
-    co_await sleep_for(context_.runtime,
-                       std::max(min_duration - duration, std::min(pause, kMaxPrefetchPause)));
     co_await yield_to_io(context_.runtime);
   }
 }

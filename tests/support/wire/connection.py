@@ -7,14 +7,13 @@ from typing import cast
 
 from pagestore import Credentials, ErrorCode, PagestoreError
 from pagestore.codec import decode_payload
-from pagestore.route import DatabaseRoute
 
 from tests.support.wire.encoder import encode_payload
 from tests.support.wire.frames import (
     BINDING_REQUEST_ID,
     ERROR_TYPE,
     FIRST_ROLLING_VERSION,
-    REQUEST_VERSION,
+    OMITTED_FIELD_NAMES,
     TOKEN_TYPE,
     Frame,
     encode_frame,
@@ -69,9 +68,7 @@ class ConnectionPool:
             if connection := self._connections.pop(address, None):
                 connection.close()
             raise PagestoreError(ErrorCode.UNAVAILABLE, f"{address}: {error}") from error
-        if request.reply_type is DatabaseRoute and REQUEST_VERSION < 9:
-            reply_payload += bytes(2)  # The default of import_state, which is the last field.
-        return cast(ReplyT, decode_payload(request.reply_type, reply_payload))
+        return cast(ReplyT, decode_payload(request.reply_type, reply_payload, OMITTED_FIELD_NAMES))
 
     def exchange_frames(self, connection: socket.socket, request: Frame) -> Frame:
         def read_bytes(byte_count: int) -> bytes:

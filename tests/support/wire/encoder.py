@@ -6,6 +6,8 @@ from typing import Any, get_args, get_origin
 
 from pagestore.codec import list_alternatives
 
+from tests.support.wire.frames import OMITTED_FIELD_NAMES
+
 
 def _append_integer(output: bytearray, number: int) -> None:
     if not 0 <= number < 1 << 64:
@@ -35,7 +37,8 @@ def _append_value(output: bytearray, value_type: Any, value: Any) -> None:
         _append_integer(output, value)
     elif value_type is not NoneType:
         for field in dataclasses.fields(value_type):
-            _append_value(output, field.type, getattr(value, field.name))
+            if field.name not in OMITTED_FIELD_NAMES:
+                _append_value(output, field.type, getattr(value, field.name))
 
 
 def encode_payload(value_type: Any, value: object) -> bytes:

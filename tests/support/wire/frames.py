@@ -21,6 +21,8 @@ _HEADER_FIELDS = struct.Struct("<HHIQQI")
 HEADER_BYTES = _HEADER_FIELDS.size + 4
 # Nodes of the previous release refuse PROTOCOL_VERSION. See tools/promise_check/README.md.
 REQUEST_VERSION = int(os.environ.get("PROMISE_CHECK_WIRE_VERSION", PROTOCOL_VERSION))
+VERSION_9_FIELD_NAMES = ("import_state", "prefers_compression", "timing", "zones")
+OMITTED_FIELD_NAMES = VERSION_9_FIELD_NAMES if REQUEST_VERSION < 9 else ()
 
 
 @dataclass(frozen=True)

@@ -111,6 +111,13 @@ class ReadTarget:
     is_hedge: bool = False
     skips_range_check: bool = False
     commit_proof: CommitProof = CommitProof()
+    prefers_compression: bool = False
+
+
+@dataclass(frozen=True)
+class ReadTiming:
+    handling_us: int
+    backlog_us: int
 
 
 @dataclass(frozen=True)
@@ -130,6 +137,7 @@ class PagesResponse:
     result: list[PageReply | Error] | Refusal
     route_epoch: int
     route_revision: int
+    timing: ReadTiming | None
 
 
 @dataclass(frozen=True)
@@ -149,6 +157,7 @@ class SizesResponse:
     result: list[ForkSize | Error] | Refusal
     route_epoch: int
     route_revision: int
+    timing: ReadTiming | None
 
 
 @dataclass(frozen=True)
