@@ -238,13 +238,14 @@ TEST_F(FleetTest, WarmReplicaIsAddedOnlyWhileItsSourceAndTheOtherServersAreNotBu
 
 TEST_F(FleetTest, FullLinkAdmitsOnlyTheWarmReplicaThatRelievesIt) {
   start_fleet(3, 3);
-  create_databases(6);
+  create_databases(2);
+  const std::string source_name = "s0";
   const auto load_shard = [&](uint64_t id) {
-    return read_record<DatabaseRecord>(make_database_key(DatabaseId{id})).record.shards.front();
+    const auto database = read_record<DatabaseRecord>(make_database_key(DatabaseId{id})).record;
+    return *std::ranges::find(database.shards, source_name, [](const ShardRecord& shard) {
+      return shard.replicas.front().node_name;
+    });
   };
-  const std::string source_name = load_shard(1).replicas.front().node_name;
-  uint64_t light_id = 2;
-  while (load_shard(light_id).replicas.front().node_name != source_name) ++light_id;
   NetworkFabric& network = simulator_.get_network();
   network.get_faults().host_bytes_per_second = 100e6;
   const auto run_with_full_link = [&](Duration duration) {
@@ -257,16 +258,15 @@ TEST_F(FleetTest, FullLinkAdmitsOnlyTheWarmReplicaThatRelievesIt) {
   for (MockServer& mock : mocks_) {
     if (mock.get_node().get_name() != source_name) continue;
     mock.list_shards = [&] {
-      return std::vector<ShardActivity>{
-          {DatabaseId{1}, load_shard(1).shard_id, 9000},
-          {DatabaseId{light_id}, load_shard(light_id).shard_id, 1000}};
+      return std::vector<ShardActivity>{{DatabaseId{1}, load_shard(1).shard_id, 9000},
+                                        {DatabaseId{2}, load_shard(2).shard_id, 1000}};
     };
   }
   run_with_full_link(10s);
   EXPECT_EQ(load_shard(1).replicas.size(), 2);
-  EXPECT_EQ(load_shard(light_id).replicas.size(), 1);
+  EXPECT_EQ(load_shard(2).replicas.size(), 1);
   simulator_.run_for(3s);
-  EXPECT_EQ(load_shard(light_id).replicas.size(), 2);
+  EXPECT_EQ(load_shard(2).replicas.size(), 2);
 }
 
 TEST_F(FleetTest, RebalancingWaitsForABusyTargetButRelievesBusySources) {

@@ -7,15 +7,17 @@ namespace {
 // Each simulated server is in a zone that has its name.
 class ZonePreferenceTest : public LoadFixture {
  protected:
-  ~ZonePreferenceTest() override {
+  ~ZonePreferenceTest() override { close_database(); }
+
+  void close_database() {
     readers_.cancel_all();
+    tasks_.cancel_all();
     writer_.reset();
     database_.reset();
   }
 
   void reopen_in_zone(std::string zone) {
-    writer_.reset();
-    database_.reset();
+    close_database();
     zone_client_.emplace(
         node_.get_runtime(), *endpoint_,
         ClientOptions{.seed_addresses = {"c1:1", "c2:1"}, .zone = std::move(zone)});
@@ -86,6 +88,7 @@ TEST_F(ZonePreferenceTest, ZoneWithoutAMemberChangesNoLeaderAndInvalidZoneIsRefu
 
 TEST_F(ZonePreferenceTest, ReadsPreferTheReplicaInTheZoneOfTheClient) {
   options_.controller.warm_replica_reads_per_second = 100;
+  options_.controller.worker_reads_per_second = ControllerOptions().worker_reads_per_second;
   start_cluster();
   create_database(1);
   const std::vector<PageKey> keys = list_keys(1, 400);
@@ -94,7 +97,6 @@ TEST_F(ZonePreferenceTest, ReadsPreferTheReplicaInTheZoneOfTheClient) {
   run_until([&] { return list_replica_names(1).size() == 2; });
   const std::vector<WorkerId> replicas = read_database().shards.front().replicas;
   const auto measure_secondary_share = [&](const std::string& zone) {
-    readers_.cancel_all();
     reopen_in_zone(zone);
     start_reads(keys, kLoad);
     run_for(3s);
