@@ -18,7 +18,7 @@ Every job waited for one request after another. A worker had 64 ranged reads and
 | Removal | `DeleteObjects` for 1,000 names, after one check of the markers | |
 | Threads | A connection stays on one of up to 8 threads, and etcd has its own | Any thread for any request: libcurl detaches a finished transfer from its connection after the response has been delivered |
 
-Peers get no read-ahead, and a copy from a peer keeps its pauses, because no scheduler owns that link yet.
+Peers get no read-ahead; [their links have an owner of their own](link-priority.md).
 
 ## Results
 

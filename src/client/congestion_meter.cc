@@ -8,6 +8,9 @@ constexpr Duration kMinDelay = 2ms;
 constexpr Duration kWindowDuration = 100ms;
 constexpr uint32_t kMinSampleCount = 16;
 constexpr Duration kHoldDuration = 1min;
+// A message waits in its socket for at most the backlog of the loop that receives it. The backlog
+// of a saturated loop grows without bound, and would hide any queue on the link.
+constexpr Duration kMaxSocketWait = 20ms;
 
 // Bounds a value from the wire.
 Duration convert_microseconds(uint64_t count, Duration max_duration) {
@@ -20,9 +23,9 @@ void CongestionMeter::record_reply(const ReadTiming& timing, Duration round_trip
                                    Duration own_backlog, TimePoint now) {
   const Duration transit = round_trip - convert_microseconds(timing.handling_us, round_trip);
   const Duration server_backlog = convert_microseconds(timing.backlog_us, round_trip);
-  // A message waits in its socket for at most the backlog of the loop that receives it.
+  const Duration socket_wait = std::min(server_backlog + own_backlog, kMaxSocketWait);
   const bool is_link_delayed =
-      baseline_.measure_queueing_delay(transit, now) - server_backlog - own_backlog >= kMinDelay;
+      baseline_.measure_queueing_delay(transit, now) - socket_wait >= kMinDelay;
   link_.add_sample(is_link_delayed, now);
   link_or_loop_.add_sample(is_link_delayed || server_backlog >= kMinDelay, now);
 }

@@ -239,7 +239,7 @@ TEST_F(FleetTest, WarmReplicaIsAddedOnlyWhileItsSourceAndTheOtherServersAreNotBu
 TEST_F(FleetTest, FullLinkAdmitsOnlyTheWarmReplicaThatRelievesIt) {
   start_fleet(3, 3);
   create_databases(2);
-  const std::string source_name = "s0";
+  const std::string source_name = "s3";
   const auto load_shard = [&](uint64_t id) {
     const auto database = read_record<DatabaseRecord>(make_database_key(DatabaseId{id})).record;
     return *std::ranges::find(database.shards, source_name, [](const ShardRecord& shard) {

@@ -8,7 +8,7 @@ namespace {
 
 // Compression takes about as long as the read of a cached page, so a loop stops it before it
 // becomes the limit.
-constexpr Duration kMaxCompressingBacklog = 1ms;
+constexpr Duration kMaxCompressingBacklog = 2ms;
 
 Counter& compressed_pages =
     get_counter("shard_compressed_pages_total", "Pages compressed for a client on a full link");
