@@ -36,7 +36,7 @@ Result<std::vector<Item>> unwrap_only_item(const Request& request,
   if (const auto* refusal = std::get_if<Refusal>(&response->result)) {
     return Failure(Error{ErrorCode::kWrongShard, refusal->message});
   }
-  const std::vector<KeyResult<Item>>& results = std::get<0>(response->result);
+  std::vector<KeyResult<Item>>& results = std::get<0>(response->result);
   if (results.size() != 1) {
     return make_error(ErrorCode::kCorruption, "one key got {} results", results.size());
   }
