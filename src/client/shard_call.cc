@@ -242,6 +242,12 @@ bool ShardCall::accept_response(size_t attempt_index) {
     ShardCaller::Replica& replica = caller_.get_replica(target_.shard_id, loser.address);
     if (loser.has_missed_lsn) replica.record_missed_lsn(now);
     if (loser.outcome != Outcome::kPending) continue;
+    // A longer diversion would fill the winner's link, and the two would exchange all reads in
+    // turn.
+    if (winner.congestion != nullptr && winner.congestion->is_congested(now) &&
+        !replica.is_lagging(now)) {
+      replica.lagging_end_time = TimePoint::min();
+    }
     replica.record_lost_race(now);
     is_duplicate |= !replica.is_lagging(now);
   }

@@ -8,8 +8,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kMaxQueueingDelay = 1ms;
-// Ends the growth of a window whose baseline was measured behind a queue.
-constexpr Duration kMaxWindowDelay = 5ms;
+// Above any round trip within a region. It reveals a queue that the baseline already contains.
+constexpr Duration kMaxPartDuration = 10ms;
 // The window cannot shrink below one part, and one part for each worker is a queue of tens of
 // milliseconds on a link that is nearly full.
 constexpr size_t kCongestedPartCount = 4;
@@ -60,9 +60,10 @@ Task<Result<Buffer>> CopyLink::copy_part(RpcChannelPtr channel, ReadCachedRangeR
   const Result<Buffer> bytes = co_await channel->call(request, timeout);
   if (!bytes || bytes->size() != part_bytes_) co_return bytes;
   const TimePoint now = scheduler_.get_time();
-  const bool is_delayed =
-      baseline_.measure_queueing_delay(now - start_time, now) >
-      (transfers_.get_window_bytes() == part_bytes_ ? kMaxQueueingDelay : kMaxWindowDelay);
+  const bool is_queued =
+      baseline_.measure_queueing_delay(now - start_time, now) > kMaxQueueingDelay;
+  const bool is_delayed = (is_queued && transfers_.get_window_bytes() == part_bytes_) ||
+                          now - start_time > kMaxPartDuration;
   delayed_part_count_ = is_delayed ? delayed_part_count_ + 1 : 0;
   if (delayed_part_count_ >= kCongestedPartCount) congestion_end_time_ = now + kCongestionDuration;
   held_permit.record_completion();
